@@ -222,7 +222,7 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
         let outbox = self.outbox.clone();
         let writing = self
             .host
-            .spawn(async move { outbox.drain_into(&mut *writer, &host).await });
+            .spawn(async move { outbox.drain_into(writer, &host).await });
         let reading = async {
             self.chute.deliver(Event::Connected).await;
             loop {

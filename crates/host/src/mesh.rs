@@ -193,6 +193,13 @@ impl Mesh {
             .is_some_and(|route| route.sender.send(frame))
     }
 
+    /// See [`Sender::send_now`].
+    pub fn send_now(&self, to: OperatorId, frames: impl IntoIterator<Item = Bytes>) {
+        if let Some(route) = self.0.routes.read().get(&to) {
+            route.sender.send_now(frames);
+        }
+    }
+
     /// Queues a frame for every operator that has a route.
     pub fn broadcast(&self, frame: Bytes) {
         for route in self.0.routes.read().values() {

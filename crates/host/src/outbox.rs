@@ -2,13 +2,18 @@
 
 use crate::{Charge, Host, backend::Writer, link_budget::Share};
 use bytes::Bytes;
-use futures::task::AtomicWaker;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, MaybeDone, maybe_done},
+    task::AtomicWaker,
+};
 use parking_lot::Mutex;
 use std::{
     future::poll_fn,
     io,
-    sync::{Arc, OnceLock, atomic::Ordering},
-    task::Poll,
+    pin::Pin,
+    sync::{Arc, OnceLock, Weak, atomic::Ordering},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 use tokio::sync::Notify;
@@ -33,6 +38,14 @@ struct Outbox {
     ended: Notify,
     /// Set once the link counts against a budget.
     share: OnceLock<Share>,
+    /// The link's place in a [`LinkSet`](crate::LinkSet), if it has one.
+    at_close: AtomicWaker,
+}
+
+/// The work of the task that writes. A sender may do some of it, and so spare that task a wake-up.
+struct Writing {
+    work: MaybeDone<BoxFuture<'static, io::Result<()>>>,
+    task: Waker,
 }
 
 #[derive(Default)]
@@ -46,6 +59,7 @@ struct Queue {
     /// The next write waits until it has this many frames, or the first has waited this long.
     gathering: (usize, Duration),
     spacing: Duration,
+    writing: Weak<Mutex<Writing>>,
 }
 
 enum Refusal {
@@ -64,6 +78,26 @@ impl Sender {
     /// Queues a frame. If the queue is full or the link is closed, drops it and returns false.
     pub fn send(&self, frame: Bytes) -> bool {
         self.push(frame).is_ok()
+    }
+
+    /// Like [`Self::send`], but writes the frames on this thread, together, as far as that takes no waiting.
+    pub fn send_now(&self, frames: impl IntoIterator<Item = Bytes>) {
+        // Without its waker the task that writes sleeps on. If that is gone, it is awake or waits for the peer.
+        let writer = self.0.filled.take();
+        for frame in frames {
+            self.send(frame);
+        }
+        let Some(writer) = writer else { return };
+        let writing = self.0.queue.lock().writing.upgrade();
+        let Some(mut writing) = writing.as_ref().and_then(|it| it.try_lock()) else {
+            return writer.wake();
+        };
+        let Writing { work, task } = &mut *writing;
+        // Tokio would otherwise call every socket full once our task has written to a few.
+        let mut work = tokio::task::unconstrained(work);
+        if work.poll_unpin(&mut Context::from_waker(task)).is_ready() {
+            task.wake_by_ref();
+        }
     }
 
     /// Queues a frame once there is room, for streaming much to one peer at that peer's own pace.
@@ -123,6 +157,7 @@ impl Sender {
     pub fn close(&self) {
         self.0.queue.lock().closed = true;
         self.0.filled.wake();
+        self.0.at_close.wake();
         self.0.drained.notify_waiters();
         self.0.ended.notify_waiters();
     }
@@ -151,6 +186,10 @@ impl Sender {
         let mut charge = self.0.share.get().map(Share::charge).unwrap_or_default();
         charge.set(bytes);
         charge
+    }
+
+    pub(crate) fn wake_at_close(&self, waker: &Waker) {
+        self.0.at_close.register(waker);
     }
 
     pub(crate) fn set_share(&self, share: Share) {
@@ -239,7 +278,29 @@ impl Sender {
     }
 
     /// Writes all that is queued, in as few writes as it can, until the queue is closed and empty.
-    pub(crate) async fn drain_into(&self, writer: &mut dyn Writer, host: &Host) -> io::Result<()> {
+    pub(crate) async fn drain_into(
+        &self,
+        mut writer: Box<dyn Writer>,
+        host: &Host,
+    ) -> io::Result<()> {
+        let outbox = self.clone();
+        let host = host.clone();
+        let work = async move { outbox.keep_writing(&mut *writer, &host).await };
+        let writing = Arc::new(Mutex::new(Writing {
+            work: maybe_done(work.boxed()),
+            task: Waker::noop().clone(),
+        }));
+        self.0.queue.lock().writing = Arc::downgrade(&writing);
+        poll_fn(|context| {
+            let Writing { work, task } = &mut *writing.lock();
+            task.clone_from(context.waker());
+            ready!(work.poll_unpin(context));
+            Poll::Ready(Pin::new(work).take_output().unwrap_or(Ok(())))
+        })
+        .await
+    }
+
+    async fn keep_writing(&self, writer: &mut dyn Writer, host: &Host) -> io::Result<()> {
         loop {
             self.holding(|_| 1).await;
             let (expected, timeout) = self.0.queue.lock().gathering;

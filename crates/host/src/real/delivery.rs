@@ -6,8 +6,7 @@
 //! the timeout, and an idle one that loses a single keep-alive probe. So we ask the kernel how many
 //! of its attempts in a row have had no answer, and how long it means to wait for the next.
 
-use std::time::Duration;
-use tokio::net::TcpStream;
+use std::{net::TcpStream, time::Duration};
 
 /// How often a connection that has something to deliver is looked at.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -52,8 +51,7 @@ impl Delivery {
 #[cfg(target_os = "linux")]
 mod linux {
     use nix::{getsockopt_impl, libc, sockopt_impl, sys::socket::getsockopt};
-    use std::time::Duration;
-    use tokio::net::TcpStream;
+    use std::{net::TcpStream, time::Duration};
 
     /// The start of the kernel's `struct tcp_info`, as it has been since Linux 4.6.
     #[repr(C)]

@@ -9,26 +9,25 @@
 //! most sockets, the key that has the most loses its oldest. So a class keeps a third of the share
 //! against any flood, and a key as many as any other of its class.
 
-use super::delivery::{self, Delivery};
+use super::{
+    delivery::{self, Delivery},
+    poller::{Poller, Watch},
+};
 use bulkhead_primitives::PublicKey;
 use futures::task::AtomicWaker;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
-    io::{self, IoSlice},
+    io::{self, IoSlice, Read},
+    net::{Shutdown, TcpStream},
+    os::fd::AsRawFd,
     pin::Pin,
     sync::{Arc, Weak},
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
 
 /// However many descriptors there are. Each unfinished handshake also takes memory.
 pub const STRANGERS_MAX: usize = 4096;
@@ -50,6 +49,8 @@ type Owner = (Class, Option<PublicKey>);
 pub struct Sockets {
     sockets_max: usize,
     table: Mutex<Table>,
+    /// The sockets whose writes may not all have arrived. `None` while no task looks after any.
+    undelivered: Mutex<Option<Vec<Weak<Socket>>>>,
 }
 
 #[derive(Default)]
@@ -110,24 +111,27 @@ impl Sockets {
         Arc::new(Self {
             sockets_max,
             table: Mutex::default(),
+            undelivered: Mutex::default(),
         })
     }
 
     /// Counts a new socket, and closes another if that is needed to make room.
-    pub fn open(self: &Arc<Self>, stream: TcpStream, class: Class) -> Arc<Socket> {
-        let (inward, outward) = stream.into_split();
+    pub fn open(self: &Arc<Self>, stream: tokio::net::TcpStream, class: Class) -> Arc<Socket> {
+        // If this fails, the socket is one that was closed at once.
+        let stream = stream.into_std().and_then(|it| Stream::new(it, None)).ok();
         let mut table = self.table.lock();
         let displaced = table.displace(self.sockets_max);
         let serial = table.next_serial;
         table.next_serial += 1;
         let socket = Arc::new_cyclic(|this| Socket {
             this: this.clone(),
-            is_watched: Mutex::new(false),
+            is_undelivered: Mutex::new(false),
             sockets: self.clone(),
             serial,
             owner: Mutex::new((class, None)),
-            inward: Half::new(inward),
-            outward: Half::new(outward),
+            stream: RwLock::new(stream),
+            reader: AtomicWaker::new(),
+            writer: AtomicWaker::new(),
         });
         table.insert((class, None), serial, Arc::downgrade(&socket));
         // If we come to hold the last reference to the displaced socket, dropping it takes this
@@ -139,18 +143,109 @@ impl Sockets {
         }
         socket
     }
+
+    fn note_undelivered(self: &Arc<Self>, socket: Weak<Socket>) {
+        let mut undelivered = self.undelivered.lock();
+        if undelivered.is_none() {
+            tokio::spawn(self.clone().end_stalled());
+        }
+        undelivered.get_or_insert_default().push(socket);
+    }
+
+    /// Ends each connection that [stalls](Delivery::Stalled) before all that was written has
+    /// arrived. They share one timer, and while all are idle nothing wakes the process.
+    async fn end_stalled(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(delivery::CHECK_INTERVAL).await;
+            let sockets = self.undelivered.lock().replace(Vec::new());
+            for socket in sockets.iter().flatten().filter_map(Weak::upgrade) {
+                socket.check_delivery();
+                tokio::task::consume_budget().await;
+            }
+            if self
+                .undelivered
+                .lock()
+                .take_if(|it| it.is_empty())
+                .is_some()
+            {
+                return;
+            }
+        }
+    }
 }
 
 /// A connection whose descriptor can be taken away at once, whatever its user is waiting for.
 pub struct Socket {
     this: Weak<Self>,
-    /// Whether a task looks after the delivery of what was written.
-    is_watched: Mutex<bool>,
+    /// Whether it is in [`Sockets::undelivered`].
+    is_undelivered: Mutex<bool>,
     sockets: Arc<Sockets>,
     serial: u64,
     owner: Mutex<Owner>,
-    inward: Half<OwnedReadHalf>,
-    outward: Half<OwnedWriteHalf>,
+    /// `None` once it is closed.
+    stream: RwLock<Option<Stream>>,
+    reader: AtomicWaker,
+    writer: AtomicWaker,
+}
+
+struct Stream {
+    /// If there is one, Tokio watches only for room to write. It is dropped before `fd`.
+    watch: Option<Watch>,
+    fd: AsyncFd<TcpStream>,
+}
+
+impl Stream {
+    #[expect(
+        deprecated,
+        reason = "we own the descriptor, which is all that the unsafe successor asks"
+    )]
+    fn new(stream: TcpStream, poller: Option<&Poller>) -> io::Result<Self> {
+        // Where a poller cannot be had, Tokio does as well, at a higher cost.
+        let watch = poller.and_then(|it| it.watch(stream.as_raw_fd()).ok());
+        let interest = match watch {
+            Some(_) => Interest::WRITABLE,
+            None => Interest::READABLE | Interest::WRITABLE,
+        };
+        let fd = AsyncFd::try_with_interest(stream, interest);
+        match fd {
+            Ok(fd) => Ok(Self { watch, fd }),
+            Err(failure) => {
+                drop(watch);
+                Err(failure.into())
+            }
+        }
+    }
+
+    fn poll_read(&self, context: &mut Context, room: &mut [u8]) -> Poll<io::Result<usize>> {
+        let room_bytes = room.len();
+        if let Some(watch) = &self.watch {
+            return watch.poll_read(context, room_bytes, || self.fd.get_ref().read(room));
+        }
+        loop {
+            let mut readiness = ready!(self.fd.poll_read_ready(context))?;
+            if let Ok(outcome) = readiness.try_io(|fd| fd.get_ref().read(room)) {
+                // A short read has emptied the socket, which spares a second system call.
+                if matches!(outcome, Ok(bytes) if 0 < bytes && bytes < room_bytes) {
+                    readiness.clear_ready();
+                }
+                return Poll::Ready(outcome);
+            }
+        }
+    }
+
+    fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
+        // Unlike `writev`, these do not pass through the kernel's layer for files.
+        let socket = socket2::SockRef::from(self.fd.get_ref());
+        let send = |_: &_| match pieces {
+            [piece] => socket.send(piece),
+            _ => socket.send_vectored(pieces),
+        };
+        loop {
+            if let Ok(outcome) = ready!(self.fd.poll_write_ready(context))?.try_io(send) {
+                return Poll::Ready(outcome);
+            }
+        }
+    }
 }
 
 impl Socket {
@@ -164,65 +259,87 @@ impl Socket {
         }
     }
 
+    /// See [`Reader::watch_with`](crate::backend::Reader::watch_with). A failure closes the socket.
+    pub fn watch_with(&self, poller: Option<&Poller>) {
+        let mut stream = self.stream.write();
+        if let Some(Stream { watch, fd }) = stream.take() {
+            drop(watch);
+            *stream = Stream::new(fd.into_inner(), poller).ok();
+        }
+        drop(stream);
+        // Tokio has forgotten it. The reader is the caller.
+        self.writer.wake();
+    }
+
     pub fn poll_read(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.inward
-            .poll(context, |half, context| half.poll_read(context, buffer))
+        let room = buffer.initialize_unfilled();
+        let read = self.poll(&self.reader, context, |it, context| {
+            it.poll_read(context, room)
+        });
+        read.map_ok(|bytes| buffer.advance(bytes))
     }
 
     pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let written = self.outward.poll(context, |half, context| {
-            half.poll_write_vectored(context, pieces)
+        let written = self.poll(&self.writer, context, |it, context| {
+            it.poll_write(context, pieces)
         });
-        // This follows the write, so a watch that has just ended has missed none of its bytes.
-        let mut is_watched = self.is_watched.lock();
-        if !std::mem::replace(&mut *is_watched, true) {
-            tokio::spawn(Self::watch(self.this.clone()));
+        // This follows the write, so a check that has just ended has missed none of its bytes.
+        let mut is_undelivered = self.is_undelivered.lock();
+        if !std::mem::replace(&mut *is_undelivered, true) {
+            self.sockets.note_undelivered(self.this.clone());
         }
         written
     }
 
-    /// Ends the connection if it [stalls](Delivery::Stalled) before all that was written has
-    /// arrived. An idle connection is not watched, and so never wakes the process.
-    async fn watch(socket: Weak<Self>) {
-        loop {
-            tokio::time::sleep(delivery::CHECK_INTERVAL).await;
-            let Some(socket) = socket.upgrade() else {
-                return;
-            };
-            let mut is_watched = socket.is_watched.lock();
-            match socket.delivery() {
-                Delivery::UnderWay => {}
-                Delivery::Complete => {
-                    *is_watched = false;
-                    return;
-                }
-                Delivery::Stalled => return socket.abort(),
-            }
+    fn poll(
+        &self,
+        user: &AtomicWaker,
+        context: &mut Context,
+        call: impl FnOnce(&Stream, &mut Context) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let guard = self.stream.read();
+        let Some(stream) = guard.as_ref() else {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        };
+        let outcome = call(stream, context);
+        if outcome.is_pending() {
+            // Under the lock, so that `close` cannot come between the call and this.
+            user.register(context.waker());
         }
+        outcome
     }
 
-    fn delivery(&self) -> Delivery {
-        let outward = self.outward.stream.lock();
-        (outward.as_ref()).map_or(Delivery::Complete, |half| Delivery::of(half.as_ref()))
+    fn check_delivery(&self) {
+        let mut is_undelivered = self.is_undelivered.lock();
+        let delivery = (self.stream.read().as_ref()).map(|it| Delivery::of(it.fd.get_ref()));
+        match delivery {
+            Some(Delivery::UnderWay) => self.sockets.note_undelivered(self.this.clone()),
+            Some(Delivery::Complete) | None => *is_undelivered = false,
+            Some(Delivery::Stalled) => self.abort(),
+        }
     }
 
     /// Closes the connection, and has the kernel forget what it has not delivered.
     fn abort(&self) {
-        if let Some(half) = &*self.outward.stream.lock() {
-            let socket = socket2::SockRef::from(half.as_ref());
+        if let Some(stream) = &*self.stream.read() {
+            let socket = socket2::SockRef::from(stream.fd.get_ref());
             socket.set_linger(Some(Duration::ZERO)).ok();
         }
         self.close();
     }
 
     pub fn close(&self) {
-        self.inward.close();
-        self.outward.close();
+        self.end_writing();
+        self.stream.write().take();
+        self.reader.wake();
+        self.writer.wake();
     }
 
     /// Tells the peer that nothing more will be written.
     pub fn end_writing(&self) {
-        self.outward.close();
+        if let Some(stream) = &*self.stream.read() {
+            stream.fd.get_ref().shutdown(Shutdown::Write).ok();
+        }
     }
 }
 
@@ -232,43 +349,6 @@ impl Drop for Socket {
             .table
             .lock()
             .remove(self.owner.get_mut(), self.serial);
-    }
-}
-
-struct Half<Stream> {
-    /// `None` once it is closed.
-    stream: Mutex<Option<Stream>>,
-    user: AtomicWaker,
-}
-
-impl<Stream: Unpin> Half<Stream> {
-    fn new(stream: Stream) -> Self {
-        Self {
-            stream: Mutex::new(Some(stream)),
-            user: AtomicWaker::new(),
-        }
-    }
-
-    fn poll<T>(
-        &self,
-        context: &mut Context,
-        call: impl FnOnce(Pin<&mut Stream>, &mut Context) -> Poll<io::Result<T>>,
-    ) -> Poll<io::Result<T>> {
-        let mut guard = self.stream.lock();
-        let Some(stream) = guard.as_mut() else {
-            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
-        };
-        let outcome = call(Pin::new(stream), context);
-        if outcome.is_pending() {
-            // Under the lock, so that `close` cannot come between the call and this.
-            self.user.register(context.waker());
-        }
-        outcome
-    }
-
-    fn close(&self) {
-        self.stream.lock().take();
-        self.user.wake();
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     LinkKind,
-    backend::{Attempt, Connection, Reader, Writer},
+    backend::{Attempt, Connection, Poller, Reader, Writer},
 };
 use bulkhead_primitives::PublicKey;
 use bytes::{Buf, Bytes};
@@ -271,6 +271,10 @@ impl Reader for Inward {
     fn partial_bytes(&self) -> usize {
         let current = self.frames.current.as_ref();
         current.map_or(0, |(frame, _)| frame.len())
+    }
+
+    fn watch_with(&mut self, poller: Option<&Poller>) {
+        self.socket.watch_with(poller);
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {

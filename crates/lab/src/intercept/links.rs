@@ -3,7 +3,7 @@
 use super::{Direction, Identity, Interceptor, Message, Peer, Stream};
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Acceptor, Attempt, Connection, Network, Reader, Writer},
+    backend::{Acceptor, Attempt, Connection, Network, Poller, Reader, Writer},
 };
 use bulkhead_primitives::{PublicKey, SecretKey, work};
 use bytes::Bytes;
@@ -199,6 +199,10 @@ struct Inward {
 impl Reader for Inward {
     fn partial_bytes(&self) -> usize {
         self.reader.partial_bytes()
+    }
+
+    fn watch_with(&mut self, poller: Option<&Poller>) {
+        self.reader.watch_with(poller);
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {

@@ -8,7 +8,7 @@ use super::fault::Group;
 use crate::intercept::WrappedAcceptor;
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Acceptor, Attempt, Backends, Connection, Network, Reader, Writer},
+    backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Writer},
 };
 use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
 use bytes::Bytes;
@@ -209,6 +209,10 @@ struct Inward {
 impl Reader for Inward {
     fn partial_bytes(&self) -> usize {
         self.reader.partial_bytes()
+    }
+
+    fn watch_with(&mut self, poller: Option<&Poller>) {
+        self.reader.watch_with(poller);
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {

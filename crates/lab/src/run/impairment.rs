@@ -7,7 +7,7 @@ use super::{
 use crate::intercept::{Identity, Peer, WrappedAcceptor};
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Acceptor, Attempt, Backends, Connection, Network, Reader, Writer},
+    backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Writer},
 };
 use bulkhead_primitives::{PublicKey, SecretKey, Time};
 use bytes::Bytes;
@@ -317,6 +317,10 @@ struct Inward {
 impl Reader for Inward {
     fn partial_bytes(&self) -> usize {
         self.reader.partial_bytes()
+    }
+
+    fn watch_with(&mut self, poller: Option<&Poller>) {
+        self.reader.watch_with(poller);
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
