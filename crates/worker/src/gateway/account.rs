@@ -21,6 +21,8 @@ const FORGERY_BYTES: usize = 4 << 20;
 /// How much of one party's sheets may be waiting for their signatures to be checked, while the
 /// common room lasts.
 const UNCHECKED_BYTES: u32 = 8 << 20;
+/// How many replies may wait for another, to share its packet.
+const HELD_REPLIES_MAX: usize = 16;
 
 /// A token bucket, kept as the moment at which it will be full again.
 #[derive(Default)]
@@ -51,6 +53,8 @@ pub struct Account {
     pub allowance: TokenBucket,
     host: Host,
     outlets: Mutex<Vec<Outlet>>,
+    /// See [`Self::tell_with_next`].
+    held: Mutex<Vec<Bytes>>,
     unchecked: Arc<Semaphore>,
     /// The room for unchecked sheets that all parties share.
     common_room: Arc<Semaphore>,
@@ -87,6 +91,7 @@ impl Account {
             allowance: TokenBucket::default(),
             host,
             outlets: Mutex::default(),
+            held: Mutex::default(),
             unchecked,
             common_room,
             own_room: Arc::new(Semaphore::new(1)),
@@ -157,6 +162,30 @@ impl Account {
 
     /// Sends a reply on all of the party's links.
     pub fn tell(&self, reply: &Reply) {
+        self.hold(reply);
+        self.send_held(|link, frames| {
+            for frame in frames {
+                link.send(frame.clone());
+            }
+        });
+    }
+
+    /// The same, but written on this thread. It is for the small replies that each beat has many of.
+    pub fn tell_now(&self, reply: &Reply) {
+        self.hold(reply);
+        self.send_held(|link, frames| link.send_now(frames.iter().cloned()));
+    }
+
+    /// For a reply that is of no use until some sheet is answered. It shares that answer's packet.
+    pub fn tell_with_next(&self, reply: &Reply) {
+        if self.held.lock().len() < HELD_REPLIES_MAX {
+            self.hold(reply);
+        } else {
+            self.tell(reply);
+        }
+    }
+
+    fn hold(&self, reply: &Reply) {
         if let Reply::Refused { sheets, reason } = reply {
             self.charge(match reason {
                 Refusal::BadSignature => FORGERY_BYTES,
@@ -166,20 +195,24 @@ impl Account {
         }
         let frame = codec::encode(reply);
         self.charge(frame.len());
-        let Self {
-            deployment, party, ..
-        } = *self;
+        self.held.lock().push(frame);
+    }
+
+    fn send_held(&self, send: impl Fn(&Sender, &[Bytes])) {
+        let frames = std::mem::take(&mut *self.held.lock());
         for outlet in &*self.outlets.lock() {
             match outlet {
-                Outlet::Direct(link) => link.send(frame.clone()),
+                Outlet::Direct(link) => send(link, &frames),
                 Outlet::Sibling(link) => {
-                    link.send(codec::encode(&SiblingMessage::Relayed(Relayed {
-                        deployment,
-                        party,
-                        frame: frame.clone(),
-                    })))
+                    for frame in &frames {
+                        link.send(codec::encode(&SiblingMessage::Relayed(Relayed {
+                            deployment: self.deployment,
+                            party: self.party,
+                            frame: frame.clone(),
+                        })));
+                    }
                 }
-            };
+            }
         }
     }
 

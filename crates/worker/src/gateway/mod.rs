@@ -8,6 +8,7 @@
 mod account;
 mod bidder;
 mod delivery;
+mod door;
 mod listing;
 mod log;
 mod relay;
@@ -17,6 +18,7 @@ mod watches;
 
 pub use account::{Account, Room, TokenBucket};
 pub use delivery::Subscriber;
+pub use door::{Door, Submission, until_beat};
 pub use watches::INTERESTS_MAX;
 
 use crate::{
@@ -79,6 +81,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         selections: Mutex::default(),
     });
     let worker = &gateway.worker;
+    let _reading = worker.host.spawn(door::run(gateway.clone()));
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
     let _asking = worker.host.spawn(log::pass_on(gateway.clone()));
     let _dialling = worker.host.spawn(relay::dial_siblings(gateway.clone()));

@@ -9,15 +9,15 @@
 //! So the more siblings a worker has, the less often it writes to each, and its packets to all of
 //! them together stay few.
 
-use super::{Account, Gateway, Subscriber, account::Outlet, bidder::shard_of};
+use super::{
+    Account, Gateway, Subscriber,
+    account::Outlet,
+    bidder::{shard_of, weight_bytes},
+};
 use crate::wire::{Greeting, Relayed, SIBLING_LIMITS, SiblingMessage};
 use bulkhead_host::{Dial, Event, Events, Link, Sender, Task};
 use bulkhead_primitives::{DeploymentId, Instant, codec};
-use bulkhead_protocol::{
-    bidder::Request,
-    sheet::{Refusal, Sheet},
-    timing,
-};
+use bulkhead_protocol::{bidder::Request, sheet::Refusal, timing};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -227,12 +227,10 @@ fn serve(gateway: &Gateway, account: &Arc<Account>, request: Request) {
         gateway.worker.server(account.deployment, shard.index),
         request,
     ) {
-        (Some(server), Request::Submit(sheets)) => {
-            match account.try_room(sheets.iter().map(Sheet::weight_bytes).sum()) {
-                Some(room) => server.submit(account, shard.window, sheets, room),
-                None => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
-            }
-        }
+        (Some(_), Request::Submit(sheets)) => match account.try_room(weight_bytes(&sheets)) {
+            Some(room) => gateway.worker.let_in(account, shard, sheets, room),
+            None => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
+        },
         (None, Request::Submit(sheets)) => {
             gateway.worker.refuse(account, &sheets, Refusal::NotReady)
         }

@@ -1,27 +1,32 @@
 //! Driving one window's [`Intake`]: its journal, its timer, its events and its effects.
 //!
-//! The intake driver waits for nothing but its next event. Signatures are checked elsewhere, and
-//! while one group commit is being synced the next one fills, so the groups grow with the load. Far
-//! from the close, sheets also gather for an interval before they are checked (`checks`). Nothing
-//! else does: what the intake wants committed is committed at once.
+//! The intake driver waits for nothing but its next event. Sheets come from the door, a beat's worth
+//! at a time, and are taken from the `backlog` in batches. What the intake wants committed is committed
+//! at once, and while one group commit is being synced the next one fills. Sightings and receipts are
+//! written to their sockets by the driver itself. Ticks fall on beats, so they cost no wake-up, and a
+//! page of the book shares the sighting's packet.
 //!
 //! Under overload it finishes what it has begun. The peers' sightings have their share of its time
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 
 use crate::{
     Error,
-    gateway::{Account, Room},
+    gateway::{Account, Room, Submission, until_beat},
     shard::{
-        intake::checks::{Checked, Checks},
+        intake::backlog::Backlog,
         window::{Event, WindowTask},
     },
     view::FeedState,
     wire::Note,
     worker::Worker,
 };
-use bulkhead_host::{DiskError, FairQueue, Journal, Rng, Share, Spool, Spooled};
-use bulkhead_intake::{Commit, Effect, Estate, Intake, IntakeContext, Lane, Message, Start};
-use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed};
+use bulkhead_host::{
+    DiskError, FairQueue, Host, Journal, Rng, Share, Spool, Spooled, backend::Sleep,
+};
+use bulkhead_intake::{
+    Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, Lane, Message, Start,
+};
+use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, codec};
 use bulkhead_protocol::{
     admin::Word,
     appeal::{Answer, Appeal},
@@ -29,7 +34,7 @@ use bulkhead_protocol::{
     facts_appeal::{Facts, FactsAppeal},
     feed::Report,
     ledger::Entry,
-    sheet::{CheckedSheet, InspectedSheet, Refusal, SheetId},
+    sheet::{Refusal, SheetId},
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -38,15 +43,15 @@ use tokio::sync::{mpsc, oneshot};
 
 /// How many events are read before their effects are carried out.
 const EVENTS_AT_ONCE: usize = 64;
-/// Fewer than the intake lets one party have waiting for a verdict.
-const VERDICTS_AT_ONCE: usize = 1024;
+/// How long a tick waits for its beat's sheets.
+const TICK_SLACK: Duration = Duration::from_millis(5);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
 pub enum IntakeEvent {
-    Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
-    /// The driver's own, once it has had their signatures checked.
-    Checked(Checked),
+    Sheets(Vec<Submission>),
+    /// The driver's own: it is the turn of the backlog's next batch.
+    Batch,
     MySheets(Arc<Account>, Option<SheetId>, Room),
     Appeal(Arc<Account>, Box<Appeal>, Room),
     /// This worker's answer to a party's appeal.
@@ -77,7 +82,7 @@ pub enum IntakeEvent {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Sender {
     Own,
-    Checks,
+    Backlog,
     Peer(OperatorId, Lane),
     Bidder(Party, Lane),
 }
@@ -87,7 +92,7 @@ impl Sender {
         match self {
             Self::Own | Self::Peer(..) => Share::One,
             // It stands for all bidders, whom two peers that flood must not push aside.
-            Self::Checks => Share::Large,
+            Self::Backlog => Share::Large,
             Self::Bidder(..) => Share::Crowd,
         }
     }
@@ -96,14 +101,12 @@ impl Sender {
 impl IntakeEvent {
     fn sender(&self) -> Sender {
         match self {
-            Self::Sheets(account, ..) | Self::MySheets(account, ..) => {
-                Sender::Bidder(account.party, Lane::Sheets)
-            }
+            Self::MySheets(account, ..) => Sender::Bidder(account.party, Lane::Sheets),
             Self::Appeal(account, ..) | Self::FactsAppeal(account, ..) => {
                 Sender::Bidder(account.party, Lane::Appeals)
             }
             Self::Peer(operator, message, _) => Sender::Peer(*operator, message.lane()),
-            Self::Checked(_) => Sender::Checks,
+            Self::Batch => Sender::Backlog,
             _ => Sender::Own,
         }
     }
@@ -153,16 +156,34 @@ enum JournalState {
     Syncing(BoxFuture<'static, Result<(Journal, Commit), DiskError>>),
 }
 
+/// The next tick. It comes with the first batch once it is due, or else with the alarm.
+struct Tick {
+    due: Instant,
+    alarm: Sleep,
+}
+
+impl Tick {
+    fn next(host: &Host, pace: CommitInterval) -> Self {
+        let mut wait = until_beat(host.wall_clock(), pace.tick());
+        // The intake counts ticks to measure time, so a late one must not be followed closely.
+        if wait < pace.tick() / 2 {
+            wait += pace.tick();
+        }
+        Self {
+            due: host.now() + wait - TICK_SLACK,
+            alarm: host.sleep(wait + TICK_SLACK),
+        }
+    }
+}
+
 struct IntakeDriver {
     live: WindowTask,
     intake: Intake,
     view: Arc<FeedState>,
     random: Rng,
-    checks: Checks,
-    /// Everyone who may be owed a reply.
-    accounts: BTreeMap<Party, Arc<Account>>,
-    /// A checked batch waits for its turn. No other is taken meanwhile, so the checks wait too.
-    has_unread_batch: bool,
+    backlog: Backlog,
+    /// Whether an [`IntakeEvent::Batch`] waits for its turn.
+    is_batch_queued: bool,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -182,26 +203,35 @@ pub async fn run(
     let mut events = FairQueue::new(&worker.host, events, IntakeEvent::sender);
     events.set_shares(Sender::share);
     let mut journal_state = JournalState::Idle(journal);
-    let mut tick_period = driver.intake.pace().tick();
-    let mut tick = worker.host.sleep(tick_period);
+    let mut pace = driver.intake.pace();
+    let mut beat = worker.door.wish(pace.interval());
+    let mut tick = Tick::next(&worker.host, pace);
     loop {
-        let pace = driver.intake.pace();
-        driver.checks.set_interval(pace.interval());
-        if pace.tick() < tick_period {
-            tick_period = pace.tick();
-            tick = worker.host.sleep(tick_period);
-        }
         journal_state = match journal_state {
-            JournalState::Idle(journal) if driver.finished => return Ok(journal.destroy().await?),
+            JournalState::Idle(journal) if driver.finished && driver.backlog.is_empty() => {
+                driver.carry_out();
+                return Ok(journal.destroy().await?);
+            }
             JournalState::Idle(journal) => driver.commit(journal),
             syncing => syncing,
         };
         driver.carry_out();
+        let earlier_pace = std::mem::replace(&mut pace, driver.intake.pace());
+        if pace.interval() != beat.interval {
+            beat = worker.door.wish(pace.interval());
+        }
+        if pace.tick() < earlier_pace.tick() {
+            tick = Tick::next(&worker.host, pace);
+        }
         // Each batch makes work for the peers, and theirs for us. New sheets would only keep the ones
         // that we have from being sighted. Cheaters alone are too few to hold them back.
         let committee = worker.roster.committee();
         let is_waiting = |peer: &OperatorId| events.has_backlog(Sender::Peer(*peer, Lane::Sheets));
         let is_behind = committee.peers(worker.me).filter(is_waiting).count() > committee.faults();
+        if !is_behind && !driver.is_batch_queued && !driver.backlog.is_empty() {
+            driver.is_batch_queued = true;
+            events.push(IntakeEvent::Batch);
+        }
         let synced = async {
             match &mut journal_state {
                 JournalState::Syncing(syncing) => syncing.await,
@@ -216,25 +246,19 @@ pub async fn run(
                 journal_state = JournalState::Idle(journal);
                 driver.intake.committed(commit, &driver.view.ledger);
             }
-            () = &mut tick => {
-                tick_period = pace.tick();
-                tick = worker.host.sleep(tick_period);
+            () = &mut tick.alarm => {
+                tick = Tick::next(&worker.host, pace);
                 driver.look_at_ledger();
-                if driver.checks.has_backlog() {
-                    driver.intake.note_backlog();
-                }
-                driver.intake.tick(&driver.view.ledger);
-                let awaited_word = driver.intake.awaited_word(&driver.view.ledger);
-                *driver.live.mailbox.awaited_word.lock() = awaited_word;
-                driver.hand_over_sheets();
-            }
-            checked = driver.checks.next(), if !driver.has_unread_batch && !is_behind => {
-                driver.has_unread_batch = true;
-                events.push(IntakeEvent::Checked(checked));
+                driver.tick();
             }
             first = events.recv() => {
-                // A sheet may have been inspected against a later ledger than ours.
+                // The clock is read after the sheets were. Otherwise a process that has stood still
+                // would sight sheets that came after the close.
                 driver.look_at_ledger();
+                if matches!(first, IntakeEvent::Batch) && worker.host.now() >= tick.due {
+                    tick = Tick::next(&worker.host, pace);
+                    driver.tick();
+                }
                 driver.read(first);
                 for _ in 0..EVENTS_AT_ONCE {
                     let Some(event) = events.more() else { break };
@@ -275,9 +299,8 @@ impl IntakeDriver {
             intake,
             view,
             random: host.rng(),
-            checks: Checks::new(host),
-            accounts: BTreeMap::new(),
-            has_unread_batch: false,
+            backlog: Backlog::default(),
+            is_batch_queued: false,
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -296,38 +319,44 @@ impl IntakeDriver {
         }
     }
 
+    fn tick(&mut self) {
+        let now = self.live.server.worker.host.now();
+        if self.backlog.is_overdue(now, self.intake.pace().tick() / 2) {
+            self.intake.note_backlog();
+        }
+        self.intake.tick(&self.view.ledger);
+        *self.live.mailbox.awaited_word.lock() = self.intake.awaited_word(&self.view.ledger);
+        self.hand_over_sheets();
+    }
+
     fn read(&mut self, event: IntakeEvent) {
         let ledger = &self.view.ledger;
         match event {
-            IntakeEvent::Sheets(account, sheets, room) => {
-                let unchecked = self.intake.offer(sheets, ledger);
-                self.checks.queue(account.party, unchecked, room);
-                self.accounts.entry(account.party).or_insert(account);
+            IntakeEvent::Sheets(batch) => {
+                let now = self.live.server.worker.host.now();
+                for submission in batch {
+                    self.backlog.add(submission, now);
+                }
             }
-            IntakeEvent::Checked(checked) => {
-                self.has_unread_batch = false;
-                self.accept(checked.good, checked.forged);
+            IntakeEvent::Batch => {
+                self.is_batch_queued = false;
+                self.take_batch();
             }
             IntakeEvent::MySheets(account, after, _room) => self.send_own_sheets(&account, after),
             IntakeEvent::Appeal(account, appeal, _room) => {
                 self.intake.offer_appeal(*appeal, ledger);
-                self.accounts.entry(account.party).or_insert(account);
+                self.backlog.remember(account);
             }
             IntakeEvent::OwnAnswer(party, answer) => {
                 self.intake.take_own_answer(party, *answer, ledger);
             }
             IntakeEvent::FactsAppeal(account, appeal, _room) => {
                 self.intake.offer_facts_appeal(appeal);
-                self.accounts.entry(account.party).or_insert(account);
+                self.backlog.remember(account);
             }
             IntakeEvent::OwnFacts(facts) => self.intake.take_own_facts(*facts, ledger),
             IntakeEvent::Peer(from, message, _room) => {
-                let held = self.intake.sheets().len();
                 self.intake.receive(from, message, ledger, &mut self.random);
-                if self.intake.sheets().len() > held {
-                    let known = self.checks.take_known(|id| self.intake.has(id));
-                    self.intake.offer(known, ledger);
-                }
             }
             IntakeEvent::ReadEstate(mut estate, records, back) => {
                 if self.intake.is_rebuilding() {
@@ -376,17 +405,36 @@ impl IntakeDriver {
         }
     }
 
-    fn accept(&mut self, good: Vec<CheckedSheet>, forged: BTreeMap<Party, Vec<SheetId>>) {
-        self.live.server.worker.counters.lock().sheets_taken += good.len() as u64;
-        self.intake.accept(good, &self.view.ledger);
-        for (party, sheets) in forged {
-            self.tell(
-                party,
-                &Reply::Refused {
-                    sheets,
-                    reason: Refusal::BadSignature,
-                },
-            );
+    fn take_batch(&mut self) {
+        let worker = &self.live.server.worker;
+        let ledger = &self.view.ledger;
+        let mut inspected = Vec::new();
+        let mut refused = BTreeMap::<_, Vec<_>>::new();
+        for sheet in self.backlog.next_batch(worker.host.now()) {
+            let reason = match sheet.clone().inspect(ledger) {
+                Ok(sheet) => {
+                    inspected.push(sheet);
+                    continue;
+                }
+                // Its verdict will come from the archive.
+                Err(Refusal::Forgotten) => Refusal::NotReady,
+                Err(reason) => reason,
+            };
+            let id = sheet.id(worker.roster.genesis());
+            refused
+                .entry((sheet.header.party, reason))
+                .or_default()
+                .push(id);
+        }
+        for ((party, reason), sheets) in refused {
+            self.tell(party, &Reply::Refused { sheets, reason });
+        }
+        let taken = self
+            .intake
+            .take_beat(inspected, Vec::new(), ledger, &mut self.random);
+        worker.counters.lock().sheets_taken += taken.sheets as u64;
+        for forger in taken.forgers {
+            self.backlog.drop_sheets_of(forger);
         }
     }
 
@@ -409,21 +457,7 @@ impl IntakeDriver {
         JournalState::Idle(journal)
     }
 
-    /// A verdict needs no check of the sheet's signature, which would only hold up the clearing.
-    fn answer_backlog(&mut self) {
-        if !self.intake.has_verdicts() {
-            return;
-        }
-        let mut backlog = self.checks.take_known(|_| true).into_iter().peekable();
-        while backlog.peek().is_some() {
-            let sheets = backlog.by_ref().take(VERDICTS_AT_ONCE).collect();
-            self.intake.offer(sheets, &self.view.ledger);
-        }
-    }
-
     fn carry_out(&mut self) {
-        self.answer_backlog();
-        self.checks.start();
         let WindowTask {
             server,
             window,
@@ -440,10 +474,15 @@ impl IntakeDriver {
                 mailbox.handle(Event::Closed);
             }
         }
+        let mut notes = BTreeMap::<OperatorId, Vec<Bytes>>::new();
+        let mut replies = Vec::new();
         for effect in self.intake.effects() {
             match effect {
-                Effect::ToPeer(peer, message) => server.tell(peer, &Note::Intake(window, message)),
-                Effect::ToBidder(party, reply) => self.tell(party, &reply),
+                Effect::ToPeer(peer, message) => {
+                    let note = codec::encode(&Note::Intake(window, message));
+                    notes.entry(peer).or_default().push(note);
+                }
+                Effect::ToBidder(party, reply) => replies.push((party, reply)),
                 Effect::WantOwnGrant(appeal) => server.answer_appeal(server.worker.me, &appeal),
                 Effect::WantOwnFacts(appeal) => server.state_facts(server.worker.me, appeal),
                 Effect::ToLog(seal) => {
@@ -472,6 +511,12 @@ impl IntakeDriver {
                 }
             }
         }
+        for (peer, notes) in notes {
+            server.counterparts.send_now(peer, notes);
+        }
+        for (party, reply) in replies {
+            self.tell(party, &reply);
+        }
     }
 
     fn hand_over_sheets(&mut self) {
@@ -489,8 +534,8 @@ impl IntakeDriver {
         if let Reply::Refused { sheets, .. } = reply {
             self.live.server.worker.counters.lock().sheets_refused += sheets.len() as u64;
         }
-        if let Some(account) = self.accounts.get(&party) {
-            account.tell(reply);
+        if let Some(account) = self.backlog.account(party) {
+            account.tell_now(reply);
         }
     }
 }

@@ -1,0 +1,307 @@
+//! The *door*: one loop through which all sheets enter the worker, a batch at a time.
+//!
+//! A wake-up, a check, a flush and a signature each cost about as much for one sheet as for fifty. So
+//! the door hands sheets to the intake drivers only on the *beat*: at each multiple of the shortest
+//! interval that any driver asks for. Beats are on the wall clock, so all operators cut the same
+//! batches, and one sighting of each peer covers a whole batch. A wrong clock costs only that saving.
+//!
+//! A link that has brought a sheet is lent to the door by its task (`bidder`). What comes on it then
+//! waits in the kernel until the beat. The door gives the link back with the first request that is not
+//! small and quick, or that its party must wait for. So a conversation waits for one beat at most, and
+//! a flood takes no more than [`LINK_BYTES_A_BEAT`] of the door's time.
+//!
+//! There is no beat while a driver asks for none, as in the last second, or while only one party sends
+//! sheets, who may be waiting for each receipt. The door then wakes at the first packet.
+
+use super::{Account, Gateway, Room, bidder};
+use bulkhead_host::{LinkSet, Member, Receiver, Sender};
+use bulkhead_primitives::{DeploymentId, Instant, Party, Shard, Time};
+use bulkhead_protocol::sheet::Sheet;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, mem, sync::Arc, task::Poll, time::Duration};
+use tokio::sync::{Notify, oneshot};
+
+/// The least time from one batch to the next.
+const GATHERING: Duration = Duration::from_millis(4);
+/// A party is alone once no other has sent a sheet for so long.
+const ALONE_AFTER: Duration = Duration::from_secs(1);
+/// So many sheets that others have read do not wait for the beat, since they hold memory.
+const TRAY_SHEETS_MAX: usize = 192;
+/// Nor do sheets of this weight.
+const TRAY_BYTES_MAX: u64 = 256 << 10;
+const LINK_BYTES_A_BEAT: usize = 64 << 10;
+/// What a frame counts for in that, beyond its bytes.
+const FRAME_BYTES: usize = 256;
+/// After reading so much the door lets other tasks run. It takes about a millisecond.
+const SLICE_BYTES: usize = 128 << 10;
+
+/// Some sheets of one shard, from their own party.
+pub struct Submission {
+    pub account: Arc<Account>,
+    pub sheets: Vec<Sheet>,
+    pub room: Room,
+}
+
+/// What the rest of the worker sees of the loop.
+#[derive(Default)]
+pub struct Door {
+    tray: Mutex<Tray>,
+    /// Has the loop think again about when to read.
+    bell: Notify,
+}
+
+/// What waits for the next batch.
+#[derive(Default)]
+struct Tray {
+    links: Vec<(Receiver, Loan)>,
+    submissions: BTreeMap<Shard, Vec<Submission>>,
+    sheets: usize,
+    weight_bytes: u64,
+    /// Somebody waits for the room that the submissions hold.
+    is_wanted_empty: bool,
+    /// Whether the loop is waiting for something to come, and not for a beat.
+    is_watched: bool,
+    /// How many drivers ask for each interval.
+    intervals: BTreeMap<Duration, usize>,
+    latest_sender: Option<((DeploymentId, Party), Instant)>,
+    /// When some other party than that one last sent a sheet.
+    other_sent: Instant,
+}
+
+struct Loan {
+    account: Arc<Account>,
+    sender: Sender,
+    back: oneshot::Sender<(Receiver, Option<Bytes>)>,
+}
+
+/// A driver's wish for a beat, which lasts until it is dropped.
+pub struct BeatWish<'a> {
+    door: &'a Door,
+    pub interval: Duration,
+}
+
+/// A link ends with its task, even while the door has its receiver.
+struct CloseOnDrop<'a>(Option<&'a Sender>);
+
+/// How long it is to the next multiple of `interval`.
+pub fn until_beat(clock: Time, interval: Duration) -> Duration {
+    let past_micros = clock.since(Time::default()).as_micros() % interval.as_micros().max(1);
+    interval - Duration::from_micros(past_micros as u64)
+}
+
+impl Door {
+    pub fn wish(&self, interval: Duration) -> BeatWish<'_> {
+        *self.tray.lock().intervals.entry(interval).or_default() += 1;
+        self.bell.notify_one();
+        BeatWish {
+            door: self,
+            interval,
+        }
+    }
+
+    /// Adds sheets to the next batch.
+    pub(super) fn put(&self, shard: Shard, submission: Submission, now: Instant) {
+        let mut tray = self.tray.lock();
+        let sender = (submission.account.deployment, submission.account.party);
+        if let Some((previous, sent)) = tray.latest_sender.replace((sender, now))
+            && previous != sender
+        {
+            tray.other_sent = sent;
+        }
+        tray.sheets += submission.sheets.len();
+        tray.weight_bytes += bidder::weight_bytes(&submission.sheets);
+        tray.submissions.entry(shard).or_default().push(submission);
+        if tray.is_watched || tray.is_full() {
+            self.bell.notify_one();
+        }
+    }
+
+    /// Has the next batch leave without waiting for the beat.
+    pub(super) fn hurry(&self) {
+        let mut tray = self.tray.lock();
+        if !tray.submissions.is_empty() {
+            tray.is_wanted_empty = true;
+            self.bell.notify_one();
+        }
+    }
+
+    /// Has the door serve a link for as long as it can. Gives the receiver back, with the frame that the
+    /// door has read and not served, if any.
+    pub(super) async fn lend(
+        &self,
+        receiver: Receiver,
+        sender: &Sender,
+        account: &Arc<Account>,
+    ) -> Option<(Receiver, Option<Bytes>)> {
+        let (back, returned) = oneshot::channel();
+        let loan = Loan {
+            account: account.clone(),
+            sender: sender.clone(),
+            back,
+        };
+        {
+            let mut tray = self.tray.lock();
+            tray.links.push((receiver, loan));
+            if tray.is_watched {
+                self.bell.notify_one();
+            }
+        }
+        let mut closing = CloseOnDrop(Some(sender));
+        let returned = returned.await.ok();
+        closing.0.take();
+        returned
+    }
+}
+
+impl Tray {
+    fn is_full(&self) -> bool {
+        self.is_wanted_empty || self.sheets >= TRAY_SHEETS_MAX || self.weight_bytes >= TRAY_BYTES_MAX
+    }
+
+    fn is_empty(&self) -> bool {
+        self.links.is_empty() && self.submissions.is_empty()
+    }
+
+    /// `None` while there is no beat.
+    fn interval(&self, now: Instant) -> Option<Duration> {
+        let shortest = *self.intervals.keys().next()?;
+        let is_alone = now.since(self.other_sent) >= ALONE_AFTER;
+        (!is_alone && !shortest.is_zero()).then_some(shortest)
+    }
+}
+
+impl Drop for BeatWish<'_> {
+    fn drop(&mut self) {
+        self.door.tray.lock().intervals.retain(|interval, drivers| {
+            *drivers -= usize::from(*interval == self.interval);
+            *drivers > 0
+        });
+    }
+}
+
+impl Drop for CloseOnDrop<'_> {
+    fn drop(&mut self) {
+        if let Some(sender) = self.0 {
+            sender.close();
+        }
+    }
+}
+
+pub(super) async fn run(gateway: Arc<Gateway>) {
+    let worker = &gateway.worker;
+    let mut links = LinkSet::default();
+    loop {
+        until_batch_is_due(&gateway, &mut links).await;
+        let began = worker.host.now();
+        let lent = {
+            let mut tray = worker.door.tray.lock();
+            tray.is_watched = false;
+            mem::take(&mut tray.links)
+        };
+        for (receiver, loan) in lent {
+            links.insert(receiver, loan);
+        }
+        read_links(&gateway, &mut links).await;
+        if hand_over(&gateway) {
+            worker.host.yield_now().await;
+            if worker.door.tray.lock().interval(began).is_none() {
+                worker.host.sleep_until(began + GATHERING).await;
+            }
+        }
+    }
+}
+
+async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
+    let host = &gateway.worker.host;
+    let door = &gateway.worker.door;
+    // It only comes nearer, so a clock that is set back delays no batch.
+    let mut beat = Instant::NEVER;
+    loop {
+        let now = host.now();
+        let is_watched = {
+            let mut tray = door.tray.lock();
+            match tray.interval(now) {
+                Some(interval) => beat = beat.min(now + until_beat(host.wall_clock(), interval)),
+                None => tray.is_watched = true,
+            }
+            if tray.is_full() || (tray.is_watched && !tray.is_empty()) {
+                return;
+            }
+            tray.is_watched
+        };
+        tokio::select! {
+            biased;
+            () = host.sleep_until(beat) => return,
+            () = links.until_ready(), if is_watched => return,
+            () = door.bell.notified() => {}
+        }
+    }
+}
+
+async fn read_links(gateway: &Arc<Gateway>, links: &mut LinkSet<Loan>) {
+    let mut quick = bidder::QuickService::new(gateway);
+    let mut slice_bytes = 0;
+    for slot in links.take_ready() {
+        let Some(link) = links.get(slot) else {
+            continue;
+        };
+        let mut link_bytes = 0;
+        if let Poll::Ready(unserved) = read_link(link, &mut quick, &mut link_bytes)
+            && let Some((receiver, loan)) = links.remove(slot)
+        {
+            loan.back.send((receiver, unserved)).ok();
+        }
+        slice_bytes += link_bytes;
+        if slice_bytes >= SLICE_BYTES {
+            slice_bytes = 0;
+            gateway.worker.host.yield_now().await;
+        }
+    }
+}
+
+/// `Ready` if the link must go back to its task, with the frame that is left to serve.
+fn read_link(
+    link: &mut Member<Loan>,
+    quick: &mut bidder::QuickService,
+    bytes: &mut usize,
+) -> Poll<Option<Bytes>> {
+    let mut has_submitted = false;
+    while let Poll::Ready(frame) = link.try_recv() {
+        let Some(frame) = frame else {
+            return Poll::Ready(None);
+        };
+        *bytes += FRAME_BYTES + frame.len();
+        let Loan {
+            account, sender, ..
+        } = &link.item;
+        if *bytes > LINK_BYTES_A_BEAT || !quick.serve(account, sender, &frame, &mut has_submitted) {
+            return Poll::Ready(Some(frame));
+        }
+    }
+    // A long frame would otherwise get one socket's buffer further on each beat.
+    if link.partial_bytes() > 0 {
+        return Poll::Ready(None);
+    }
+    Poll::Pending
+}
+
+/// Says whether there were any sheets.
+fn hand_over(gateway: &Gateway) -> bool {
+    let worker = &gateway.worker;
+    let batches = {
+        let mut tray = worker.door.tray.lock();
+        tray.sheets = 0;
+        tray.weight_bytes = 0;
+        tray.is_wanted_empty = false;
+        mem::take(&mut tray.submissions)
+    };
+    let has_sheets = !batches.is_empty();
+    for (shard, batch) in batches {
+        match worker.server(shard.window.deployment, shard.index) {
+            Some(server) => server.submit(shard.window, batch),
+            None => worker.put_off(batch),
+        }
+    }
+    has_sheets
+}
