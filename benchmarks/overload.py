@@ -107,7 +107,7 @@ class Trial:
                 time.sleep(0.5)
                 results += history.read().count(b'"event":"published"')
         self.sleep_until(time.time() + 1)
-        return [round((end - start) / options.seconds, 1) for start, end in zip(before, after, strict=True)]
+        return [round((end - start) / options.seconds, 2) for start, end in zip(before, after, strict=True)]
 
     def stop(self) -> None:
         for process in self.processes:
