@@ -11,6 +11,9 @@ use bulkhead_primitives::PublicKey;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
+/// A link's memory is counted in whole units of this, so that its small frames take no common lock.
+const GRAIN_BYTES: usize = 4 << 10;
+
 /// Clones share it.
 #[derive(Clone)]
 pub struct LinkBudget(Arc<Mutex<State>>);
@@ -33,17 +36,17 @@ struct Account {
     links: Vec<Sender>,
 }
 
-/// One party's account. Once the party has lost its links, it counts nothing more.
-#[derive(Clone)]
+/// One link's part in its party's account. Once the party has lost its links, it counts nothing more.
 pub(crate) struct Share {
     budget: LinkBudget,
     number: u64,
+    link_bytes: Mutex<usize>,
 }
 
 /// Memory that counts against a party, until this is dropped.
 #[derive(Default)]
 pub struct Charge {
-    share: Option<Share>,
+    share: Option<Arc<Share>>,
     bytes: usize,
 }
 
@@ -74,6 +77,7 @@ impl LinkBudget {
         Share {
             budget: self.clone(),
             number,
+            link_bytes: Mutex::default(),
         }
     }
 }
@@ -120,7 +124,7 @@ impl State {
 }
 
 impl Share {
-    pub fn charge(&self) -> Charge {
+    pub fn charge(self: &Arc<Self>) -> Charge {
         Charge {
             share: Some(self.clone()),
             bytes: 0,
@@ -132,11 +136,19 @@ impl Share {
         if old_bytes == new_bytes {
             return;
         }
+        let mut link_bytes = self.link_bytes.lock();
+        let counted_bytes = *link_bytes / GRAIN_BYTES * GRAIN_BYTES;
+        *link_bytes = *link_bytes - old_bytes + new_bytes;
+        let due_bytes = *link_bytes / GRAIN_BYTES * GRAIN_BYTES;
+        if counted_bytes == due_bytes {
+            return;
+        }
         let ended = self
             .budget
             .0
             .lock()
-            .change(self.number, old_bytes, new_bytes);
+            .change(self.number, counted_bytes, due_bytes);
+        drop(link_bytes);
         for link in ended {
             tracing::info!(
                 path = "link-over-budget",

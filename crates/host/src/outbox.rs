@@ -37,7 +37,7 @@ struct Outbox {
     /// Apart from `drained`, or every write would wake those who only wait for the link's end.
     ended: Notify,
     /// Set once the link counts against a budget.
-    share: OnceLock<Share>,
+    share: OnceLock<Arc<Share>>,
     /// The link's place in a [`LinkSet`](crate::LinkSet), if it has one.
     at_close: AtomicWaker,
 }
@@ -193,7 +193,7 @@ impl Sender {
     }
 
     pub(crate) fn set_share(&self, share: Share) {
-        self.0.share.set(share).ok();
+        self.0.share.set(Arc::new(share)).ok();
     }
 
     /// For the task that writes, when it ends.

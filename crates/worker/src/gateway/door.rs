@@ -156,7 +156,9 @@ impl Door {
 
 impl Tray {
     fn is_full(&self) -> bool {
-        self.is_wanted_empty || self.sheets >= TRAY_SHEETS_MAX || self.weight_bytes >= TRAY_BYTES_MAX
+        self.is_wanted_empty
+            || self.sheets >= TRAY_SHEETS_MAX
+            || self.weight_bytes >= TRAY_BYTES_MAX
     }
 
     fn is_empty(&self) -> bool {

@@ -389,9 +389,8 @@ impl IntakeDriver {
         if self.intake.is_recovering() {
             return;
         }
-        let sheets = self.intake.sheets();
-        account.charge(SHEET_SEARCH_BYTES * sheets.len());
-        let own = sheets.iter().filter(|sheet| sheet.party() == account.party);
+        let own = self.intake.sheets_of(account.party);
+        account.charge(SHEET_SEARCH_BYTES * own.len());
         match crate::shard::records::record::page_of(own, after) {
             Ok((sheets, is_last)) => account.tell(&Reply::MySheets {
                 shard: self.live.server.shard(self.live.window),
@@ -475,12 +474,19 @@ impl IntakeDriver {
             }
         }
         let mut notes = BTreeMap::<OperatorId, Vec<Bytes>>::new();
+        let mut latest: Option<(Note, Bytes)> = None;
         let mut replies = Vec::new();
         for effect in self.intake.effects() {
             match effect {
                 Effect::ToPeer(peer, message) => {
-                    let note = codec::encode(&Note::Intake(window, message));
-                    notes.entry(peer).or_default().push(note);
+                    // Most notes go to one peer after another.
+                    let note = Note::Intake(window, message);
+                    latest.take_if(|(previous, _)| *previous != note);
+                    let (_, frame) = latest.get_or_insert_with(|| {
+                        let frame = codec::encode(&note);
+                        (note, frame)
+                    });
+                    notes.entry(peer).or_default().push(frame.clone());
                 }
                 Effect::ToBidder(party, reply) => replies.push((party, reply)),
                 Effect::WantOwnGrant(appeal) => server.answer_appeal(server.worker.me, &appeal),
