@@ -88,6 +88,11 @@ impl Epolls {
             } else {
                 Interest::WRITABLE
             };
+            // The kernel does not announce an event again that has not been fetched.
+            if is_set {
+                let earlier = &mut Events::with_capacity(1);
+                alarm.epoll.get_mut().poll(earlier, Some(Duration::ZERO))?;
+            }
             let registry = alarm.epoll.get_ref().registry();
             registry.reregister(&mut SourceFd(&self.sockets_fd), Token(0), interest)?;
             alarm.is_set = is_set;
