@@ -5,7 +5,7 @@
 import { call, callWhenIdle, stringify } from "./api.js";
 import { announce } from "./failures.js";
 import { captionOf, inWords, read, write } from "./fields.js";
-import { fill, make } from "./parts.js";
+import { fill, make, names } from "./parts.js";
 import { ask } from "./questions.js";
 
 export class Following {
@@ -53,9 +53,12 @@ export class Following {
       "The operators see what you follow.";
     const labels = fields.map(({ name, schema, box }) => make("label", captionOf(name, schema), box));
     if (!(await ask("Follow only some auctions", [advice, make("div.fields", labels)], "Follow these"))) return;
+    // The board shows a party by the name that we have for it.
+    const parties = new Map([...names].map(([party, called]) => [called, party]));
     const entries = fields.map(({ name, schema, box }) => {
       const lines = box.value.split("\n").map((line) => line.trim());
-      return [name, lines.filter(Boolean).map((line) => read(line, schema))];
+      const valueOf = (/** @type {string} */ line) => (schema.format === "party" && parties.get(line)) || read(line, schema);
+      return [name, lines.filter(Boolean).map(valueOf)];
     });
     const body = stringify(Object.fromEntries(entries.filter(([, values]) => values.length > 0)));
     await callWhenIdle("following", { method: "PUT", body }).catch((/** @type {Problem} */ { error }) =>
