@@ -34,9 +34,8 @@ impl Intake {
             return;
         };
         let mut lists: BTreeMap<Party, Vec<SheetId>> = BTreeMap::new();
-        for (&party, admission) in deployment.admissions() {
-            let is_new = admission.until_round.is_some()
-                && !self.party_seals.unlogged.contains_key(&party)
+        for party in deployment.admissions().revoked() {
+            let is_new = !self.party_seals.unlogged.contains_key(&party)
                 && ledger.wants_party_seals(shard, party);
             if is_new {
                 lists.insert(party, Vec::new());

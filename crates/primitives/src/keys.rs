@@ -180,7 +180,9 @@ pub fn verify_together(claims: &[SignatureToCheck], random: &mut impl CryptoRng)
         if batch_shows_all_hold(claims, random) {
             return;
         }
-        let runs = claims.chunks(SEARCH_RUN).zip(verdicts.chunks_mut(SEARCH_RUN));
+        let runs = claims
+            .chunks(SEARCH_RUN)
+            .zip(verdicts.chunks_mut(SEARCH_RUN));
         for (run, verdicts) in runs {
             if run.len() < claims.len() && batch_shows_all_hold(run, random) {
                 continue;
@@ -375,7 +377,14 @@ mod tests {
     #[test]
     fn a_batch_picks_out_the_one_bad_signature() {
         let key = SecretKey::from_seed(&[1; 32]);
-        for (size, bad) in [(1, 0), (5, 4), (20, 7), (20, usize::MAX), (100, 40), (97, 96)] {
+        for (size, bad) in [
+            (1, 0),
+            (5, 4),
+            (20, 7),
+            (20, usize::MAX),
+            (100, 40),
+            (97, 96),
+        ] {
             let claim = |index| {
                 let digest = Digest::of("message", &index);
                 (

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 
 /// The largest encoded motion. Split long lists of bidders or auctions over several.
 pub const MOTION_BYTES_MAX: usize = 1_000_000;
+/// So many admissions fit that, whatever their quotas.
+pub const BIDDERS_IN_A_MOTION: usize = 10_000;
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

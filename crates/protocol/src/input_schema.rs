@@ -110,22 +110,29 @@ impl InputSchema {
     /// The most bids that one input could have in one auction, among parties with so many slots
     /// each.
     pub fn largest_auction(&self, parties: &[(Party, u16)]) -> u64 {
+        let alone = |&(party, slots): &(Party, u16)| (party.role, slots, 1);
+        self.largest_auction_among(&Vec::from_iter(parties.iter().map(alone)))
+    }
+
+    /// The same, from a role, a number of slots, and how many parties have those.
+    pub(crate) fn largest_auction_among(&self, classes: &[(u8, u16, u64)]) -> u64 {
         let mut largest = 0;
         for input in &self.inputs {
             let mut bids = 0;
             for sender in &input.senders {
-                let slots = parties
-                    .iter()
-                    .map(|&(party, slots)| (party, u64::from(slots.min(input.slots))));
+                let usable = |slots: u16| u64::from(slots.min(input.slots));
                 bids += match *sender {
-                    SenderRole::Role(role) => slots
-                        .filter(|(party, _)| party.role == role)
-                        .map(|(_, slots)| slots)
+                    SenderRole::Role(role) => classes
+                        .iter()
+                        .filter(|(of, ..)| *of == role)
+                        .map(|&(_, slots, count)| usable(slots) * count)
                         .sum(),
                     // One party, and for a parameter it may be any.
-                    SenderRole::Parameter(_) | SenderRole::Only(_) => {
-                        slots.map(|(_, slots)| slots).max().unwrap_or(0)
-                    }
+                    SenderRole::Parameter(_) | SenderRole::Only(_) => classes
+                        .iter()
+                        .map(|&(_, slots, _)| usable(slots))
+                        .max()
+                        .unwrap_or(0),
                 };
             }
             largest = largest.max(bids);
@@ -158,7 +165,7 @@ pub enum SenderRole {
 }
 
 impl SenderRole {
-    fn includes(self, party: Party, parameters: &[u64]) -> bool {
+    pub(crate) fn includes(self, party: Party, parameters: &[u64]) -> bool {
         match self {
             Self::Only(only) => party == only,
             Self::Role(role) => party.role == role,

@@ -24,7 +24,7 @@ pub const WITHDRAWAL_SHEETS_MAX: u64 = 32;
 ///
 /// Sheets that only withdraw come on top, so that a party at its quota can still take back all that it
 /// has sent. They may have as many bids and postings again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Quota {
     /// For the auctions of any one shard. An amendment counts as one more.
     pub bids: u64,

@@ -73,8 +73,11 @@ enum Action {
         /// The name under which the program is deployed
         deployment: String,
         /// As in carrier-3=9f86d081...
-        #[arg(required = true, value_name = "PARTY=KEY")]
+        #[arg(required_unless_present = "file", value_name = "PARTY=KEY")]
         bidders: Vec<String>,
+        /// A CSV file with the columns party and key. If the command is cut short, run it again
+        #[arg(long, value_name = "FILE", conflicts_with = "bidders")]
+        file: Option<PathBuf>,
         #[command(flatten)]
         quota: limits::QuotaOptions,
     },
@@ -271,9 +274,12 @@ impl AdminSession {
             Action::Admit {
                 deployment,
                 bidders,
+                file,
                 quota,
             } => {
-                let done = self.admit(&deployment, &bidders, quota).await?;
+                let done = self
+                    .admit(&deployment, &bidders, file.as_deref(), quota)
+                    .await?;
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }

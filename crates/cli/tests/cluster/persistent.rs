@@ -123,6 +123,22 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
             .fails()
             .contains("admitted already")
     );
+
+    let key = bulkhead("keygen --out {}", &[&dir.join("k7")]).succeeds();
+    let file = dir.join("new parties.csv");
+    let admit_all = |more: &str| {
+        let rows = format!("\u{feff}Key,Party\r\n{},Carrier-7\r\n{more}", key.trim());
+        fs::write(&file, rows).unwrap();
+        bulkhead(
+            "admin --cluster {} admit lane --file {}",
+            &[&cluster, &file],
+        )
+    };
+    let said = admit_all("9f86,carrier-8").fails();
+    assert!(said.contains("line 3") && said.contains("`key`"), "{said}");
+    for _ in 0..2 {
+        assert!(admit_all("").succeeds().contains("admitted 1"));
+    }
 }
 
 #[test]

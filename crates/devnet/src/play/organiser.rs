@@ -6,7 +6,7 @@ use bulkhead_client::Client;
 use bulkhead_language::interface::SLOTS_MAX;
 use bulkhead_primitives::{DeploymentId, Party, SecretKey, Window};
 use bulkhead_protocol::{
-    admin::{Status, WorkerStatus},
+    admin::{BIDDERS_IN_A_MOTION, Status, WorkerStatus},
     limits::{Capacity, Quota},
     motion::{Bidder, Change, Schedule},
 };
@@ -14,7 +14,6 @@ use bulkhead_workload::Listing;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{sync::Arc, time::Duration};
 
-const BIDDERS_IN_A_MOTION: usize = 10_000;
 const ROUNDS_LISTED_AT_ONCE: usize = 8;
 /// From setting the clock to the first window's opening, besides the time that a motion takes.
 const LEAD: Duration = Duration::from_millis(300);

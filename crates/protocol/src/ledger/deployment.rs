@@ -1,8 +1,8 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
 use super::{
-    Admission, LISTED_TOO_FAR_AHEAD, Rejection, UNUSABLE_NETWORK, postings::Postings, require,
-    require_now, state_keys::StateKeys,
+    Admission, LISTED_TOO_FAR_AHEAD, Members, Rejection, UNUSABLE_NETWORK, postings::Postings,
+    require, require_now, state_keys::StateKeys,
 };
 use crate::{
     circuits::{Circuits, CircuitsSerial},
@@ -50,8 +50,7 @@ pub struct Deployment {
     /// For each round that was open when the capacity became too small for its quotas, the last
     /// one that they fitted. Each round that was in the backlog then counts as too large.
     pub(super) former_capacities: BTreeMap<u64, Capacity>,
-    pub(super) admissions: Arc<BTreeMap<Party, Admission>>,
-    pub(super) parties: Arc<BTreeMap<[u8; 32], Party>>,
+    pub(super) admissions: Members,
     pub(super) listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     /// For each round, the first auction of each group, by the group's key.
     groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
@@ -99,12 +98,11 @@ impl Deployment {
             former_capacities: BTreeMap::new(),
             circuits: program.first_circuits,
             auction_bids_max: program.max_auction_bids.unwrap_or(u64::MAX),
+            admissions: Members::new(&program),
             program,
             schedule,
             serials: Serials::default(),
             moves: Moves::default(),
-            admissions: Arc::default(),
-            parties: Arc::default(),
             listings: BTreeMap::new(),
             groups: BTreeMap::new(),
             postings: Postings::default(),
@@ -141,7 +139,7 @@ impl Deployment {
             && is_ours(self.first_open)
             && self.first_remembered <= self.first_open
             && horizon.contains(&self.first_future_round)
-            && self.admissions.values().all(Admission::has_a_quota)
+            && self.admissions.iter().all(|(_, it)| it.has_a_quota())
             && self.state_keys.is_possible()
             && self.are_postings_possible()
     }
@@ -270,16 +268,16 @@ impl Deployment {
     }
 
     pub fn admission(&self, party: Party) -> Option<&Admission> {
-        self.admissions.get(&party)
+        self.admissions.get(party)
     }
 
     /// Every party that has ever been admitted, with the key that it has for good.
-    pub fn admissions(&self) -> &BTreeMap<Party, Admission> {
+    pub fn admissions(&self) -> &Members {
         &self.admissions
     }
 
     pub fn party_with_key(&self, key: &PublicKey) -> Option<Party> {
-        self.parties.get(&key.to_bytes()).copied()
+        self.admissions.with_key(key)
     }
 
     /// Each auction's parameters. The list only grows, and not while the round has a seal.
@@ -358,9 +356,9 @@ impl Deployment {
     }
 
     pub(super) fn revoke(&mut self, party: Party) {
-        if let Some(admission) = Arc::make_mut(&mut self.admissions).get_mut(&party) {
+        self.admissions.amend(party, |admission| {
             admission.until_round.get_or_insert(self.first_future_round);
-        }
+        });
     }
 
     pub(super) fn allows_listing(

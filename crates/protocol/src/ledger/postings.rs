@@ -140,9 +140,10 @@ impl Deployment {
     /// How many pages an honest vote on this shard can name.
     pub fn postings_pages_max(&self, shard: Shard) -> u64 {
         let mut postings: u64 = 0;
-        for (party, quota) in self.posters(shard.window.round) {
-            if self.program.intake_shard(party).index() == shard.index {
-                postings = postings.saturating_add(references_max(quota).saturating_add(1));
+        for ((kind, quota), count) in self.posters(shard.window.round) {
+            if kind.intake_shard == shard.index {
+                let each = references_max(quota.postings).saturating_add(1);
+                postings = postings.saturating_add(each.saturating_mul(count));
             }
         }
         PostingsPage::count_max(postings, self.program.form.parameters)

@@ -7,23 +7,24 @@
 #[cfg(test)]
 mod tests;
 
-use super::{Deployment, LISTED_TOO_FAR_AHEAD, Rejection, require, require_now};
+use super::{
+    Deployment, LISTED_TOO_FAR_AHEAD, Rejection,
+    members::{Census, quota_in},
+    require, require_now,
+};
 use crate::{
     limits::{Capacity, QUOTAS_MAX, Quota},
     motion::Bidder,
 };
 use bulkhead_primitives::{Party, PublicKey, Window};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     pub key: PublicKey,
     /// The quota of the rounds from each of these on, in order. There is at least one.
-    quotas: Vec<(u64, Quota)>,
+    pub(super) quotas: Vec<(u64, Quota)>,
     /// The earliest window that was not yet agreed when the party was admitted.
     pub since: Window,
     /// Set once the party is revoked: the first round in which its sheets are invalid.
@@ -34,13 +35,7 @@ impl Admission {
     /// `None` in a round in which the party may not bid. Final for any round that is not in the
     /// future.
     pub fn quota(&self, round: u64) -> Option<Quota> {
-        if self.until_round.is_some_and(|until| round >= until) {
-            return None;
-        }
-        self.quotas
-            .iter()
-            .rfind(|(from, _)| *from <= round)
-            .map(|(_, quota)| *quota)
+        quota_in(&self.quotas, self.until_round, round)
     }
 
     pub(super) fn has_a_quota(&self) -> bool {
@@ -149,17 +144,16 @@ impl Deployment {
         let program = &self.program;
         let form = &program.form;
         let clearing_shards = u64::from(program.clearing_shards());
-        let mut quotas = self.quotas(round);
-        quotas.extend(changes.iter().copied());
+        let changes = BTreeMap::from_iter(changes.iter().copied());
+        let census = self.admissions.census(round, &changes);
 
-        // A sum that wrapped round could pass for one that fits the capacity.
         let mut intakes = vec![Intake::default(); program.shards.into()];
-        for (&party, quota) in &quotas {
-            let intake = &mut intakes[usize::from(program.intake_shard(party).index())];
-            intake.sheets = intake.sheets.saturating_add(quota.all_sheets());
-            intake.bids = intake.bids.saturating_add(quota.bids);
-            if form.may_post(party) {
-                intake.postings = intake.postings.saturating_add(quota.postings);
+        for (&(kind, quota), &count) in &census {
+            let intake = &mut intakes[usize::from(kind.intake_shard)];
+            add(&mut intake.sheets, quota.all_sheets(), count);
+            add(&mut intake.bids, quota.bids, count);
+            if kind.may_post {
+                add(&mut intake.postings, quota.postings, count);
             }
         }
         let fullest = |part: fn(&Intake) -> u64| intakes.iter().map(part).fold(0, u64::max);
@@ -177,18 +171,18 @@ impl Deployment {
 
         let mut sender_entries: u64 = 0;
         let mut slots = Vec::new();
-        for (&party, quota) in &quotas {
+        for (&(kind, quota), &count) in &census {
             // An auction pays for the few parties that it names. An output can go to those who bid
             // in any earlier stage.
-            if form.is_open_to(party.role) {
+            if form.is_open_to(kind.role) {
                 let in_all_stages = quota.bids.saturating_mul(form.stages.into());
-                sender_entries = sender_entries.saturating_add(auctions.min(in_all_stages));
+                add(&mut sender_entries, auctions.min(in_all_stages), count);
             }
-            slots.push((party, quota.slots));
+            slots.push((kind.role, quota.slots, count));
         }
         let largest_auction = match form.group_key {
             Some(_) => bids.max(auctions).saturating_mul(QUOTAS_MAX),
-            None => form.largest_auction(&slots),
+            None => form.largest_auction_among(&slots),
         };
         Load {
             bids,
@@ -198,23 +192,25 @@ impl Deployment {
             postings,
             largest_auction,
             auctions,
-            state_keys: self.state_keys_promised(&quotas),
+            state_keys: self.state_keys_promised(round, &changes),
             sender_entries,
         }
     }
 
     /// What the quotas of postings of a round add up to.
     pub fn postings_quota(&self, round: u64) -> u64 {
-        let posters = self.posters(round);
-        posters.fold(0, |sum, (_, postings)| sum.saturating_add(postings))
+        let mut postings = 0;
+        for ((_, quota), count) in self.posters(round) {
+            add(&mut postings, quota.postings, count);
+        }
+        postings
     }
 
-    /// Each party that may post in a round, with its quota of postings.
-    pub(super) fn posters(&self, round: u64) -> impl Iterator<Item = (Party, u64)> {
-        let admissions = self.admissions.iter();
-        admissions
-            .filter(|(party, _)| self.program.form.may_post(**party))
-            .filter_map(move |(party, it)| Some((*party, it.quota(round)?.postings)))
+    /// Of the parties that may post in a round.
+    pub(super) fn posters(&self, round: u64) -> Census {
+        let mut census = self.admissions.census(round, &BTreeMap::new());
+        census.retain(|(kind, _), _| kind.may_post);
+        census
     }
 
     /// Whether a round's quotas would fit a capacity, with `changes` added to them or in their
@@ -316,14 +312,13 @@ impl Deployment {
         let first_round = last_full.map_or(0, |round| round + 1);
         let since = self.first_open();
         for Bidder { party, key, quota } in bidders.iter().cloned() {
-            Arc::make_mut(&mut self.parties).insert(key.to_bytes(), party);
             let admission = Admission {
                 key,
                 quotas: vec![(first_round, quota)],
                 since,
                 until_round: None,
             };
-            Arc::make_mut(&mut self.admissions).insert(party, admission);
+            self.admissions.insert(party, admission);
         }
     }
 
@@ -380,12 +375,17 @@ impl Deployment {
         }
         let round = self.first_future_round();
         for (party, quota) in quotas {
-            if let Some(admission) = Arc::make_mut(&mut self.admissions).get_mut(party) {
+            self.admissions.amend(*party, |admission| {
                 admission.quotas.retain(|(from, _)| *from < round);
                 admission.quotas.push((round, *quota));
-            }
+            });
         }
     }
+}
+
+/// A sum that wrapped round could pass for one that fits the capacity.
+fn add(sum: &mut u64, each: u64, count: u64) {
+    *sum = sum.saturating_add(each.saturating_mul(count));
 }
 
 fn quotas_of(bidders: &[Bidder]) -> Vec<(Party, Quota)> {

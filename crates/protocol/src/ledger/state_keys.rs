@@ -42,16 +42,26 @@ impl Deployment {
             .collect()
     }
 
-    /// The keys that are listed, and those that parties with these quotas may yet post.
-    pub(super) fn state_keys_promised(&self, quotas: &BTreeMap<Party, Quota>) -> u64 {
-        let mut keys = self.state_keys.listed.len() as u64;
+    /// The keys that are listed, and those that parties may yet post under a round's quotas with
+    /// these changes.
+    pub(super) fn state_keys_promised(&self, round: u64, changes: &BTreeMap<Party, Quota>) -> u64 {
+        let listed = self.state_keys.listed.len() as u64;
         if self.program.form.state_key.is_none() {
-            return keys;
+            return listed;
         }
-        for (&party, &quota) in quotas {
-            keys = keys.saturating_add(self.state_keys_left(party, Some(quota)));
+        let allowance = |quota: Quota| quota.postings.saturating_mul(STATE_KEYS_A_POSTING);
+        let mut keys = u128::from(listed);
+        for ((kind, quota), count) in self.admissions.census(round, changes) {
+            if kind.may_post {
+                keys += u128::from(allowance(quota)) * u128::from(count);
+            }
         }
-        keys
+        for (party, &posted) in &self.state_keys.posted {
+            let quota = changes.get(party).copied();
+            let quota = quota.or_else(|| self.admission(*party)?.quota(round));
+            keys = keys.saturating_sub(posted.min(quota.map_or(0, allowance)).into());
+        }
+        keys.try_into().unwrap_or(u64::MAX)
     }
 
     fn state_keys_left(&self, party: Party, quota: Option<Quota>) -> u64 {
@@ -68,8 +78,7 @@ impl Deployment {
         if self.program.form.state_key.is_none() || self.capacity.auctions == u64::MAX {
             return u64::MAX;
         }
-        let quotas = self.quotas(self.first_future_round());
-        let promised = self.state_keys_promised(&quotas);
+        let promised = self.state_keys_promised(self.first_future_round(), &BTreeMap::new());
         self.capacity.auctions.saturating_sub(promised)
     }
 

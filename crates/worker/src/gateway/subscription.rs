@@ -67,10 +67,10 @@ fn is_revoked(view: &FeedState, account: &Account) -> bool {
 
 /// Tells the bidders that have been revoked between two views.
 fn announce_revocations(gateway: &Gateway, before: &FeedState, now: &FeedState) {
-    // Views share their admissions until one changes, which spares a look at every account.
+    // This spares a look at every account.
     let is_unchanged = |new: &Deployment| {
         let old = before.ledger.deployment(new.id);
-        old.is_some_and(|old| std::ptr::eq(old.admissions(), new.admissions()))
+        old.is_some_and(|old| old.admissions().revoked().len() == new.admissions().revoked().len())
     };
     if now.ledger.deployments().iter().all(is_unchanged) {
         return;

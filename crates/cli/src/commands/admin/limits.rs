@@ -4,20 +4,22 @@ use super::{AdminSession, party, time::Windows};
 use crate::{
     access,
     deployment::{Compilation, check_disk},
+    tables,
 };
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_deployment::{disk, sizing};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{OperatorId, Party, PublicKey};
 use bulkhead_protocol::{
-    admin::{Request, Status},
+    admin::{BIDDERS_IN_A_MOTION, Request, Status},
     ledger::Deployment,
     limits::{Capacity, Quota},
-    motion::{Bidder, Change},
+    motion::{Bidder, Change, Motion},
     operator::Policy,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::Path,
     time::Duration,
 };
 
@@ -50,6 +52,8 @@ impl QuotaOptions {
         }
     }
 }
+
+type Quotas = Vec<(Party, Quota)>;
 
 /// The motions that admit some parties.
 struct Plan {
@@ -94,28 +98,25 @@ impl AdminSession {
         &self,
         name: &str,
         bidders: &[String],
+        file: Option<&Path>,
         options: QuotaOptions,
     ) -> Result<String> {
         let (deployment, interface) = self.find(name).await?;
-        let keys = bidders
-            .iter()
-            .map(|text| read_bidder(&interface, text))
-            .collect::<Result<Vec<_>>>()?;
+        let keys = match file {
+            Some(file) => tables::read_parties(file, &interface)?,
+            None => bidders
+                .iter()
+                .map(|text| read_bidder(&interface, text))
+                .collect::<Result<_>>()?,
+        };
+        ensure!(!keys.is_empty(), "the file names no party");
         let parties: Vec<_> = keys.iter().map(|(party, _)| *party).collect();
-        let Plan { lowered, newcomers } = plan(&deployment, &parties, options)?;
+        let (lowered, batches) = plan_batches(&deployment, &keys, options)?;
+        // Nobody's quota is lowered, and no batch is admitted, if some newcomer cannot come.
+        deployment.are_newcomers(&batches.concat())?;
 
-        let mut bidders = Vec::new();
-        for ((party, key), (_, quota)) in keys.into_iter().zip(&newcomers) {
-            bidders.push(Bidder {
-                party,
-                key,
-                quota: *quota,
-            });
-        }
         let mut lines = Vec::new();
         if !lowered.is_empty() {
-            // Nobody's quota is lowered for newcomers that cannot come.
-            deployment.are_newcomers(&bidders)?;
             lines.push(
                 "to make room, these have less from the first round that is not yet open:".into(),
             );
@@ -127,16 +128,12 @@ impl AdminSession {
             };
             self.enact(&deployment, lowering).await?;
         }
-        let admission = Change::Admit {
-            deployment: deployment.id,
-            bidders,
-        };
-        let deployment = match self.enact(&deployment, admission).await {
+        let deployment = match self.enact_batches(deployment, batches).await {
             Err(error) if !lines.is_empty() => return Err(error.context(lines.join("\n"))),
             outcome => outcome?,
         };
 
-        // The motion may be one that was enacted long ago.
+        // Some may have been admitted long ago.
         let mut quotas = Vec::new();
         for party in &parties {
             let admission = deployment.admission(*party);
@@ -162,6 +159,26 @@ impl AdminSession {
         }
         lines.extend(describe(&interface, &quotas));
         Ok(lines.join("\n"))
+    }
+
+    /// Reads the log only after the last, since it grows with each.
+    async fn enact_batches(
+        &self,
+        deployment: Deployment,
+        mut batches: Vec<Vec<Bidder>>,
+    ) -> Result<Deployment> {
+        let admission = |bidders| Change::Admit {
+            deployment: deployment.id,
+            bidders,
+        };
+        let Some(last) = batches.pop() else {
+            return Ok(deployment);
+        };
+        for change in batches.into_iter().map(admission) {
+            let serial = deployment.serials().next_for(&change);
+            self.admin.enact(Motion { serial, change }).await?;
+        }
+        self.enact(&deployment, admission(last)).await
     }
 
     pub(super) async fn limit(
@@ -264,20 +281,37 @@ fn resized(
     Ok(capacity)
 }
 
-fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Result<Plan> {
-    // An administrator who comes after the others have admitted these parties must arrive at their
-    // motion.
-    let as_admitted = |party: &Party| {
-        let (_, quota) = deployment.admission(*party)?.first_quota();
-        Some((*party, options.or(quota)))
+/// The quotas to lower, and the motions that are still to be enacted. An administrator who comes
+/// after the others have enacted some must arrive at the rest of theirs.
+fn plan_batches(
+    deployment: &Deployment,
+    keys: &[(Party, PublicKey)],
+    options: QuotaOptions,
+) -> Result<(Quotas, Vec<Vec<Bidder>>)> {
+    let is_new = |(party, key): &&(Party, PublicKey)| {
+        deployment.admission(*party).is_none_or(|admission| {
+            let (_, quota) = admission.first_quota();
+            admission.key != *key || options.or(quota) != quota
+        })
     };
-    if let Some(newcomers) = parties.iter().map(as_admitted).collect() {
-        return Ok(Plan {
-            lowered: Vec::new(),
-            newcomers,
-        });
+    let parties = Vec::from_iter(keys.iter().filter(is_new).map(|(party, _)| *party));
+    if parties.is_empty() {
+        return Ok(Default::default());
     }
+    let Plan { lowered, newcomers } = plan(deployment, &parties, options)?;
+    let quotas = BTreeMap::from_iter(newcomers);
+    let bidder = |(party, key): &(Party, PublicKey)| Bidder {
+        party: *party,
+        key: key.clone(),
+        quota: quotas[party],
+    };
+    let batch = |some: &[_]| Vec::from_iter(some.iter().filter(is_new).map(bidder));
+    let mut batches = Vec::from_iter(keys.chunks(BIDDERS_IN_A_MOTION).map(batch));
+    batches.retain(|batch| !batch.is_empty());
+    Ok((lowered, batches))
+}
 
+fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Result<Plan> {
     let capacity = deployment.capacity();
     let round = deployment.first_future_round();
     let members = deployment.quotas(round);

@@ -133,7 +133,7 @@ async fn derive_ahead(worker: Arc<Worker>, derived: Arc<Derived>) {
         let mut newcomers = Vec::new();
         let view = worker.view();
         let admitted = count(&view);
-        for (party, admission) in view.deployment(derived.deployment).admissions() {
+        for (party, admission) in view.deployment(derived.deployment).admissions().iter() {
             if !derived.by_party.lock().contains_key(party) {
                 newcomers.push((*party, admission.key.clone()));
             }

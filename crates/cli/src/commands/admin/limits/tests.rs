@@ -735,3 +735,30 @@ fn a_successor_gets_defaults_that_fit_its_window_and_no_chosen_quota_that_does_n
     let refusal = carry_over(as_before).unwrap_err().to_string();
     assert!(refusal.contains("may not fit its window"), "{refusal}");
 }
+
+#[test]
+fn an_administrator_who_comes_late_to_a_long_file_arrives_at_the_same_motions() {
+    let (mut ledger, interface) = deployed("tender");
+    let role = interface.role_named("carrier").unwrap();
+    let with_key = |number| {
+        let party = Party { number, role };
+        (party, fixtures::bidder_key(party).public().clone())
+    };
+    let keys = Vec::from_iter((0..BIDDERS_IN_A_MOTION as u32 + 5).map(with_key));
+    let plan_now = |ledger: &Ledger| {
+        plan_batches(&ledger.deployments()[1], &keys, QuotaOptions::default()).unwrap()
+    };
+    let (_, mut batches) = plan_now(&ledger);
+    assert_eq!(batches.len(), 2);
+    while !batches.is_empty() {
+        let bidders = batches.remove(0);
+        enact(
+            &mut ledger,
+            Change::Admit {
+                deployment: 1,
+                bidders,
+            },
+        );
+        assert!(plan_now(&ledger) == (Vec::new(), batches.clone()));
+    }
+}

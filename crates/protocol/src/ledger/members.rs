@@ -1,0 +1,238 @@
+//! The parties that a deployment has admitted.
+//!
+//! There may be half a million. So copies share all that a change leaves alone, and sums over the
+//! parties go by *classes*: parties that are alike in role, intake shard and quotas.
+
+use super::Admission;
+use crate::{input_schema::SenderRole, limits::Quota, motion::Program, shards::IntakeShard};
+use bulkhead_primitives::{Party, PublicKey};
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::{collections::BTreeMap, sync::Arc};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Members {
+    sorting: Sorting,
+    admissions: RedBlackTreeMapSync<Party, Admission>,
+    by_key: RedBlackTreeMapSync<[u8; 32], Party>,
+    revoked: RedBlackTreeSetSync<Party>,
+    class_sizes: Arc<BTreeMap<Class, u64>>,
+}
+
+/// What the program has to say about a party's class.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Sorting {
+    shards: u16,
+    posters: Option<SenderRole>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Class {
+    kind: Kind,
+    quotas: Vec<(u64, Quota)>,
+    until_round: Option<u64>,
+}
+
+/// The part of a party's class that never changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Kind {
+    pub role: u8,
+    pub intake_shard: u16,
+    pub may_post: bool,
+}
+
+/// How many parties of each kind have each quota in one round. No count is zero.
+pub(super) type Census = BTreeMap<(Kind, Quota), u64>;
+
+impl Members {
+    pub(super) fn new(program: &Program) -> Self {
+        Self::sorted_by(Sorting {
+            shards: program.shards,
+            posters: program.form.poster.as_ref().map(|poster| poster.role),
+        })
+    }
+
+    fn sorted_by(sorting: Sorting) -> Self {
+        Self {
+            sorting,
+            admissions: RedBlackTreeMapSync::new_sync(),
+            by_key: RedBlackTreeMapSync::new_sync(),
+            revoked: RedBlackTreeSetSync::new_sync(),
+            class_sizes: Arc::default(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.admissions.size()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.admissions.is_empty()
+    }
+
+    /// In bidder order.
+    pub fn iter(&self) -> impl Iterator<Item = (&Party, &Admission)> {
+        self.admissions.iter()
+    }
+
+    /// In bidder order. A revocation is for good.
+    pub fn revoked(&self) -> impl ExactSizeIterator<Item = Party> {
+        self.revoked.iter().copied()
+    }
+
+    pub(super) fn get(&self, party: Party) -> Option<&Admission> {
+        self.admissions.get(&party)
+    }
+
+    pub(super) fn with_key(&self, key: &PublicKey) -> Option<Party> {
+        self.by_key.get(&key.to_bytes()).copied()
+    }
+
+    /// The party and its key must be new.
+    pub(super) fn insert(&mut self, party: Party, admission: Admission) {
+        self.by_key.insert_mut(admission.key.to_bytes(), party);
+        self.put(party, admission);
+    }
+
+    /// Changes an admission's quotas or its end, if the party has one.
+    pub(super) fn amend(&mut self, party: Party, change: impl FnOnce(&mut Admission)) {
+        let Some(mut admission) = self.get(party).cloned() else {
+            return;
+        };
+        let class = self.class_of(party, &admission);
+        take_one(Arc::make_mut(&mut self.class_sizes), &class);
+        change(&mut admission);
+        self.put(party, admission);
+    }
+
+    fn put(&mut self, party: Party, admission: Admission) {
+        let class = self.class_of(party, &admission);
+        *Arc::make_mut(&mut self.class_sizes)
+            .entry(class)
+            .or_default() += 1;
+        if admission.until_round.is_some() {
+            self.revoked.insert_mut(party);
+        }
+        self.admissions.insert_mut(party, admission);
+    }
+
+    /// Of those who may bid in a round, with `changes` added to their quotas or in their place.
+    pub(super) fn census(&self, round: u64, changes: &BTreeMap<Party, Quota>) -> Census {
+        let mut census = Census::new();
+        for (class, size) in self.class_sizes.iter() {
+            if let Some(quota) = quota_in(&class.quotas, class.until_round, round) {
+                *census.entry((class.kind, quota)).or_default() += size;
+            }
+        }
+        for (&party, &quota) in changes {
+            let kind = self.kind_of(party);
+            if let Some(before) = self.get(party).and_then(|it| it.quota(round)) {
+                take_one(&mut census, &(kind, before));
+            }
+            *census.entry((kind, quota)).or_default() += 1;
+        }
+        census
+    }
+
+    fn kind_of(&self, party: Party) -> Kind {
+        let Sorting { shards, posters } = self.sorting;
+        Kind {
+            role: party.role,
+            intake_shard: IntakeShard::of(party, shards).index(),
+            may_post: posters.is_some_and(|posters| posters.includes(party, &[])),
+        }
+    }
+
+    fn class_of(&self, party: Party, admission: &Admission) -> Class {
+        Class {
+            kind: self.kind_of(party),
+            quotas: admission.quotas.clone(),
+            until_round: admission.until_round,
+        }
+    }
+}
+
+pub(super) fn quota_in(
+    quotas: &[(u64, Quota)],
+    until_round: Option<u64>,
+    round: u64,
+) -> Option<Quota> {
+    if until_round.is_some_and(|until| round >= until) {
+        return None;
+    }
+    let (_, quota) = quotas.iter().rfind(|(from, _)| *from <= round)?;
+    Some(*quota)
+}
+
+fn take_one<K: Ord>(counts: &mut BTreeMap<K, u64>, key: &K) {
+    match counts.get_mut(key) {
+        Some(count @ 2..) => *count -= 1,
+        _ => drop(counts.remove(key)),
+    }
+}
+
+// The rest follows from the admissions.
+impl Serialize for Members {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.sorting, Vec::from_iter(self.iter())).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Members {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (sorting, admissions) =
+            <(Sorting, Vec<(Party, Admission)>)>::deserialize(deserializer)?;
+        if sorting.shards == 0 || !admissions.is_sorted_by(|one, next| one.0 < next.0) {
+            return Err(serde::de::Error::custom("no log admits parties so"));
+        }
+        let mut members = Self::sorted_by(sorting);
+        for (party, admission) in admissions {
+            members.insert(party, admission);
+        }
+        Ok(members)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{QUOTA, bidder_key};
+    use bulkhead_primitives::{Window, codec};
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn the_classes_add_up_to_the_parties_also_in_a_copy_that_was_sent(
+            steps in prop::collection::vec((0..6_u32, 0..2_u8, 0..4_u64), 0..40),
+        ) {
+            let posters = Some(SenderRole::Only(Party { number: 2, role: 1 }));
+            let mut members = Members::sorted_by(Sorting { shards: 3, posters });
+            let mut changes = BTreeMap::new();
+            for (round, (number, role, bids)) in (0..).zip(steps) {
+                let party = Party { number, role };
+                let quota = Quota { bids, ..QUOTA };
+                if round % 9 == 8 {
+                    changes.insert(party, quota);
+                } else if members.get(party).is_none() {
+                    let key = bidder_key(party).public().clone();
+                    let quotas = vec![(round, quota)];
+                    let since = Window::first(0);
+                    members.insert(party, Admission { key, quotas, since, until_round: None });
+                } else if bids == 0 {
+                    members.amend(party, |it| _ = it.until_round.get_or_insert(round));
+                } else {
+                    members.amend(party, |it| it.quotas.push((round, quota)));
+                }
+            }
+            for round in 0..42 {
+                let held = members.iter().filter_map(|(party, it)| Some((*party, it.quota(round)?)));
+                let mut one_by_one = Census::new();
+                for (party, quota) in BTreeMap::from_iter(held.chain(changes.clone())) {
+                    *one_by_one.entry((members.kind_of(party), quota)).or_default() += 1;
+                }
+                prop_assert_eq!(members.census(round, &changes), one_by_one);
+            }
+            prop_assert_eq!(codec::decode::<Members>(&codec::encode(&members)).unwrap(), members);
+        }
+    }
+}
