@@ -64,24 +64,44 @@ impl Engine {
     /// What clearing this batch would use, from its public part alone, in a shard of this size or
     /// with a few more bids. `None` if it cannot be run as it stands.
     pub fn usage_of(&self, mut batch: Batch, shard: RoundSize) -> Option<Usage> {
+        let now = self.for_shard(shard);
+        let mut usage = now.blank_and_count(&mut batch)?;
+        let bids = shard.bids + shard.bids / LATE_BIDS_SHARE;
+        let later = self.for_shard(RoundSize { bids, ..shard });
+        if later.typical_batch != now.typical_batch && self.has_search() {
+            usage.cover(&later.blank_and_count(&mut batch)?);
+        }
+        Some(usage)
+    }
+
+    /// About what it would use if the closing rush doubled the bids. `None` unless the program has a
+    /// search on wide gates, which takes more products than the last seconds leave time to make.
+    pub fn usage_after_rush(&self, batch: &Batch, shard: RoundSize) -> Option<Usage> {
+        if !self.has_wide_gates() || !self.has_search() {
+            return None;
+        }
+        let bids = 2 * shard.bids;
+        let engine = self.for_shard(RoundSize { bids, ..shard }).for_sample(2.0);
+        Some(engine.blank_and_count(&mut batch.clone())?.scaled(2, 1))
+    }
+
+    /// For a dry run that stands for a batch so many times larger. With fewer lanes and a cheaper
+    /// exchange, gadgets take the forms that they would there.
+    pub(crate) fn for_sample(mut self, times_smaller: f64) -> Self {
+        self.typical_shape = Some(self.shape);
+        self.shape.exchange = (self.shape.exchange as f64 / times_smaller) as u64;
+        self
+    }
+
+    fn blank_and_count(&self, batch: &mut Batch) -> Option<Usage> {
         // Peers see how much we prepare. If that depended on our shares, it would tell two cheaters
         // of a third.
         for plane in batch.inputs.iter_mut().flat_map(|bids| &mut bids.sealed) {
             plane.fill(0);
         }
-        let run = |engine: &Self| {
-            let mut mpc = PlaintextBackend::default();
-            engine.clear(&batch, &mut mpc).now_or_never()?.ok()?;
-            Some(mpc.usage)
-        };
-        let now = self.for_shard(shard);
-        let mut usage = run(&now)?;
-        let bids = shard.bids + shard.bids / LATE_BIDS_SHARE;
-        let later = self.for_shard(RoundSize { bids, ..shard });
-        if later.typical_batch != now.typical_batch && self.has_search() {
-            usage.cover(&run(&later)?);
-        }
-        Some(usage)
+        let mut mpc = PlaintextBackend::default();
+        self.clear(batch, &mut mpc).now_or_never()?.ok()?;
+        Some(mpc.usage)
     }
 
     fn has_search(&self) -> bool {

@@ -164,7 +164,7 @@ fn batches_of_one_shard_take_the_same_digits_and_a_larger_shard_narrower_ones() 
     let batches =
         [(10, 1), (20, 2), (60, 3)].map(|(auctions, seed)| tidewater(&engine, auctions, seed));
     let mut widest: Vec<usize> = Vec::new();
-    for bids in [100_000, 400_000, 1_000_000] {
+    for bids in [60_000, 400_000, 1_000_000] {
         let engine = engine.for_shard(shard(bids));
         let taken = batches
             .each_ref()
@@ -205,4 +205,28 @@ fn a_dry_run_prepares_for_a_strategy_that_the_last_bids_change() {
         }
     }
     assert!(changes >= 2, "{changes}");
+}
+
+#[test]
+fn half_of_the_bids_tell_most_of_what_a_search_takes_after_the_rush() {
+    let engine = engine_for(&rule("market"), FAR);
+    let [before, after] = [100, 200].map(|bids| {
+        let traffic = Tidewater {
+            auctions: 250,
+            bids,
+            ..Tidewater::default()
+        };
+        let workload = traffic.generate(engine.interface()).unwrap();
+        engine.batch_of(&workload, Window::first(0)).unwrap()
+    });
+    let so_far = RoundSize {
+        bids: 200_000,
+        ..shard(400_000)
+    };
+    let prepared = engine.usage_after_rush(&before, so_far).unwrap();
+    let taken = count(&engine.for_shard(shard(400_000)), &after).usage;
+    let mut both = prepared.clone();
+    both.cover(&taken);
+    let lacking = both.products() - prepared.products();
+    assert!(5 * lacking < taken.products(), "{lacking}");
 }

@@ -18,9 +18,12 @@ const ROUTE_BYTES_A_ROW: f64 = 24.0;
 const BLOCK_ROWS_MAX: u32 = 128;
 const PAIRS_A_ROW_MAX: usize = 8;
 /// Bound the memory that ordering takes. A larger batch does without blocks.
-const ORDERED_ROWS_MAX: usize = 160_000;
+const ORDERED_ROWS_MAX: usize = 168_000;
 const PAIRS_MAX: usize = 4 * ORDERED_ROWS_MAX;
 const BYTES_A_PAIR: f64 = 64.0;
+/// A pool prepares for each size that a round passes through as its bids come. The widest digit
+/// would fill it with templates that no large round takes.
+const WIDEST_DIGIT_ROWS_MAX: usize = 8_192;
 /// A search among so many rows pays the usual price for an exchange: see [`Size::prices`].
 const ROWS_AT_PAR: usize = 88_000;
 /// In a made-up batch, the longest list has so many times the rows of the others.
@@ -126,7 +129,11 @@ pub struct Task {
 }
 
 impl Task {
-    pub fn cheapest(&self, size: Size) -> Strategy {
+    pub fn cheapest(mut self, size: Size) -> Strategy {
+        // These exchanges are saved in every batch of the shard. A gadget's count only in the slowest.
+        if self.shape.is_wide() && size.rows < ROWS_AT_PAR {
+            self.shape.exchange = self.shape.exchange.saturating_add(self.shape.exchange / 3);
+        }
         let bisection = Strategy {
             steps: self.key_bits,
             orders_blocks: false,
@@ -138,6 +145,7 @@ impl Task {
         }
         // Anything else also takes the engine's time, which the shape does not price. So it must
         // save a fifth.
+        let widest = Template::DIGIT_BITS_MAX - usize::from(size.rows > WIDEST_DIGIT_ROWS_MAX);
         let mut best = bisection;
         let mut least = self.shape.total(self.cost(bisection, size)) * 4 / 5;
         for orders_blocks in [false, true] {
@@ -146,9 +154,7 @@ impl Task {
             }
             let term_bits = self.term_bits(orders_blocks).max(1);
             let fitting = (BITS_A_ROW_MAX / term_bits + 1).ilog2() as usize;
-            let fewest_steps = self
-                .key_bits
-                .div_ceil(fitting.clamp(1, Template::DIGIT_BITS_MAX));
+            let fewest_steps = self.key_bits.div_ceil(fitting.clamp(1, widest));
             for steps in fewest_steps..=self.key_bits.div_ceil(2) {
                 let width = self.key_bits.div_ceil(steps);
                 let [slow, quick] = [false, true].map(|it| self.clamping(width, size.rows, it));

@@ -31,7 +31,7 @@ use bulkhead_mpc_core::MpcBackend;
 use finalists::Known;
 use meetings::Overtakes;
 use placing::Placing;
-use stages::Stage;
+use stages::{Stage, Standing};
 use std::{ops::Range, sync::Arc};
 
 /// Early heats cannot reach across a late row, so most are smaller than this.
@@ -68,19 +68,19 @@ impl<J: MpcBackend> Machine<'_, J> {
             rows: std::mem::take(rows),
             filled,
         };
-        self.play_early_heats(merge, &mut field, frame).await?;
+        let mut follows_early_heats = self.play_early_heats(merge, &mut field, frame).await?;
         while field.lists.longest() > 1 {
             let before = field.lists.clone();
             let entered = field.rows.clone();
             let mut placing = None;
             let filled = field.filled;
-            match merge.next_stage(
-                &before,
-                &entered,
-                [filled, field.lone_percent()],
-                self.circuit,
-                self.bids,
-            ) {
+            let standing = Standing {
+                filled,
+                lone_percent: field.lone_percent(),
+                feeds_another,
+                follows_early_heats: std::mem::take(&mut follows_early_heats),
+            };
+            match merge.next_stage(&before, &entered, standing, self.circuit, self.bids) {
                 Stage::Pairs => {
                     field.lists = self
                         .play_pairs(body, &before, &mut field.rows, frame)
@@ -135,29 +135,25 @@ impl<J: MpcBackend> Machine<'_, J> {
         }
     }
 
-    /// If some rows are late, each run of the others between them plays a stage meanwhile.
+    /// If some rows are late, each run of the others between them plays a stage meanwhile. Returns
+    /// whether they did.
     async fn play_early_heats(
         &mut self,
         merge: &Merge,
         field: &mut Entrants,
         frame: &Arc<Frame>,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let Some((early_rows, late)) = Early::take_from(&mut field.rows) else {
-            return Ok(());
+            return Ok(false);
         };
-        let stage = merge.next_stage(
-            &field.lists,
-            &early_rows,
-            [field.filled, 0],
-            self.circuit,
-            self.bids,
-        );
+        let standing = Standing::with_places(field.filled);
+        let stage = merge.next_stage(&field.lists, &early_rows, standing, self.circuit, self.bids);
         let longest = field.lists.longest();
         let size = match stage {
             Stage::Pairs if longest > 2 => 2,
             Stage::Heats(plan) if plan.size(longest, false) < longest => EARLY_HEAT_MAX,
             // One stage would finish every list anyway.
-            _ => return Ok(()),
+            _ => return Ok(false),
         };
         let (of_lists, heats) = field.lists.cut_around(&late, size);
         let late_heats = Route::new(heats.lanes(), late.apply(heats.owners().indices()));
@@ -167,7 +163,7 @@ impl<J: MpcBackend> Machine<'_, J> {
         let stand_ins = self.take_columns(&field.rows, &late_heats);
         let late_rows = self.take_columns(&all_rows, &late);
         self.replace_columns(&mut field.rows, &late_heats, &stand_ins, &late_rows);
-        Ok(())
+        Ok(true)
     }
 
     /// Leaves one entrant for each heat. Takes each list's heats, and each heat's entrants.

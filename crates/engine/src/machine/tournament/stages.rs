@@ -16,12 +16,34 @@ use std::collections::BTreeMap;
 const LARGEST_HEATS: [u32; 6] = [2, 4, 8, 15, 22, 50];
 /// A list with no more rows than this before the last stage but one may finish in that.
 const EARLY_LIST_MAX: u32 = Template::FAN_IN_MAX as u32 + 1;
+/// A winner that misses the early heats of the next tournament adds about so many meetings to it.
+const MEETINGS_A_LATE_WINNER: usize = 16;
 /// Spent to save one layer, however dear it is. Heats can cost the square of their rows, and this
 /// keeps a batch's work in proportion to its bids, which is what an estimate counts on.
 const ANDS_A_BID_MAX: u64 = 6;
 const WIDE_ANDS_A_BID_MAX: u64 = 48;
 /// This bounds the memory of one stage.
 const COMPARED_BITS_MAX: u64 = 1 << 25;
+
+/// Where a tournament stands before a stage.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    /// As in [`Entry`].
+    pub filled: usize,
+    pub lone_percent: usize,
+    /// Whether its winners may go on to another tournament.
+    pub feeds_another: bool,
+    pub follows_early_heats: bool,
+}
+
+impl Standing {
+    pub fn with_places(filled: usize) -> Self {
+        Self {
+            filled,
+            ..Self::default()
+        }
+    }
+}
 
 /// What to play next.
 #[derive(Clone, Copy)]
@@ -72,6 +94,7 @@ struct Prices {
     places: usize,
     key_bits: usize,
     row_bits: usize,
+    feeds_another: bool,
 }
 
 /// The rows as they enter a stage.
@@ -95,17 +118,25 @@ struct Field {
 }
 
 impl Merge {
-    /// The first stage of the cheapest way to the top. Before it, `filled` places of an array can
-    /// hold a row, but for the share that [`Entry::lone_percent`] gives.
+    /// The first stage of the cheapest way to the top.
     pub fn next_stage(
         &self,
         segments: &Segments,
         rows: &[Column],
-        [filled, lone_percent]: [usize; 2],
+        standing: Standing,
         circuit: &mut Circuit,
         bids: usize,
     ) -> Stage {
+        let Standing {
+            filled,
+            lone_percent,
+            ..
+        } = standing;
         let mut shape = circuit.shape();
+        // Early heats were played in vain unless they save a stage, in every batch of the shard.
+        if standing.follows_early_heats {
+            shape.exchange = shape.exchange.saturating_add(shape.exchange / 2);
+        }
         let bits = |fields: &[Vec<usize>]| {
             fields
                 .iter()
@@ -124,6 +155,7 @@ impl Merge {
             places: self.places,
             key_bits: bits(&self.keys),
             row_bits: bits(&self.fields),
+            feeds_another: standing.feeds_another,
         };
         let mut lengths = Lengths::new();
         for length in segments.lengths().filter(|&length| length > 1) {
@@ -200,7 +232,14 @@ impl Prices {
         let mut cost = Cost::default();
         let mut lengths = lengths.clone();
         while !lengths.is_empty() {
-            let (next, field) = advance(&lengths, |length| heats.size(length, false));
+            let (next, field) = advance(&lengths, |length| heats.size(length, self.feeds_another));
+            if self.feeds_another && next.is_empty() {
+                let late_lists = lengths.values().sum::<u64>() as usize;
+                let meetings = MEETINGS_A_LATE_WINNER * late_lists;
+                cost.work += self
+                    .shape
+                    .price(Template::AND, 2 * self.key_bits * meetings);
+            }
             cost = cost + self.one_stage(&field, entry)?;
             entry = Entry {
                 filled: self.places,
