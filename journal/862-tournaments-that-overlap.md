@@ -28,9 +28,9 @@ Figures are exact counts by the `cost` example, for 2,000 auctions at 60 ms and 
 | --- | --- | --- |
 | 20 | 23; 1,166; 321 | 19; 1,224; 502 |
 | 200 | 23; 1,197; 308 | 19; 1,024; 395 |
-| 1,000 | 27; 732; 311 | 23; 559; 395 |
-| 1,600 | 31; 411; 242 | 26; 405; 269 |
-| 2,400 | 31; 401; 243 | 26; 410; 275 |
+| 1,000 | 27; 732; 311 | 21; 582; 408 |
+| 1,600 | 31; 411; 242 | 24; 419; 277 |
+| 2,400 | 31; 401; 243 | 24; 411; 276 |
 | 5,000 | 35; 315; 224 | 30; 292; 238 |
 | 10,000 | 45; 227; 202 | 41; 222; 217 |
 
@@ -38,7 +38,8 @@ Figures are exact counts by the `cost` example, for 2,000 auctions at 60 ms and 
 - Early heats alone saved nothing. The planner priced three comparisons for every meeting, and so kept two stages after them.
 - The three comparisons of a meeting were built apart, and the two with fewer lanes hurried in vain. They now go through one gadget.
 - Near 400,000 bids, some batches took a stage more than others. We first made exchanges cheaper in the first tournament, which made it worse. Now a late winner is charged for the meetings that
-  it adds, and the stage after early heats pays half as much again for an exchange. Each batch still plans its own tournaments, so 1,600 and 2,400 auctions take 26.
+  it adds, and the stage after early heats pays half as much again for an exchange. Each batch still plans its own tournaments.
+- A dearer exchange gave *more* exchanges, since the work on finalists was priced in a hurried form that it does not take, and then refused.
 
 ## Not built
 - Early heats across late rows would need each row's place in its key, and a comparison of 39 bits does not fit three cheap layers.

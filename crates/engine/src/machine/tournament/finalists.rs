@@ -73,11 +73,16 @@ impl Finalists {
         let shape = circuit.shape();
         let bits = operands.iter().map(Column::varying_bits).max().unwrap_or(0) as usize;
         let lanes = sources.len() * self.owners.lanes();
+        // The heats take long enough for the smaller forms.
+        let mut leisurely = shape;
+        leisurely.exchange /= LEISURE;
         let work = match op {
             Op::Less(_) | Op::Equal(..) => {
-                shape.comparison(bits * operands.len() / 2, lanes, 0).work
+                leisurely
+                    .comparison(bits * operands.len() / 2, lanes, 0)
+                    .work
             }
-            Op::Select { .. } => 2 * shape.keeping(1, bits, lanes).work,
+            Op::Select { .. } => 2 * leisurely.keeping(1, bits, lanes).work,
             Op::Not(_) => 0,
             _ => return Ok(None),
         };
@@ -86,11 +91,11 @@ impl Finalists {
         }
 
         let apply = |circuit: &mut Circuit, operands: &[Column]| {
-            // The heats take long enough for the smaller forms. All lanes get the same one.
-            let mut leisurely = shape;
-            leisurely.exchange = shape.exchange / (LEISURE * lanes as u64);
-            leisurely.exchange = leisurely.exchange.saturating_mul(operands[0].lanes as u64);
-            circuit.in_shape(leisurely, |circuit| {
+            // However many lanes it has, it takes the form that the finalists' get together.
+            let mut prices = leisurely;
+            prices.exchange =
+                (prices.exchange / lanes as u64).saturating_mul(operands[0].lanes as u64);
+            circuit.in_shape(prices, |circuit| {
                 scalars::apply(circuit, op, plain.scalar, operands)
             })
         };
