@@ -117,7 +117,7 @@ impl Client {
         Some(keys)
     }
 
-    fn kept_pad_keys(&self, epoch: SeedEpoch) -> Option<Arc<PadKeys>> {
+    pub(crate) fn kept_pad_keys(&self, epoch: SeedEpoch) -> Option<Arc<PadKeys>> {
         self.0.pad_keys.lock().get(&epoch).cloned()
     }
 

@@ -44,10 +44,8 @@ impl Client {
             nonce: self.0.host.rng().random(),
         };
         let is_answer = move |reply: &Reply| matches!(reply, Reply::FactsRuling(ruling) if ruling.appeal == appeal);
-        // Workers forget it when the rush is near, and must have it again by the time that begins.
-        let pauses = timing::RETRY..=timing::HEARTBEAT;
         let inquiry = self.0.rpc.ask_all(&Request::FactsAppeal(appeal), is_answer);
-        let mut inquiry = inquiry.pausing(pauses);
+        let mut inquiry = inquiry.pausing(timing::APPEAL_PAUSES);
         loop {
             let (_, reply) = inquiry.next().await;
             if let Reply::FactsRuling(ruling) = &*reply

@@ -1,6 +1,6 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
-use crate::{journal::JournalRecord, proof::Proof};
+use crate::{bidding::JournalRecord, proof::Proof};
 use bulkhead_primitives::golden::Vectors;
 
 #[test]

@@ -5,21 +5,10 @@
 //! that it can sign more while the operators are out of reach. Everything else can be had from the operators
 //! once more, and is synced with the next sheet or a little later.
 
-use crate::{
-    names::{self, NamedRequest},
-    rivals::Rivalry,
-    submitter::Fate,
-};
+use crate::bidding::{JournalRecord, drop_torn_requests};
 use bulkhead_host::{DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, SeedEpoch, codec};
-use bulkhead_protocol::{
-    receipt::Receipt,
-    results::Head,
-    sheet::{Refusal, Sheet, SheetId},
-    versions::VersionRange,
-};
-use serde::{Deserialize, Serialize};
+use bulkhead_primitives::{DeploymentId, Digest, Party, SeedEpoch, codec};
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
@@ -34,87 +23,6 @@ const SYNC_SPACING: Duration = Duration::from_millis(8);
 /// Each open journal takes a descriptor, and a folder may have any number of rounds that are not
 /// marked as read.
 const OPEN_JOURNALS_MAX: usize = 8;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum JournalRecord {
-    Sheet(Arc<SheetWithValues>),
-    Receipt(Arc<Receipt>),
-    Fate(SheetId, Fate),
-    /// Why t + 1 operators would not receipt the sheet. It may count all the same.
-    Objection(SheetId, Refusal),
-    /// The bidder has dealt with this window's results.
-    Read(Head),
-    /// The bidder has begun to wait for this round's results, though it may have no sheet there.
-    Awaited,
-    /// What the workers showed a later process than the sheet's signer, before that one reserved.
-    Rivalry(SheetId, Rivalry),
-    /// Comes before the request's fresh sheets, and is synced with them.
-    Named(Arc<NamedRequest>),
-}
-
-/// A sheet, and what it says.
-#[derive(Serialize, Deserialize)]
-pub struct SheetWithValues {
-    /// The identity by which receipts and refusals name the sheet.
-    pub id: SheetId,
-    /// The signed sheet, as the operators get it.
-    pub sheet: Sheet,
-    /// For each of the sheet's bids and then its terms, the value as JSON. `None` for a withdrawal,
-    /// and throughout a sheet that was recovered from the operators after a lost disk.
-    pub values: Vec<Option<String>>,
-    /// Who chose its versions.
-    pub origin: Origin,
-}
-
-impl SheetWithValues {
-    /// The version of each of its rows, and what that is a version of.
-    pub(crate) fn versions(&self) -> impl Iterator<Item = (Subject, u64)> {
-        let header = &self.sheet.header;
-        let bids = header.bids.iter().map(|bid| {
-            let slot = Subject::Slot(bid.auction, bid.input, bid.slot);
-            (slot, bid.version)
-        });
-        let postings = header.postings.iter();
-        let postings = postings.map(|it| (Subject::Posting(it.reference), it.version));
-        let terms = header.terms.iter().map(|terms| terms.posting);
-        let terms = terms.map(|it| (Subject::Terms(it.reference), it.version));
-        bids.chain(postings).chain(terms)
-    }
-}
-
-/// Something of which a party may sign several versions in one window.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub(crate) enum Subject {
-    /// An auction, an input, and one of the party's slots for that input.
-    Slot(AuctionId, u8, u8),
-    /// By its reference.
-    Posting(u64),
-    /// Those of the posting with this reference, which is sent in the round before.
-    Terms(u64),
-}
-
-/// Who chose the versions in a sheet.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Origin {
-    /// A process on this folder chose some or all of them, under this range.
-    Chosen(VersionRange),
-    /// A caller on this folder gave them all, and answers for them.
-    Given,
-    /// The sheet was taken back from the operators, since this folder lacked it.
-    TakenBack,
-    /// As `Chosen`, but before a quorum had shown the party's sheets. Its fate waits for those.
-    ChosenUnread(VersionRange),
-}
-
-impl Origin {
-    /// The range under which a process on this folder chose its versions.
-    pub(crate) fn range(self) -> Option<VersionRange> {
-        match self {
-            Self::Chosen(range) | Self::ChosenUnread(range) => Some(range),
-            Self::Given | Self::TakenBack => None,
-        }
-    }
-}
 
 /// Names the journals of one party in one deployment of one cluster, so that others may share its
 /// disk.
@@ -173,7 +81,7 @@ impl JournalNames {
             })?;
             records.push(record);
         }
-        names::drop_torn_requests(&mut records);
+        drop_torn_requests(&mut records);
         Ok((journal, records))
     }
 

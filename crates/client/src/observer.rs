@@ -1,6 +1,6 @@
 //! A running account of what a client sends and gets.
 
-use crate::{Fate, SheetWithValues};
+use crate::sheet::{Fate, SheetWithValues};
 use bulkhead_primitives::{OperatorId, Party, Shard, Time, Window};
 use bulkhead_protocol::{
     receipt::Receipt,
@@ -14,7 +14,8 @@ pub type Observer = Arc<dyn Fn(Party, Event) + Send + Sync>;
 /// Something that a client has sent, received or concluded.
 pub enum Event {
     /// A sheet is on the bidder's disk, and goes to every operator. It is newly signed, or was
-    /// taken back from the operators because the disk lacked it.
+    /// taken back from the operators because the disk lacked it. One that must wait for its turn, since
+    /// the operators are overloaded, is told of as that wait begins.
     Sent(Arc<SheetWithValues>),
     /// There is a new link to an operator. What it had to tell while there was none, such as its
     /// receipts for another process of the party, has been missed.

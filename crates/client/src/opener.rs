@@ -1,7 +1,7 @@
 //! Checking results against their window's certified head, and decrypting them.
 
 use crate::{
-    Client, Ending, Error, Opened, head_votes::HeadVotes, observer::Event, submitter::Command,
+    Client, Ending, Error, Opened, bidding::Input, head_votes::HeadVotes, observer::Event,
 };
 use bulkhead_engine::Participant;
 use bulkhead_host::Task;
@@ -63,11 +63,7 @@ impl Opener {
             .lock()
             .count(operator, shown, self.client.roster())?;
         if completes_quorum {
-            self.client
-                .0
-                .submitter
-                .send(Command::Published(self.window))
-                .ok();
+            self.client.0.driver.tell(Input::Published(self.window));
         }
         Ok(())
     }

@@ -1,29 +1,28 @@
-//! Posting auctions, and learning what became of them: rules D1 and D6 of `docs/protocol.md`.
+//! Posting auctions, and learning what became of them: rules D1, D6 and D7 of `docs/protocol.md`.
 //!
 //! A posting is a row of a sheet. So it is synced, sent, saved and recovered as a bid is.
 
 use crate::{
-    Client, Error, RequestName, Ticket,
-    journal::{Origin, SheetWithValues, Subject},
-    names::Naming,
+    Client, Error, Fate, RequestName, Ticket,
+    bidding::{Content, Input, Naming, PostDraft, Value, running_window},
+    driver::Returned,
+    orders::{all_or_complaints, check_given_versions},
     quorum_rpc::{Answers, repeated},
-    recovery::Patience,
-    register::Register,
-    signing::{Chooser, ChosenOrigin, Manner, Signing, check_given_versions},
-    terms::{self, PreparedTerms, TermsKeys},
+    sheet::Subject,
 };
-use bulkhead_primitives::{SeedEpoch, Shard, Window};
+use bulkhead_engine::Participant;
+use bulkhead_primitives::Window;
 use bulkhead_protocol::{
     bidder::{PostedPage, Reply, Request},
-    posting::{Posted, Posting, REPLY_POSTINGS_MAX},
-    sheet::{Header, SHEET_BYTES_MAX, Sheet, SheetId},
-    terms::PostingId,
+    posting::{Posted, REPLY_POSTINGS_MAX},
+    sheet::Refusal,
 };
-use bytes::Bytes;
-use parking_lot::Mutex;
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
+
+const CONTESTED: &str =
+    "another process of this party has taken higher versions, so nothing was posted: post it again";
 
 /// An auction of the party's own, a change to one, or its withdrawal.
 #[derive(Clone, PartialEq, Eq)]
@@ -63,73 +62,6 @@ impl Post {
     }
 }
 
-/// The postings that this party is known to have signed.
-#[derive(Default)]
-pub(crate) struct SignedPostings {
-    /// By window and reference, each with its sheet.
-    signed: BTreeMap<(Window, u64), Vec<(Posting, SheetId)>>,
-    /// The highest version that has been given to a post which waits for terms to be saved.
-    promised: BTreeMap<(Window, u64), u64>,
-    /// The named requests whose terms this process has sent. A later process must not post under their
-    /// versions: its folder may be a backup, and two sheets with one version are equivocation.
-    begun: BTreeMap<(Window, Naming), Arc<SentTerms>>,
-}
-
-impl SignedPostings {
-    pub fn remember(&mut self, signed: &SheetWithValues) {
-        let header = &signed.sheet.header;
-        for posting in &header.postings {
-            let versions = self.signed.entry((header.shard.window, posting.reference));
-            versions.or_default().push((posting.clone(), signed.id));
-        }
-    }
-
-    fn promise(&mut self, window: Window, posting: &Posting) {
-        let highest = self
-            .promised
-            .entry((window, posting.reference))
-            .or_default();
-        *highest = posting.version.max(*highest);
-    }
-
-    pub fn forget_before(&mut self, window: Window) {
-        self.signed = self.signed.split_off(&(window, 0));
-        self.promised = self.promised.split_off(&(window, 0));
-        self.begun.retain(|(of, _), _| *of >= window);
-    }
-
-    /// Whether the reference has any version.
-    pub fn has(&self, window: Window, reference: u64) -> bool {
-        self.signed.contains_key(&(window, reference))
-    }
-
-    fn versions(&self, window: Window, reference: u64) -> &[(Posting, SheetId)] {
-        self.signed
-            .get(&(window, reference))
-            .map_or(&[], Vec::as_slice)
-    }
-}
-
-/// The posting that each of some posts comes to, and who has chosen their versions.
-struct Versioned {
-    postings: Vec<Posting>,
-    origin: Origin,
-}
-
-/// Postings that may be signed once their terms are saved.
-struct SentTerms {
-    versioned: Versioned,
-    /// The indexes of the posts, by the sheet that carries their terms.
-    posts_by_sheet: BTreeMap<SheetId, Vec<usize>>,
-}
-
-/// A posting that is ready for a sheet.
-struct Row {
-    posting: Posting,
-    /// The indexes of the posts that it carries.
-    posts: Vec<usize>,
-}
-
 impl Client {
     /// Signs the posts in as few sheets as it can. `window` is the first stage of a round, and the
     /// auctions run in the round after it. If any post is bad, none is sent.
@@ -141,8 +73,8 @@ impl Client {
     }
 
     /// As [`Self::post`], but if this folder has signed the postings of a request of this name in the
-    /// window's round, nothing is signed and the tickets are that one's. If this process has sent only
-    /// that one's terms, it goes on from there, with that one's values.
+    /// window's round, nothing is signed and the tickets are that one's. If it has sent only that
+    /// one's terms, it goes on from there, with that one's values.
     pub async fn post_named(
         &self,
         window: Window,
@@ -154,53 +86,38 @@ impl Client {
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
         }
-        let terms = self.check_posts(window, &posts)?;
-        let chooser = if posts.iter().any(|post| post.version.is_none()) {
-            Chooser::ThisProcess
-        } else {
-            Chooser::Caller
-        };
-        let shard = self.intake_shard(window);
+        let drafts = self.draft_posts(window, posts)?;
         let (epoch, _) = self.listing(window.round, &[]).await;
         // Operators take it that a party with a sheet in a round has that round's pad keys.
-        self.keys_and_range(shard, epoch, chooser).await?;
-        let chosen = self.recover_to_sign(shard, chooser, |it| it.postings).await;
+        let chooses = drafts.iter().any(|post| post.version.is_none());
+        self.window_keys(window, epoch, chooses).await?;
 
-        let mut manner = Manner {
-            window,
-            range_in: chooser.range_in(window),
-            naming,
-            is_heavy: false,
+        let content = if drafts.iter().all(|post| post.terms.is_empty()) {
+            Content::Postings(epoch, drafts)
+        } else {
+            self.terms_of(window, drafts).await?
         };
-        let client = self.clone();
-        let begun = self.begun(window, naming).await;
-        if begun.is_none() && terms.iter().all(Vec::is_empty) {
-            let sign = move |register: &mut Register| {
-                let versioned = client.give_versions(window, &posts, chosen, register)?;
-                Ok(client.sign_posts(shard, epoch, &versioned, register))
-            };
-            return self.sign_and_send(manner, sign).await;
+        let Returned {
+            tickets,
+            sent_terms,
+        } = self.sign_and_send(window, naming, content).await?;
+        let Some(sent) = sent_terms else {
+            return Ok(tickets);
+        };
+        let is_repeat = tickets.iter().any(|ticket| ticket.is_repeat);
+        if let Err(error) = await_saved_terms(tickets).await {
+            self.0.driver.tell(Input::Abandon(sent));
+            return Err(error);
         }
-        let sent = match begun.clone() {
-            Some(sent) => sent,
-            None => {
-                let sending = self.send_terms(window, posts, terms, chooser, chosen);
-                Arc::new(sending.await?)
-            }
-        };
-        self.await_terms(window, naming, &sent).await?;
-        manner.range_in = None;
-        let sign = move |register: &mut Register| {
-            Ok(client.sign_posts(shard, epoch, &sent.versioned, register))
-        };
-        let mut tickets = self.sign_and_send(manner, sign).await?;
+        let signing = self.sign_and_send(window, naming, Content::AfterTerms(epoch, sent));
+        let mut tickets = signing.await?.tickets;
         for ticket in &mut tickets {
-            ticket.is_repeat |= begun.is_some();
+            ticket.is_repeat |= is_repeat;
         }
         Ok(tickets)
     }
 
-    /// Whether this process has sent the terms of this very request, so that [`Self::post_named`] goes
+    /// Whether this folder has sent the terms of this very request, so that [`Self::post_named`] goes
     /// on with that one's values and versions.
     pub async fn has_begun(
         &self,
@@ -208,172 +125,95 @@ impl Client {
         name: Option<RequestName>,
         posts: &[Post],
     ) -> bool {
-        let naming = naming_of(window, name, posts);
-        self.begun(window, naming).await.is_some()
+        let Some(naming) = naming_of(window, name, posts) else {
+            return false;
+        };
+        let begun = self.0.driver.look(move |bidding| {
+            bidding
+                .names(window.round)?
+                .begun(window.round, naming)
+                .cloned()
+        });
+        matches!(begun.await, Ok(Some(_)))
     }
 
-    async fn begun(&self, window: Window, naming: Option<Naming>) -> Option<Arc<SentTerms>> {
-        let request = (window, naming?);
-        let register = self.0.register.lock().await;
-        register.postings.begun.get(&request).cloned()
+    /// What operators hold against terms for this round that are not yet saved, such as a full
+    /// quota. It says why [`Self::post`] is still waiting.
+    pub async fn objection_to_terms(&self, round: u64) -> Option<Refusal> {
+        let sheets = self.sheets(round).await.ok()?;
+        let pending = sheets.iter().filter(|it| it.fate.is_none());
+        let mut with_terms = pending.filter(|it| !it.sheet.sheet.header.terms.is_empty());
+        with_terms.find_map(|it| it.objection)
     }
 
-    /// Fails unless the terms are saved. The caller may give up meanwhile, and if each of its repeats
-    /// signed terms again, one outage could use up the quota.
-    async fn await_terms(
-        &self,
-        window: Window,
-        naming: Option<Naming>,
-        sent: &Arc<SentTerms>,
-    ) -> Result<(), Error> {
-        if let Some(naming) = naming {
-            let begun = &mut self.0.register.lock().await.postings.begun;
-            begun.insert((window, naming), sent.clone());
-        }
-        let tickets = self.send_after_sync(Vec::new(), sent.posts_by_sheet.clone());
-        let outcome = terms::await_saved(tickets).await;
-        if let Some(naming) = naming
-            && outcome.is_err()
-        {
-            let begun = &mut self.0.register.lock().await.postings.begun;
-            begun.remove(&(window, naming));
-        }
-        outcome
-    }
-
-    fn sign_posts(
-        &self,
-        shard: Shard,
-        epoch: SeedEpoch,
-        versioned: &Versioned,
-        register: &Register,
-    ) -> Signing {
-        let mut signing = Signing::default();
-        let rows = new_rows(shard, &versioned.postings, register, &mut signing);
-        for rows in cut_into_sheets(rows) {
-            let sheet = Arc::new(self.sign_postings(shard, epoch, versioned.origin, &rows));
-            let posts = rows.into_iter().flat_map(|row| row.posts);
-            signing.orders_by_sheet.insert(sheet.id, posts.collect());
-            signing.fresh.push(sheet);
-        }
-        signing
-    }
-
-    /// Gives the posts their versions, and sends the terms of each.
-    async fn send_terms(
-        &self,
-        window: Window,
-        posts: Vec<Post>,
-        terms: Vec<Vec<PreparedTerms>>,
-        chooser: Chooser,
-        chosen: ChosenOrigin,
-    ) -> Result<SentTerms, Error> {
-        let running = self.intake_shard(running_window(window));
+    /// This waits for the round in which the auctions run to open.
+    async fn terms_of(&self, window: Window, posts: Vec<PostDraft>) -> Result<Content, Error> {
+        let running = running_window(window);
         // Seeds may be renewed between the two rounds.
-        let (epoch, _) = self.listing(running.window.round, &[]).await;
-        let pad_keys = self.keys_and_range(running, epoch, Chooser::Caller).await?;
-        let keys = TermsKeys {
-            window: running.window,
-            epoch,
-            pad_keys,
-        };
-        // If the caller gives the version, an earlier process may have saved these very terms and lost its
-        // disk. A second sheet would void them, and the auction would run without any.
-        let is_given = |post: &Post| post.version.is_some() && !post.inputs.is_empty();
-        if posts.iter().any(is_given) {
-            self.recover(running, Patience::Endless).await;
-        }
-        let chosen_terms = self.recover_to_sign(running, chooser, |it| it.bids).await;
-
-        let last_signed = Arc::new(Mutex::new(None));
-        let signed = last_signed.clone();
-        let client = self.clone();
-        let sign = move |register: &mut Register| {
-            let versioned = client.give_versions(window, &posts, chosen, register)?;
-            let mut with_terms = Vec::new();
-            for (index, (posting, terms)) in versioned.postings.iter().zip(&terms).enumerate() {
-                // Other calls go on while we wait, and must take higher versions than these.
-                register.postings.promise(window, posting);
-                if let Some(parameters) = &posting.parameters {
-                    let id = PostingId::new(posting.reference, posting.version, parameters);
-                    with_terms.push((index, id, &terms[..]));
-                }
-            }
-            let origin = versioned.origin.range().map_or(Origin::Given, chosen_terms);
-            *signed.lock() = Some(versioned);
-            client.sign_all_terms(&keys, with_terms, origin, register)
-        };
-        let manner = Manner {
-            window: running.window,
-            range_in: chooser.range_in(window),
-            naming: None,
-            is_heavy: false,
-        };
-        let tickets = self.sign_and_send(manner, sign).await?;
-        let versioned = last_signed.lock().take().ok_or(Error::Stopped)?;
-        let posts_by_sheet = tickets.into_iter().map(|it| (it.sheet, it.orders));
-        Ok(SentTerms {
-            versioned,
-            posts_by_sheet: posts_by_sheet.collect(),
+        let (epoch, _) = self.listing(running.round, &[]).await;
+        Ok(Content::Terms {
+            keys: self.window_keys(running, epoch, false).await?,
+            strict_quota: self.strict_quota(running.round),
+            posts,
         })
     }
 
-    /// Gives each post that has no version one above all that its reference has had. The highest
-    /// version counts, and a second posting under a used one would be equivocation.
-    fn give_versions(
-        &self,
-        window: Window,
-        posts: &[Post],
-        chosen: ChosenOrigin,
-        register: &Register,
-    ) -> Result<Versioned, Error> {
-        // Read while we hold the register, so that nothing in it comes from a later range of ours.
-        let floor = self.0.ranges.floor(window.round);
-        let mut postings = Vec::new();
-        let mut origin = Origin::Given;
-        let mut highest_by_reference = BTreeMap::new();
-        for (index, post) in posts.iter().enumerate() {
-            let highest = highest_by_reference
-                .entry(post.reference)
-                .or_insert_with(|| floor.max(highest_version(window, post.reference, register)));
-            let mut version = post.version;
-            if version.is_none() {
-                version = self.version_after(*highest, floor);
-                origin = chosen(self.0.ranges.ours(floor));
-            }
-            let Some(version) = version else {
-                let complaint = (index, "this reference has run out of versions".into());
-                return Err(Error::Orders(vec![complaint]));
-            };
-            *highest = version.max(*highest);
-            postings.push(Posting {
+    /// Fails if any post is bad.
+    fn draft_posts(&self, window: Window, posts: Vec<Post>) -> Result<Vec<PostDraft>, Error> {
+        let draft = |post: Post| {
+            self.check_post(window, &post)?;
+            Ok(PostDraft {
+                terms: self.prepare_terms(running_window(window), &post)?,
                 reference: post.reference,
-                version,
-                parameters: post.parameters.clone(),
-            });
-        }
-        Ok(Versioned { postings, origin })
+                version: post.version,
+                parameters: post.parameters,
+            })
+        };
+        all_or_complaints(posts.into_iter().map(draft))
     }
 
-    /// The terms of each post, unless some post is bad.
-    fn check_posts(
-        &self,
-        window: Window,
-        posts: &[Post],
-    ) -> Result<Vec<Vec<PreparedTerms>>, Error> {
-        let mut terms = Vec::new();
-        let mut complaints = Vec::new();
-        for (index, post) in posts.iter().enumerate() {
-            let checked = self.check_post(window, post);
-            match checked.and_then(|()| self.prepare_terms(running_window(window), post)) {
-                Ok(prepared) => terms.push(prepared),
-                Err(reason) => complaints.push((index, reason)),
+    /// Runs the sender's program on each of a post's inputs. Its auction runs in `window`.
+    fn prepare_terms(&self, window: Window, post: &Post) -> Result<BTreeMap<u8, Value>, String> {
+        let engine = self.engine();
+        let mut all = BTreeMap::new();
+        for (&input, value) in &post.inputs {
+            let Some(parameters) = &post.parameters else {
+                return Err("a withdrawal has no inputs".into());
+            };
+            let Some(declared) = engine.interface().inputs.get(usize::from(input)) else {
+                return Err("the program has no such input".into());
+            };
+            let name = &declared.name;
+            if declared.of_group {
+                return Err(format!(
+                    "`{name}` belongs to the group, so give it in the group's first auction, once that is listed"
+                ));
             }
+            if engine.needs_auction_number(input.into()) {
+                return Err(format!(
+                    "`{name}` depends on the auction's number, so give it once that is listed"
+                ));
+            }
+            let participant = Participant {
+                window,
+                // Nothing reads it.
+                auction: 0,
+                parameters,
+                party: self.party(),
+            };
+            if !engine.may_give(&participant, input.into(), 0) {
+                return Err(format!(
+                    "`{name}` is not an input of this party's in the first stage"
+                ));
+            }
+            let nonce = self.0.host.rng().random();
+            let prepared = engine
+                .prepare(&participant, input.into(), 0, value, &nonce)
+                .map_err(|error| format!("in `{name}`: {error}"))?;
+            let json = value.to_string();
+            all.insert(input, Value { json, prepared });
         }
-        if !complaints.is_empty() {
-            return Err(Error::Orders(complaints));
-        }
-        Ok(terms)
+        Ok(all)
     }
 
     fn check_post(&self, window: Window, post: &Post) -> Result<(), String> {
@@ -395,34 +235,6 @@ impl Client {
             return Err("the parameters do not fit their types, or name another party".into());
         }
         Ok(())
-    }
-
-    fn sign_postings(
-        &self,
-        shard: Shard,
-        epoch: SeedEpoch,
-        origin: Origin,
-        rows: &[Row],
-    ) -> SheetWithValues {
-        let header = Header {
-            program: self.program().hash,
-            epoch,
-            shard,
-            party: self.party(),
-            salt: self.0.host.rng().random(),
-            bids: Vec::new(),
-            clear: Bytes::new(),
-            postings: rows.iter().map(|row| row.posting.clone()).collect(),
-            terms: Vec::new(),
-        };
-        let genesis = self.roster().genesis();
-        let sheet = Sheet::sign(header, Bytes::new(), genesis, &self.0.key);
-        SheetWithValues {
-            id: sheet.id(genesis),
-            sheet,
-            values: Vec::new(),
-            origin,
-        }
     }
 
     /// What became of this party's postings for a round, which it sent in the round before. They
@@ -504,76 +316,19 @@ fn naming_of(window: Window, name: Option<RequestName>, posts: &[Post]) -> Optio
     name.map(|name| Naming::new(name, window, posts.iter().map(subject)))
 }
 
-/// The first window of the round in which the auctions that are posted in this one run.
-fn running_window(posted_in: Window) -> Window {
-    Window {
-        round: posted_in.round.saturating_add(1),
-        stage: 0,
-        ..posted_in
+/// Fails, naming the posts, unless all of their terms are saved.
+async fn await_saved_terms(tickets: Vec<Ticket>) -> Result<(), Error> {
+    for ticket in tickets {
+        let posts = ticket.orders.clone();
+        let reason = match ticket.verdict().await?.fate {
+            Fate::Saved => continue,
+            Fate::Refused(refusal) => format!("its inputs were refused: {refusal}"),
+            // The other may have terms under this very version, which would void ours.
+            Fate::Contested => CONTESTED.into(),
+            Fate::Forgotten => "its round is over".into(),
+        };
+        let complaints = posts.into_iter().map(|post| (post, reason.clone()));
+        return Err(Error::Orders(complaints.collect()));
     }
-}
-
-fn highest_version(window: Window, reference: u64, register: &Register) -> u64 {
-    let promised = register.postings.promised.get(&(window, reference));
-    let mut highest = promised.copied().unwrap_or(0);
-    for (posting, _) in register.postings.versions(window, reference) {
-        highest = highest.max(posting.version);
-    }
-    // An earlier process may have died between terms and their posting.
-    for (terms, ..) in register.terms.of(running_window(window), reference) {
-        highest = highest.max(terms.posting.version);
-    }
-    highest
-}
-
-/// The rows that need a new sheet, in order of reference and version. A post that an earlier sheet
-/// has already goes into `signing` under that sheet.
-fn new_rows(
-    shard: Shard,
-    postings: &[Posting],
-    register: &Register,
-    signing: &mut Signing,
-) -> Vec<Row> {
-    let mut rows_by_reference: BTreeMap<u64, Vec<Row>> = BTreeMap::new();
-    for (index, posting) in postings.iter().cloned().enumerate() {
-        let earlier = register.postings.versions(shard.window, posting.reference);
-        let rows = rows_by_reference.entry(posting.reference).or_default();
-        // The same post again must share the first one's sheet, or it would be equivocation too.
-        if let Some((_, sheet)) = earlier.iter().find(|(signed, _)| *signed == posting) {
-            let posts = signing.orders_by_sheet.entry(*sheet).or_default();
-            posts.push(index);
-        } else if let Some(row) = rows.iter_mut().find(|row| row.posting == posting) {
-            row.posts.push(index);
-        } else {
-            let posts = vec![index];
-            rows.push(Row { posting, posts });
-        }
-    }
-    let mut rows: Vec<Row> = rows_by_reference.into_values().flatten().collect();
-    rows.sort_by_key(|row| (row.posting.reference, row.posting.version));
-    rows
-}
-
-/// Each sheet is at most about half of the largest that operators take.
-fn cut_into_sheets(rows: Vec<Row>) -> Vec<Vec<Row>> {
-    let mut sheets: Vec<Vec<Row>> = Vec::new();
-    let mut sheet_bytes = 0;
-    let mut previous = None;
-    for row in rows {
-        let name = (row.posting.reference, row.posting.version);
-        // Two postings with one reference and version cannot share a sheet.
-        let is_repeat = previous.replace(name) == Some(name);
-        let row_bytes = row.posting.weight_bytes() as u64;
-        match sheets.last_mut() {
-            Some(sheet) if !is_repeat && sheet_bytes < SHEET_BYTES_MAX / 2 => {
-                sheet.push(row);
-                sheet_bytes += row_bytes;
-            }
-            _ => {
-                sheets.push(vec![row]);
-                sheet_bytes = row_bytes;
-            }
-        }
-    }
-    sheets
+    Ok(())
 }

@@ -8,16 +8,17 @@
 //! the measured round trip. If it hears that a window which it waits for has closed, it asks again
 //! for the results. No more than that, since the operators are then at their busiest.
 //!
-//! An idle bidder asks less often still. That is one that has no sheet in the round, and waits only
-//! for a close that the schedule puts well ahead. It is back at the full pace before the closing
-//! rush begins.
+//! A bidder that waits only for a close which the schedule puts well ahead asks less often still. It is back
+//! at the full pace before the closing rush begins. But the administrators may close sooner, and one that has
+//! a sheet in the round must then have its result in time. So it goes on writing to each link in turn, and
+//! asks for no answer. A machine that has come back resets the link, and the bidder then calls the roll.
 //!
 //! Nothing here decides what a bidder believes. A cheater can only bring about one roll call in
 //! each turn.
 
 use crate::{Client, quorum_rpc::QuorumRpc, subscription::Subscription};
-use bulkhead_host::Host;
-use bulkhead_primitives::{Committee, Instant, OperatorId, Window};
+use bulkhead_host::{Host, Sender};
+use bulkhead_primitives::{Committee, Instant, OperatorId, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     timing,
@@ -107,6 +108,15 @@ pub(crate) struct Prober {
     pub subscription: Arc<Subscription>,
 }
 
+/// How the links are tested in one turn.
+#[derive(PartialEq)]
+enum Test {
+    Nothing,
+    KeepAlive,
+    Probe,
+    RollCall,
+}
+
 fn is_calendar(reply: &Reply) -> bool {
     matches!(reply, Reply::Calendar(_))
 }
@@ -116,22 +126,40 @@ impl Prober {
         let mut random = self.host.rng();
         let mut turn = random.random_range(0..self.committee.size());
         let mut last_probe = self.host.now();
+        // How many turns have passed since the last probe with a mere `KeepAlive`.
+        let mut unanswerable = 0;
+        let mut written: Option<Sender> = None;
         loop {
-            let business = self.rpc.business();
-            self.host.sleep(random.random_range(PROBE_PAUSES)).await;
-            // A sheet is no question, but it is sent again for as long as it lacks receipts.
-            let has_spoken = self.rpc.business() != business;
-            let is_watched = self.unresponsive.is_watched.swap(false, Relaxed);
-            if !has_spoken && !is_watched && !self.is_probe_due(last_probe) {
+            let is_reset = self
+                .pause(random.random_range(PROBE_PAUSES), written.take())
+                .await;
+            let test = if is_reset {
+                Test::RollCall
+            } else {
+                self.due_test(last_probe)
+            };
+            if test == Test::Nothing {
                 continue;
             }
-            last_probe = self.host.now();
             let reachable = self.rpc.reachable();
             turn += 1;
             let mut open = None;
-            if reachable.len() >= self.committee.quorum() {
-                open = self.probe(reachable[turn % reachable.len()]).await;
+            if test != Test::RollCall && reachable.len() >= self.committee.quorum() {
+                let operator = reachable[turn % reachable.len()];
+                // TCP backs off on a link that was written to during an outage, and its reset may then come
+                // very late. So the last link that could tell us in time is asked for an answer.
+                unanswerable += 1;
+                if test == Test::KeepAlive && unanswerable < reachable.len() {
+                    written = self.rpc.link(operator);
+                    if let Some(link) = &written {
+                        link.send(codec::encode(&Request::KeepAlive));
+                    }
+                    continue;
+                }
+                open = self.probe(operator).await;
             }
+            unanswerable = 0;
+            last_probe = self.host.now();
             let open = match open {
                 Some(open) => open,
                 None => self.call_roll().await,
@@ -140,18 +168,35 @@ impl Prober {
         }
     }
 
-    fn is_probe_due(&self, last_probe: Instant) -> bool {
-        if self.rpc.expects_answers() {
-            return true;
-        }
-        let Some(awaited) = self.rpc.first_awaited() else {
+    /// True, and early, if the link that has just been written to ends.
+    async fn pause(&self, pause: Duration, written: Option<Sender>) -> bool {
+        let Some(link) = written else {
+            self.host.sleep(pause).await;
             return false;
         };
-        let now = self.host.now();
-        let is_idle = self
-            .subscription
-            .is_idle_until(awaited, self.host.wall_clock() + timing::NEAR_CLOSE);
-        !is_idle || now.since(last_probe) >= IDLE_PROBE_PAUSE
+        self.host
+            .timeout(pause, self.rpc.until_lost(&link))
+            .await
+            .is_some()
+    }
+
+    fn due_test(&self, last_probe: Instant) -> Test {
+        let is_watched = self.unresponsive.is_watched.swap(false, Relaxed);
+        if is_watched || self.rpc.expects_answers() {
+            return Test::Probe;
+        }
+        let Some(awaited) = self.rpc.first_awaited() else {
+            return Test::Nothing;
+        };
+        let horizon = self.host.wall_clock() + timing::NEAR_CLOSE;
+        let is_near_close = !self.subscription.stays_open_until(awaited, horizon);
+        if is_near_close || self.host.now().since(last_probe) >= IDLE_PROBE_PAUSE {
+            Test::Probe
+        } else if self.subscription.has_bid_since(awaited.round) {
+            Test::KeepAlive
+        } else {
+            Test::Nothing
+        }
     }
 
     /// The window that the operator says is open. `None` if its link seems to have died.

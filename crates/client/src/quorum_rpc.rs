@@ -24,6 +24,7 @@ pub(crate) struct QuorumRpc<Reply> {
     host: Host,
     committee: Committee,
     state: Mutex<State<Reply>>,
+    link_lost: Notify,
 }
 
 struct State<Reply> {
@@ -34,6 +35,7 @@ struct State<Reply> {
     sent: u64,
     /// How many of the questions were probes.
     probes: u64,
+    awaits_receipts: bool,
     /// Those that have been sent something again on their present links, since that was last asked.
     reminded: BTreeSet<OperatorId>,
     round_trips: timing::RoundTrips,
@@ -91,6 +93,7 @@ impl<Reply> QuorumRpc<Reply> {
             asked: 0,
             sent: 0,
             probes: 0,
+            awaits_receipts: false,
             reminded: BTreeSet::new(),
             round_trips: Default::default(),
             resend_max: timing::RESEND_MAX,
@@ -100,6 +103,7 @@ impl<Reply> QuorumRpc<Reply> {
             host,
             committee,
             state: Mutex::new(state),
+            link_lost: Notify::new(),
         })
     }
 
@@ -130,6 +134,18 @@ impl<Reply> QuorumRpc<Reply> {
 
     pub fn disconnected(&self, operator: OperatorId) {
         self.state.lock().links.remove(&operator);
+        self.link_lost.notify_waiters();
+    }
+
+    /// Waits until one of our links has ended.
+    pub async fn until_lost(&self, link: &Sender) {
+        loop {
+            let lost = self.link_lost.notified();
+            if link.is_closed() {
+                return;
+            }
+            lost.await;
+        }
     }
 
     pub fn note_round_trip(&self, operator: OperatorId, round_trip: Duration) {
@@ -156,7 +172,8 @@ impl<Reply> QuorumRpc<Reply> {
         self.state.lock().resend_max = pause;
     }
 
-    fn round_trip(&self) -> Duration {
+    /// How long it takes to hear from a quorum.
+    pub fn round_trip(&self) -> Duration {
         self.state
             .lock()
             .round_trips
@@ -168,24 +185,28 @@ impl<Reply> QuorumRpc<Reply> {
         pause.max(self.round_trip() * 5 / 4)
     }
 
-    /// How long to wait for an answer or a handshake: `least`, or longer if the operators are far
-    /// away.
+    /// See [`timing::timeout`].
     pub fn timeout(&self, least: Duration) -> Duration {
-        least.max(3 * self.round_trip())
+        timing::timeout(least, self.round_trip())
     }
 
     pub fn reachable(&self) -> Vec<OperatorId> {
         self.state.lock().links.keys().copied().collect()
     }
 
-    /// False if the frame was dropped at once.
-    pub fn send(&self, operator: OperatorId, frame: Bytes) -> bool {
+    /// The frames share a write.
+    pub fn send(&self, operator: OperatorId, frames: &[Bytes]) {
         let mut state = self.state.lock();
         state.sent += 1;
-        match state.links.get(&operator) {
-            Some(link) => link.send(frame),
-            None => false,
+        let link = state.links.get(&operator).cloned();
+        drop(state);
+        if let Some(link) = link {
+            link.send_now(frames.iter().cloned());
         }
+    }
+
+    pub fn set_awaits_receipts(&self, awaits_receipts: bool) {
+        self.state.lock().awaits_receipts = awaits_receipts;
     }
 
     /// Grows with everything new that is asked or sent, except probes.
@@ -199,13 +220,11 @@ impl<Reply> QuorumRpc<Reply> {
         self.state.lock().links.get(&operator).cloned()
     }
 
-    /// Whether some question could be answered before any window closes.
+    /// Whether some sheet or question could be answered before any window closes.
     pub fn expects_answers(&self) -> bool {
-        self.state
-            .lock()
-            .questions
-            .values()
-            .any(|question| question.due_after.is_none())
+        let state = self.state.lock();
+        let mut questions = state.questions.values();
+        state.awaits_receipts || questions.any(|question| question.due_after.is_none())
     }
 
     /// The earliest window that some question is waiting for.
@@ -394,15 +413,6 @@ impl<Reply> Inquiry<Reply> {
         let spread = self.pause * 3 / 4..=self.pause * 5 / 4;
         let blurred = self.rpc.state.lock().random.random_range(spread);
         self.reminder = self.rpc.host.sleep(self.rpc.after_answer(blurred));
-    }
-
-    /// Puts another request in place of the first, and keeps the answers that are unread.
-    pub fn ask_instead(&mut self, request: &impl Serialize) {
-        if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
-            question.frame = codec::encode(request);
-        }
-        self.repeat();
-        self.remind_in(Duration::ZERO);
     }
 
     /// Asks again now.

@@ -1,6 +1,6 @@
 //! Staying ready to bid, round after round. Every bidder that runs for long does it this way.
 
-use crate::Client;
+use crate::{Client, bidding::Patience};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest},
@@ -81,7 +81,7 @@ impl Client {
             }
             self.get_ready(next.round, &[]).await;
         }
-        self.recover_round(open).await;
+        self.recover_round(open.round, Patience::Endless).await;
     }
 
     /// Fetches the followed auctions that this party can bid in. A long listing is worth that only
@@ -89,7 +89,8 @@ impl Client {
     async fn fetch_ahead(&self, round: u64) {
         let listed = self.count_auctions(round).await;
         let is_short = listed as usize <= listing_page_length(&self.program().form);
-        if is_short || self.has_bid_since(round.saturating_sub(OPEN_ROUNDS)) {
+        let recent = round.saturating_sub(OPEN_ROUNDS);
+        if is_short || self.0.subscription.has_bid_since(recent) {
             let interest = self.interest();
             let mut filter = Filter::default();
             if interest == Interest::All {

@@ -125,6 +125,14 @@ enum Promised {
 }
 
 impl ReceiptTally {
+    /// One that need not check these announcements again.
+    pub fn knowing(latest: &KnownIncarnations) -> Self {
+        Self {
+            promised: BTreeMap::new(),
+            latest: latest.clone(),
+        }
+    }
+
     /// Counts a verified promise that covers the sheet, and names its shard.
     pub fn add(&mut self, promise: &Signed<Promise>, roster: &Roster) {
         let Promise { shard, basis, .. } = &promise.statement;

@@ -10,6 +10,7 @@
 use bulkhead_primitives::{Committee, OperatorId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -27,8 +28,8 @@ pub const HEDGE: Duration = Duration::from_millis(500);
 /// How long after a window is agreed a sibling has to end its stream of bids, before other operators
 /// are asked for them as well. It may first have to fetch sheets, and ask a second source.
 pub const MANIFEST_WAIT: Duration = HEDGE.saturating_mul(2);
-/// How long a sheet waits for receipts before it is sent again. The wait doubles each time up to
-/// [`RESEND_MAX`], so that a cluster that is merely busy is not made busier.
+/// How long an operator may answer none of a bidder's sheets, before it is sent the latest again. The wait
+/// doubles each time up to [`RESEND_MAX`], so that a cluster that is merely busy is not made busier.
 pub const RESEND_MIN: Duration = Duration::from_secs(2);
 pub const RESEND_MAX: Duration = Duration::from_secs(8);
 
@@ -37,6 +38,15 @@ pub const RESEND_MAX: Duration = Duration::from_secs(8);
 pub fn resend_max(least_time: Duration) -> Duration {
     let millis = RESEND_MAX.as_millis() * least_time.as_millis() / LEAST_TIME_MAX.as_millis();
     Duration::from_millis(millis as u64).clamp(RESEND_MIN, RESEND_MAX)
+}
+
+/// The first and the longest pause before an appeal is repeated. Workers forget it when the rush is near,
+/// and must have it again by the time that begins.
+pub const APPEAL_PAUSES: RangeInclusive<Duration> = RETRY..=HEARTBEAT;
+
+/// How long a bidder waits for an answer or a handshake: `least`, or longer if the operators are far away.
+pub fn timeout(least: Duration, round_trip: Duration) -> Duration {
+    least.max(3 * round_trip)
 }
 
 /// How long a connection waits for the other side's next step.

@@ -23,7 +23,7 @@ use crate::{
     ledger::{Ledger, OPEN_ROUNDS},
 };
 use bulkhead_primitives::{
-    Digest, OperatorId, Party, PublicKey, Roster, SecretKey, Signature, Signed,
+    Committee, Digest, OperatorId, Party, PublicKey, Roster, SecretKey, Signature, Signed,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -430,9 +430,10 @@ fn count_standing(
 }
 
 /// A bidder's attempt to get a reservation.
-pub struct Reserving<'a> {
-    roster: &'a Roster,
-    key: &'a SecretKey,
+#[derive(Clone)]
+pub struct Reserving {
+    roster: Roster,
+    key: SecretKey,
     scope: Scope,
     nonce: [u8; 16],
     /// The lowest and the highest height that each operator last said it grants.
@@ -453,17 +454,18 @@ pub struct Reserving<'a> {
 
 struct Forged;
 
+#[derive(Clone)]
 struct Asked {
     draw: Option<Draw>,
     grants: BTreeMap<OperatorId, Incarnation>,
 }
 
-impl<'a> Reserving<'a> {
+impl Reserving {
     /// The nonce must be fresh, and begin with the process's [`Mark`].
-    pub fn new(roster: &'a Roster, key: &'a SecretKey, scope: Scope, nonce: [u8; 16]) -> Self {
+    pub fn new(roster: &Roster, key: &SecretKey, scope: Scope, nonce: [u8; 16]) -> Self {
         Self {
-            roster,
-            key,
+            roster: roster.clone(),
+            key: key.clone(),
             scope,
             nonce,
             heights: BTreeMap::new(),
@@ -478,8 +480,13 @@ impl<'a> Reserving<'a> {
 
     /// Also draws rows. Once there is a [floor](Self::floor), [`Self::draw`] says which.
     pub fn drawing(mut self, need: Need) -> Self {
-        self.need = Some(need);
+        self.set_need(need);
         self
+    }
+
+    /// Changes what we would draw if we asked now.
+    pub fn set_need(&mut self, need: Need) {
+        self.need = Some(need);
     }
 
     /// Whether the party's processes have drawn so much that the rows do not fit. We then ask no more.
@@ -493,7 +500,7 @@ impl<'a> Reserving<'a> {
 
     pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
         self.heights.insert(operator, (answer.since, answer.height));
-        self.latest.hear(&answer.seen, self.scope, self.roster);
+        self.latest.hear(&answer.seen, self.scope, &self.roster);
         for rival in &answer.drawn {
             // No honest worker keeps a forgery, and each would cost us a check.
             if self.draw_beyond(rival).is_err() {
@@ -524,7 +531,7 @@ impl<'a> Reserving<'a> {
             return Ok(());
         }
         // Otherwise a cheater could use up the party's quota.
-        if !rival.verify(self.roster, self.scope, self.key.public()) {
+        if !rival.verify(&self.roster, self.scope, self.key.public()) {
             return Err(Forged);
         }
         need.from = need.from.max(taken.until);
@@ -542,7 +549,7 @@ impl<'a> Reserving<'a> {
         }
         let is_rival = !self.nonce.starts_with(&granted.mark());
         let known = if is_rival { self.rivals } else { self.taken };
-        if granted.number > known && granted.verify(self.roster, self.scope, self.key.public()) {
+        if granted.number > known && granted.verify(&self.roster, self.scope, self.key.public()) {
             self.taken = self.taken.max(granted.number);
             if is_rival {
                 self.rivals = granted.number;
@@ -632,8 +639,9 @@ impl<'a> Reserving<'a> {
 
 /// A bidder's attempt to learn that no other process had reserved above a range when a sheet was signed
 /// under it. It must hear only answers that were given after that.
-pub struct Confirming<'a> {
-    roster: &'a Roster,
+#[derive(Clone)]
+pub struct Confirming {
+    committee: Committee,
     scope: Scope,
     range: VersionRange,
     answered: BTreeMap<OperatorId, Incarnation>,
@@ -644,16 +652,22 @@ pub struct Confirming<'a> {
     latest: KnownIncarnations,
 }
 
-impl<'a> Confirming<'a> {
-    pub fn new(roster: &'a Roster, scope: Scope, range: VersionRange) -> Self {
+impl Confirming {
+    /// `latest` are announcements that have been checked before.
+    pub fn new(
+        committee: Committee,
+        scope: Scope,
+        range: VersionRange,
+        latest: KnownIncarnations,
+    ) -> Self {
         Self {
-            roster,
+            committee,
             scope,
             range,
             answered: BTreeMap::new(),
             confirmed: BTreeMap::new(),
             rivals: BTreeMap::new(),
-            latest: KnownIncarnations::default(),
+            latest,
         }
     }
 
@@ -661,8 +675,8 @@ impl<'a> Confirming<'a> {
         &self.latest
     }
 
-    pub fn hear(&mut self, operator: OperatorId, answer: &Reserved) {
-        self.latest.hear(&answer.seen, self.scope, self.roster);
+    pub fn hear(&mut self, operator: OperatorId, answer: &Reserved, roster: &Roster) {
+        self.latest.hear(&answer.seen, self.scope, roster);
         self.answered.insert(operator, answer.incarnation);
         if let Some(granted) = &answer.granted
             && granted.outranks(self.range)
@@ -677,23 +691,23 @@ impl<'a> Confirming<'a> {
     }
 
     /// Whether another process of the party with this key has asked for a higher range.
-    pub fn has_rival(&self, key: &PublicKey) -> bool {
+    pub fn has_rival(&self, roster: &Roster, key: &PublicKey) -> bool {
         let mut rivals = self.rivals.values();
-        rivals.any(|rival| rival.verify(self.roster, self.scope, key))
+        rivals.any(|rival| rival.verify(roster, self.scope, key))
     }
 
     /// Whether an honest worker has answered from every quorum that has granted a range.
     pub fn is_answered(&self) -> bool {
-        count_standing(&self.answered, &self.latest) >= self.roster.committee().quorum()
+        count_standing(&self.answered, &self.latest) >= self.committee.quorum()
     }
 
     pub fn is_confirmed(&self) -> bool {
-        count_standing(&self.confirmed, &self.latest) >= self.roster.committee().quorum()
+        count_standing(&self.confirmed, &self.latest) >= self.committee.quorum()
     }
 
     /// Whether so many cannot confirm the range that no quorum ever will.
     pub fn is_hopeless(&self) -> bool {
-        self.answered.len() - self.confirmed.len() >= self.roster.committee().one_honest()
+        self.answered.len() - self.confirmed.len() >= self.committee.one_honest()
     }
 }
 

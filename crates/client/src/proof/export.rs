@@ -1,7 +1,7 @@
 //! Gathering what goes into a [`Proof`], from the party's own disk and from any one operator.
 
 use super::{Claim, Proof, VouchedResult, saved_by};
-use crate::{Client, Error, Focus, journal::JournalRecord};
+use crate::{Client, Error, Focus, bidding::JournalRecord};
 use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_mpc_core::output_keys::OwnOutputKeys;
 use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};

@@ -1,6 +1,8 @@
 //! A request that is repeated under its name costs nothing, and gets the first one's fate.
 
-use crate::{A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, won};
+use crate::{
+    A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, versions::hiding, won,
+};
 use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Post, RequestName};
 use bulkhead_protocol::{limits::Quota, posting::PostingFate, sheet::Refusal};
 use bulkhead_simulator::LinkConditions;
@@ -291,9 +293,7 @@ fn such_a_repeat_undoes_no_later_withdrawal() {
     });
 }
 
-/// An open bug: see `journal/781-a-repeat-signed-its-terms-again.md`.
 #[test]
-#[should_panic(expected = "the repeat has signed the terms again")]
 fn nor_does_a_repeat_after_a_crash_between_terms_and_posting_sign_more() {
     test(async |exchange| {
         let first = after_an_outage(&exchange, 1).await;
@@ -304,5 +304,24 @@ fn nor_does_a_repeat_after_a_crash_between_terms_and_posting_sign_more() {
         assert_eq!(fate, Fate::Saved);
         let sheets = shipper.sheets(NEXT.round).await.unwrap();
         assert_eq!(sheets.len(), 1, "the repeat has signed the terms again");
+    });
+}
+
+/// Neither is shown the other's sheet. Two sheets with one version would be equivocation.
+#[test]
+fn a_backup_and_its_original_that_both_go_on_from_the_same_terms_sign_one_sheet() {
+    test(async |exchange| {
+        let original = after_an_outage(&exchange, 1).await;
+        await_terms(&exchange, &original).await;
+        let backup = exchange.machine(SHIPPER).image();
+        let outcome = post_load(&exchange, &original, 500).await;
+        assert_eq!(outcome, Some((Fate::Saved, true)));
+
+        exchange.machine(SHIPPER).restore(&backup);
+        let restored = exchange.client_hearing(SHIPPER, hiding()).await;
+        // Its own range must not pass for a rival's.
+        restored.take_stock(WINDOW).await;
+        assert_eq!(post_load(&exchange, &restored, 500).await, outcome);
+        assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
     });
 }

@@ -116,6 +116,28 @@ fn far_from_the_close_an_idle_bidder_gets_one_answer_in_five_seconds_from_all_op
     });
 }
 
+/// At the full pace, its probes alone would bring 75 at least.
+#[test]
+fn far_from_the_close_a_bidder_with_a_bid_gets_one_answer_in_four_seconds() {
+    test(|exchange| async move {
+        start_clock(&exchange).await;
+        let (heard, lie) = recording();
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+        let counting = async {
+            exchange.world.sleep(Duration::from_secs(10)).await;
+            heard.lock().clear();
+            exchange.world.sleep(Duration::from_secs(150)).await;
+            heard.lock().len()
+        };
+        tokio::select! {
+            biased;
+            _ = carrier.results(WINDOW, &Focus::OWN) => panic!("the window has not closed"),
+            answers = counting => assert!(answers <= 37, "{answers} answers"),
+        }
+    });
+}
+
 #[test]
 fn a_subscription_that_died_in_silence_is_back_before_the_next_round() {
     for (seed, before_close) in [(1, 150), (2, 40), (3, 21)] {

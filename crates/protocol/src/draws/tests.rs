@@ -69,7 +69,7 @@ impl Committee {
         (0..5).map(worker).collect()
     }
 
-    fn process(&self, mark: u8, round: u64, rows: Rows) -> Reserving<'_> {
+    fn process(&self, mark: u8, round: u64, rows: Rows) -> Reserving {
         let need = Need {
             round,
             stage: 0,

@@ -8,80 +8,12 @@
 //! not signed is lost when it ends. It draws ahead only half of what its party can still afford to lose,
 //! so no number of restarts takes anything from the quota itself.
 
-use crate::{Error, posting::SignedPostings, signing::Signing};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
     draws::{Draw, Need, Rows},
     limits::{QUOTAS_MAX, Quota},
-    sheet::{Header, Refusal},
+    sheet::Refusal,
 };
-use std::collections::BTreeMap;
-
-/// What this party is known to have signed in each window, whatever became of it.
-#[derive(Default)]
-pub(crate) struct Spending(BTreeMap<Window, Rows>);
-
-/// What a sheet adds to the counts by which a party can overdraw. A withdrawal adds nothing, unless it is
-/// the first row to name its reference.
-fn rows_of(header: &Header, known: &SignedPostings) -> Rows {
-    let bids = header.bids.iter().filter(|bid| !bid.withdrawn).count();
-    let postings = header.postings.iter().filter(|posting| {
-        posting.parameters.is_some() || !known.has(header.shard.window, posting.reference)
-    });
-    Rows {
-        bids: (bids + header.terms.len()) as u64,
-        postings: postings.count() as u64,
-    }
-}
-
-impl Spending {
-    /// `known` must not have the sheet yet.
-    pub fn remember(&mut self, header: &Header, known: &SignedPostings) {
-        let spent = self.0.entry(header.shard.window).or_default();
-        *spent = spent.saturating_add(rows_of(header, known));
-    }
-
-    pub fn forget_before(&mut self, window: Window) {
-        self.0 = self.0.split_off(&window);
-    }
-
-    /// What it takes to sign nothing yet.
-    pub fn nothing(&self, window: Window, quota: Quota) -> Expense {
-        Expense {
-            quota,
-            spent: self.0.get(&window).copied().unwrap_or_default(),
-            rows: Rows::default(),
-        }
-    }
-
-    /// Fails if the fresh sheets do not fit. They must then never leave this process.
-    pub fn check_room(
-        &self,
-        window: Window,
-        quota: Quota,
-        signing: &Signing,
-        known: &SignedPostings,
-    ) -> Result<Expense, Error> {
-        let mut expense = self.nothing(window, quota);
-        for fresh in &signing.fresh {
-            let rows = rows_of(&fresh.sheet.header, known);
-            expense.rows = expense.rows.saturating_add(rows);
-            let total = expense.spent.saturating_add(expense.rows);
-            let refusal = if rows.bids > 0 && total.bids > quota.bids {
-                Refusal::OverBidQuota(quota.bids)
-            } else if rows.postings > 0 && total.postings > quota.postings {
-                Refusal::OverPostingQuota(quota.postings)
-            } else {
-                continue;
-            };
-            let orders = signing.orders_by_sheet.get(&fresh.id).into_iter().flatten();
-            let complaints = orders.map(|order| (*order, refusal.to_string()));
-            return Err(Error::Orders(complaints.collect()));
-        }
-        expense.rows = expense.if_limited(expense.rows);
-        Ok(expense)
-    }
-}
 
 /// Rows that are about to be signed, and that fit the quota as far as we know.
 #[derive(Clone, Copy)]
@@ -94,6 +26,25 @@ pub(crate) struct Expense {
 }
 
 impl Expense {
+    /// What it takes to sign nothing yet.
+    pub fn nothing(quota: Quota, spent: Rows) -> Self {
+        let rows = Rows::default();
+        Self { quota, spent, rows }
+    }
+
+    /// Fails if one more sheet with these rows does not fit. It must then never leave this process.
+    pub fn add(&mut self, rows: Rows) -> Result<(), Refusal> {
+        self.rows = self.rows.saturating_add(self.if_limited(rows));
+        let total = self.spent.saturating_add(self.rows);
+        if rows.bids > 0 && total.bids > self.quota.bids {
+            return Err(Refusal::OverBidQuota(self.quota.bids));
+        }
+        if rows.postings > 0 && total.postings > self.quota.postings {
+            return Err(Refusal::OverPostingQuota(self.quota.postings));
+        }
+        Ok(())
+    }
+
     fn if_limited(&self, rows: Rows) -> Rows {
         let if_limited = |rows, quota| if quota == u64::MAX { 0 } else { rows };
         Rows {

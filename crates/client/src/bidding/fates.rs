@@ -1,0 +1,537 @@
+//! Counting receipts and refusals: rule R5 of `docs/protocol.md`.
+//!
+//! A sheet is *saved* once five receipts stand together. It is *refused* once t + 1 operators give a reason
+//! that can never pass, so that one of them is honest. No timeout decides either. If we have chosen its
+//! versions, its fate also waits until `rivals` has told whether another process may outrank it.
+
+use super::{
+    context::{Context, Effect},
+    receipt_room::ReceiptRoom,
+    records::JournalRecord,
+    resends::{Position, Repeat, Resends},
+};
+use crate::{
+    observer::Event,
+    sheet::{Fate, Origin, Progress, SheetWithValues, Verdict},
+};
+use bulkhead_primitives::{Committee, Instant, OperatorId, Time, Window};
+use bulkhead_protocol::{
+    incarnation::KnownIncarnations,
+    receipt::{Basis, Receipt, ReceiptTally},
+    sheet::{Refusal, SheetId},
+};
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+/// How many of one operator's receipts for a sheet are checked, until it is sent that sheet again. An
+/// honest operator answers each sending once.
+const RECEIPT_CHECKS_MAX: u8 = 4;
+
+#[derive(Default, Clone)]
+pub(super) struct Fates {
+    known: BTreeMap<SheetId, Known>,
+    pending: BTreeMap<Position, Pending>,
+    /// How many sheets are pending in each window.
+    pending_in: BTreeMap<Window, usize>,
+    last_position: Position,
+    pub resends: Resends,
+    /// By round.
+    receipt_rooms: BTreeMap<u64, ReceiptRoom>,
+    /// Every receipt shows the announcements of all operators that have ever restarted. Each count begins
+    /// with those that have been checked before.
+    incarnations: KnownIncarnations,
+    milestones: Vec<(Milestone, SheetId, Window)>,
+}
+
+#[derive(Clone)]
+struct Known {
+    sheet: Arc<SheetWithValues>,
+    position: Position,
+    verdict: Option<Verdict>,
+}
+
+#[derive(Clone)]
+struct Pending {
+    sheet: Arc<SheetWithValues>,
+    is_sent: bool,
+    tally: ReceiptTally,
+    /// Its fate once a quorum has signed for it. `None` while we look for rivals.
+    prospect: Option<Fate>,
+    /// See [`RECEIPT_CHECKS_MAX`].
+    checks: BTreeMap<OperatorId, u8>,
+    refusals: BTreeMap<OperatorId, Refusal>,
+    /// Why t + 1 operators would not receipt it while its window was open.
+    objected: Option<Refusal>,
+}
+
+/// What the other parts must know of a sheet's progress.
+#[derive(Clone, Copy)]
+pub(super) enum Milestone {
+    /// t + 1 operators have refused it, for whatever reason.
+    TurnedAway,
+    /// It lacks only its prospect.
+    Receipted,
+    Settled,
+}
+
+impl Pending {
+    /// A reason of the kind that `counts`, which so many operators give that one of them is honest.
+    fn objection(&self, one_honest: usize, counts: impl Fn(Refusal) -> bool) -> Option<Refusal> {
+        let is_repeated =
+            |reason| self.refusals.values().filter(|it| **it == reason).count() >= one_honest;
+        let mut reasons = self.refusals.values().copied();
+        reasons.find(|reason| counts(*reason) && is_repeated(*reason))
+    }
+
+    /// Whether it is worth sending to this operator.
+    fn lacks(&self, operator: OperatorId) -> bool {
+        self.is_sent && !self.tally.counts(operator)
+    }
+}
+
+impl Fates {
+    /// False if the sheet is known already.
+    pub fn track(&mut self, sheet: &Arc<SheetWithValues>) -> bool {
+        if self.known.contains_key(&sheet.id) {
+            return false;
+        }
+        self.last_position += 1;
+        let known = Known {
+            sheet: sheet.clone(),
+            position: self.last_position,
+            verdict: None,
+        };
+        self.known.insert(sheet.id, known);
+        *self.pending_in.entry(sheet.window()).or_default() += 1;
+        self.receipt_rooms
+            .entry(sheet.window().round)
+            .or_default()
+            .add_sheet();
+        let prospect = match sheet.origin {
+            Origin::Chosen(_) | Origin::ChosenUnread(_) => None,
+            Origin::Given | Origin::TakenBack => Some(Fate::Saved),
+        };
+        let pending = Pending {
+            sheet: sheet.clone(),
+            is_sent: false,
+            tally: ReceiptTally::default(),
+            prospect,
+            checks: BTreeMap::new(),
+            refusals: BTreeMap::new(),
+            objected: None,
+        };
+        self.pending.insert(self.last_position, pending);
+        true
+    }
+
+    /// Takes up what a journal says of a sheet that is tracked.
+    pub fn recall(&mut self, record: &JournalRecord, now: Time) {
+        match record {
+            JournalRecord::Fate(id, fate) => {
+                self.remove_pending(
+                    id,
+                    Verdict {
+                        fate: *fate,
+                        at: now,
+                    },
+                );
+            }
+            JournalRecord::Objection(id, reason) => {
+                if let Some((_, pending)) = self.pending_mut(id) {
+                    pending.objected = Some(*reason);
+                }
+            }
+            JournalRecord::Receipt(receipt) => {
+                let round = receipt.promise.statement.shard.window.round;
+                self.receipt_rooms.entry(round).or_default().take(receipt);
+            }
+            _ => {}
+        }
+    }
+
+    fn pending_mut(&mut self, id: &SheetId) -> Option<(Position, &mut Pending)> {
+        let position = self.known.get(id)?.position;
+        Some((position, self.pending.get_mut(&position)?))
+    }
+
+    /// For a sheet that is durable, and now goes to every operator.
+    pub fn note_sent(&mut self, sheet: &SheetWithValues, context: &Context) {
+        let tally = ReceiptTally::knowing(&self.incarnations);
+        let Some((position, pending)) = self.pending_mut(&sheet.id) else {
+            return;
+        };
+        pending.is_sent = true;
+        pending.tally = tally;
+        for operator in context.me.roster.committee().operators() {
+            self.resends
+                .note_sent((sheet.window(), operator), position, context);
+        }
+    }
+
+    /// Sends an operator all that it lacks in these windows, as if for the first time.
+    pub fn send_afresh(
+        &mut self,
+        operator: OperatorId,
+        is_wanted: impl Fn(Window) -> bool,
+        context: &mut Context,
+    ) {
+        self.resends
+            .clear(|window, to| to == operator && is_wanted(window));
+        let mut positions = Vec::new();
+        for (position, pending) in &self.pending {
+            let window = pending.sheet.window();
+            if is_wanted(window) && pending.lacks(operator) {
+                self.resends
+                    .note_sent((window, operator), *position, context);
+                positions.push(*position);
+            }
+        }
+        self.resend(operator, positions, context);
+    }
+
+    pub fn resend_due(&mut self, context: &mut Context) {
+        let is_pending = |position: &Position| self.pending.contains_key(position);
+        for (operator, positions) in self.resends.take_due(is_pending, context) {
+            if self.resend(operator, positions, context) {
+                context.effects.push(Effect::Overdue(operator));
+            }
+        }
+    }
+
+    /// False if there was nothing to send.
+    fn resend(
+        &mut self,
+        operator: OperatorId,
+        positions: impl IntoIterator<Item = Position>,
+        context: &mut Context,
+    ) -> bool {
+        let mut sheets = Vec::new();
+        for position in positions {
+            if let Some(pending) = self.pending.get_mut(&position)
+                && pending.lacks(operator)
+            {
+                pending.checks.remove(&operator);
+                sheets.push(pending.sheet.clone());
+            }
+        }
+        if sheets.is_empty() {
+            return false;
+        }
+        context.effects.push(Effect::Resend(operator, sheets));
+        true
+    }
+
+    /// The windows up to this one are agreed. An operator that has turned a sheet away for now has forgotten
+    /// it, and gives its last word only when it is asked again.
+    pub fn ask_for_verdicts(&mut self, agreed: Window, context: &Context) {
+        for (position, pending) in &self.pending {
+            let window = pending.sheet.window();
+            for (operator, reason) in &pending.refusals {
+                if window <= agreed && !reason.is_final() {
+                    self.resends.hurry((window, *operator), *position, context);
+                }
+            }
+        }
+    }
+
+    /// A signature is checked only if it would add to some sheet's count, so most sheets cost five checks.
+    pub fn hear_receipt(
+        &mut self,
+        operator: OperatorId,
+        receipt: Arc<Receipt>,
+        context: &mut Context,
+    ) {
+        let needy = self.needing(operator, &receipt);
+        // A receipt counts for its sender, so a cheater must not pass on another's as its own.
+        let is_valid = || receipt.promise.signer == operator && receipt.verify(&context.me.roster);
+        let valid = (!needy.is_empty()).then(is_valid);
+        context.report(Event::Receipt {
+            operator,
+            receipt: receipt.clone(),
+            valid,
+        });
+        if valid == Some(true) {
+            let promise = &receipt.promise.statement;
+            let round = promise.shard.window.round;
+            // One that does not fit counts all the same.
+            if self.receipt_rooms.entry(round).or_default().take(&receipt) {
+                context.append(round, JournalRecord::Receipt(receipt.clone()));
+            }
+            if let Basis::Book { seen, .. } = &promise.basis {
+                self.incarnations
+                    .hear(seen, context.me.scope(), &context.me.roster);
+            }
+            for position in needy {
+                self.count(position, &receipt, context);
+            }
+        }
+
+        let mut voided_by = None;
+        for (_, id) in &receipt.sheets {
+            let Some(Known {
+                sheet, position, ..
+            }) = self.known.get(id)
+            else {
+                continue;
+            };
+            let lacking = self
+                .pending
+                .get(position)
+                .filter(|pending| pending.lacks(operator));
+            voided_by = voided_by.or(lacking.and_then(|pending| pending.tally.voided_by(operator)));
+            let repeat = match (lacking, valid) {
+                (None, _) => Repeat::Never,
+                (Some(_), Some(true)) => Repeat::Soon,
+                (Some(_), _) => Repeat::Slowly,
+            };
+            self.resends
+                .note_answer((sheet.window(), operator), *position, repeat, context);
+        }
+        if valid == Some(true) {
+            context.show_to_its_signer(voided_by);
+        }
+    }
+
+    /// The sheets for which this receipt is worth a check.
+    fn needing(&mut self, operator: OperatorId, receipt: &Receipt) -> Vec<Position> {
+        let mut needy = Vec::new();
+        for (_, id) in &receipt.sheets {
+            // A promise about one shard says nothing of a sheet in another.
+            if let Some((position, pending)) = self.pending_mut(id)
+                && pending.sheet.sheet.header.shard == receipt.promise.statement.shard
+                && pending.lacks(operator)
+            {
+                let checks = pending.checks.entry(operator).or_default();
+                if *checks < RECEIPT_CHECKS_MAX {
+                    *checks += 1;
+                    needy.push(position);
+                }
+            }
+        }
+        needy
+    }
+
+    /// The receipt has been checked.
+    fn count(&mut self, position: Position, receipt: &Receipt, context: &mut Context) {
+        let Some(pending) = self.pending.get_mut(&position) else {
+            return;
+        };
+        let roster = &context.me.roster;
+        let signer = receipt.promise.signer;
+        let before = pending.tally.count();
+        pending.tally.add(&receipt.promise, roster);
+        pending.refusals.remove(&signer);
+        if pending.tally.count() <= before {
+            tracing::debug!(
+                path = "receipt-superseded",
+                "asking again for a receipt of an earlier incarnation"
+            );
+        }
+        let has_voided_others =
+            pending.tally.count() < before + usize::from(pending.tally.counts(signer));
+        for other in roster.committee().operators() {
+            if has_voided_others && pending.tally.voided_by(other).is_some() {
+                self.resends
+                    .hurry((pending.sheet.window(), other), position, context);
+            }
+        }
+        self.settle_if_saved(position, context);
+    }
+
+    pub fn set_prospect(&mut self, id: &SheetId, prospect: Fate, context: &mut Context) {
+        if let Some((position, pending)) = self.pending_mut(id) {
+            pending.prospect = Some(prospect);
+            self.settle_if_saved(position, context);
+        }
+    }
+
+    fn settle_if_saved(&mut self, position: Position, context: &mut Context) {
+        let pending = &self.pending[&position];
+        if !pending.tally.is_saved(&context.me.roster) {
+            return;
+        }
+        let id = pending.sheet.id;
+        match pending.prospect {
+            Some(fate) => self.settle(&id, fate, context),
+            None => self
+                .milestones
+                .push((Milestone::Receipted, id, pending.sheet.window())),
+        }
+    }
+
+    pub fn hear_refusal(
+        &mut self,
+        operator: OperatorId,
+        id: &SheetId,
+        reason: Refusal,
+        context: &mut Context,
+    ) {
+        let Some(Known {
+            sheet, position, ..
+        }) = self.known.get(id)
+        else {
+            return;
+        };
+        let window = sheet.window();
+        let pending = self
+            .pending
+            .get_mut(position)
+            .filter(|pending| pending.is_sent);
+        let is_lacking = pending
+            .as_ref()
+            .is_some_and(|pending| pending.lacks(operator));
+        let repeat = match reason {
+            // It must not become the sheet that the others wait for, nor does this show the operator to be ready.
+            Refusal::NotReady if !is_lacking => None,
+            Refusal::NotReady => Some(Repeat::WhenReady),
+            _ if !is_lacking => Some(Repeat::Never),
+            _ if reason.may_pass() => Some(Repeat::Soon),
+            _ => Some(Repeat::Slowly),
+        };
+        if let Some(repeat) = repeat {
+            self.resends
+                .note_answer((window, operator), *position, repeat, context);
+        }
+
+        let Some(pending) = pending else {
+            return;
+        };
+        let one_honest = context.me.roster.committee().one_honest();
+        let is_first = pending.refusals.insert(operator, reason).is_none();
+        if is_first && pending.refusals.len() == one_honest {
+            self.milestones.push((Milestone::TurnedAway, *id, window));
+        }
+        if pending.objected.is_none()
+            && let Some(objection) = pending.objection(one_honest, Refusal::is_objection)
+        {
+            pending.objected = Some(objection);
+            context.append(window.round, JournalRecord::Objection(*id, objection));
+        }
+        // Fewer than t + 1 could all be cheaters, who would then talk us out of a good bid.
+        match pending.objection(one_honest, Refusal::is_final) {
+            Some(Refusal::Forgotten) => self.settle(id, Fate::Forgotten, context),
+            Some(reason) => self.settle(id, Fate::Refused(reason), context),
+            None => {}
+        }
+    }
+
+    pub fn settle(&mut self, id: &SheetId, fate: Fate, context: &mut Context) {
+        let Some((position, pending)) = self.pending_mut(id) else {
+            return;
+        };
+        // After the close, operators say only that a sheet is not in the agreed set. This one came in time.
+        let fate = match (fate, pending.objected) {
+            (Fate::Refused(Refusal::Late), Some(objection)) => Fate::Refused(objection),
+            _ => fate,
+        };
+        let sheet = pending.sheet.clone();
+        self.resends.note_settled(sheet.window(), position, context);
+        self.remove_pending(
+            id,
+            Verdict {
+                fate,
+                at: context.wall_clock,
+            },
+        );
+        context.append(sheet.window().round, JournalRecord::Fate(*id, fate));
+        context.report(Event::Settled { sheet, fate });
+    }
+
+    fn remove_pending(&mut self, id: &SheetId, verdict: Verdict) {
+        let Some(known) = self.known.get_mut(id).filter(|it| it.verdict.is_none()) else {
+            return;
+        };
+        known.verdict = Some(verdict);
+        self.pending.remove(&known.position);
+        let window = known.sheet.window();
+        self.milestones.push((Milestone::Settled, *id, window));
+        let left = self.pending_in.entry(window).or_default();
+        *left -= 1;
+        if *left == 0 {
+            self.pending_in.remove(&window);
+            self.resends.clear(|of, _| of == window);
+        }
+    }
+
+    pub fn take_milestones(&mut self) -> Vec<(Milestone, SheetId, Window)> {
+        mem::take(&mut self.milestones)
+    }
+
+    pub fn forget_before(&mut self, round: u64) {
+        // A sheet that is still pending keeps its round's room, and its round's settled sheets, which its
+        // check would otherwise take for a rival's.
+        let pending = self.pending_in.keys().map(|window| window.round);
+        let first_kept = pending.fold(round, u64::min);
+        self.receipt_rooms = self.receipt_rooms.split_off(&first_kept);
+        self.known
+            .retain(|_, known| known.sheet.window().round >= first_kept);
+    }
+
+    pub fn incarnations(&self) -> &KnownIncarnations {
+        &self.incarnations
+    }
+
+    /// Whether the sheet was signed on this folder.
+    pub fn is_ours(&self, id: &SheetId) -> bool {
+        self.known
+            .get(id)
+            .is_some_and(|known| known.sheet.origin != Origin::TakenBack)
+    }
+
+    pub fn status(&self, id: &SheetId) -> Status {
+        match self.known.get(id) {
+            None => Status::Unknown,
+            Some(Known {
+                verdict: Some(verdict),
+                ..
+            }) => Status::Settled(*verdict),
+            Some(known) if self.pending[&known.position].is_sent => Status::Sent,
+            Some(_) => Status::Unsent,
+        }
+    }
+
+    pub fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.resends.next_due()
+    }
+
+    pub fn progress(&self, round: u64, committee: Committee) -> Vec<Progress> {
+        let of_round = self
+            .known
+            .values()
+            .filter(|it| it.sheet.window().round == round);
+        let progress = |known: &Known| {
+            let fate = known.verdict.map(|verdict| verdict.fate);
+            let pending = self.pending.get(&known.position);
+            let receipts = match (pending, fate) {
+                (Some(pending), _) => pending.tally.count().min(committee.quorum()),
+                // A settled sheet's tally is not kept.
+                (None, Some(Fate::Saved | Fate::Contested)) => committee.quorum(),
+                (None, _) => 0,
+            };
+            let objection = |it: &Pending| {
+                it.objected
+                    .or(it.objection(committee.one_honest(), |_| true))
+            };
+            Progress {
+                sheet: known.sheet.clone(),
+                receipts,
+                objection: pending.and_then(objection),
+                fate,
+            }
+        };
+        of_round.map(progress).collect()
+    }
+}
+
+/// How far a sheet is known to have come.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Status {
+    Unknown,
+    /// It is held, or not durable yet.
+    Unsent,
+    Sent,
+    Settled(Verdict),
+}

@@ -1,0 +1,425 @@
+//! The machine itself, which hands each input to its part, and each part's findings to the next.
+
+use super::{
+    calls::{Call, Calls, Effort, Parts},
+    context::{CallId, Context, Durable, Effect, Job, JobId},
+    fates::{Fates, Milestone, Status},
+    names::{Names, SentTerms},
+    outgoing::Outgoing,
+    ranges::Ranges,
+    records::JournalRecord,
+    recovery::{Recovery, passed_floor},
+    register::Register,
+    reservations::Reservations,
+    rivals::{Occasion, Rivals},
+};
+use crate::{
+    observer::Event,
+    sheet::{Fate, Progress, SheetWithValues},
+};
+use bulkhead_primitives::{Committee, Instant, OperatorId, Time, Window};
+use bulkhead_protocol::{
+    bidder::{Calendar, Reply},
+    sheet::{Refusal, SheetId},
+    timing,
+    versions::Mark,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
+
+/// Something that has happened.
+pub(crate) enum Input {
+    Call(CallId, Call),
+    /// The caller waits no more. What has not been signed by now never is.
+    Cancel(CallId),
+    /// The terms of a named request will not be saved, so its name is free again.
+    Abandon(Arc<SentTerms>),
+    /// The next sync must make every sheet durable, even those that are held.
+    Flush,
+    Synced(Durable),
+    /// The journal of a round that is forgotten. Those of the other rounds come before any call or link.
+    Recall(u64, Vec<JournalRecord>),
+    /// The results of earlier rounds have been read.
+    ForgetBefore(u64),
+    /// There is a new link to the operator.
+    Connected(OperatorId),
+    /// Nothing in it has been checked.
+    Reply(OperatorId, Reply),
+    /// What a [reading](super::Work::Read) has found.
+    Read(JobId, Vec<Arc<SheetWithValues>>),
+    /// What t + 1 operators say.
+    Calendar(Calendar),
+    /// No sheet of this round or a later one had been saved when this process started.
+    FirstNewRound(u64),
+    /// A quorum has signed the window's head.
+    Published(Window),
+}
+
+/// One process's bidding.
+#[derive(Default, Clone)]
+pub(crate) struct Bidding {
+    calls: Calls,
+    ranges: Ranges,
+    reservations: Reservations,
+    recovery: Recovery,
+    register: Register,
+    outgoing: Outgoing,
+    rivals: Rivals,
+    fates: Fates,
+    /// These have become durable since the last step, and share a frame.
+    durable: Vec<Arc<SheetWithValues>>,
+    /// The observer was told of these while they were held.
+    reported: BTreeSet<SheetId>,
+    /// The first window that is not known to be agreed.
+    open: Option<Window>,
+    moved_closes: BTreeMap<Window, Time>,
+    /// Earlier rounds are forgotten, unless they have been recalled since.
+    first_kept_round: u64,
+    recalled_rounds: BTreeSet<u64>,
+}
+
+impl Bidding {
+    /// The mark must be fresh.
+    pub fn new(mark: Mark) -> Self {
+        Self {
+            ranges: Ranges::new(mark),
+            ..Self::default()
+        }
+    }
+
+    /// Whether the reply is one for [`Input::Reply`].
+    pub fn heeds(reply: &Reply) -> bool {
+        matches!(
+            reply,
+            Reply::Receipt(_)
+                | Reply::Refused { .. }
+                | Reply::Busy { .. }
+                | Reply::Reserved(_)
+                | Reply::LastGrant { .. }
+                | Reply::Ruling(..)
+        )
+    }
+
+    /// [`Self::advance`] must follow, but any number of inputs may share that.
+    pub fn take(&mut self, input: Input, context: &mut Context) {
+        match input {
+            Input::Call(id, call) => self.calls.add(id, call),
+            Input::Cancel(id) => self.calls.cancel(id),
+            Input::Abandon(sent) => self.register.names.abandon(&sent),
+            Input::Flush => self.outgoing.journal_all(context),
+            Input::Synced(Durable::Sheets(sheets)) => self.durable.extend(sheets),
+            Input::Synced(Durable::Rivalries) => self.reservations.note_synced(),
+            Input::Recall(round, records) => self.recall(round, &records, context),
+            Input::ForgetBefore(round) => self.forget_before(round, context),
+            Input::Connected(operator) => {
+                context.report(Event::Connected);
+                self.fates.send_afresh(operator, |_| true, context);
+            }
+            Input::Reply(operator, reply) => self.hear(operator, reply, context),
+            Input::Read(id, sheets) => self.take_reading(id, sheets, context),
+            Input::Calendar(calendar) => self.take_calendar(&calendar, context),
+            Input::FirstNewRound(round) => self.recovery.note_first_new_round(round),
+            Input::Published(window) => {
+                self.open = self
+                    .open
+                    .max(Some(window.next(context.me.program.form.stages)));
+                self.fates.ask_for_verdicts(window, context);
+                self.fates.resends.expect_answers(window, context);
+            }
+        }
+    }
+
+    /// Does all that the inputs so far and the time call for.
+    pub fn advance(&mut self, effort: Effort, context: &mut Context) {
+        self.send_durable(context);
+        self.pass_on_milestones();
+        for (id, prospect) in self.rivals.advance(self.open, &mut self.ranges, context) {
+            self.fates.set_prospect(&id, prospect, context);
+        }
+        self.pass_on_milestones();
+        self.reservations
+            .hold_back(self.rivals.holds_back_reserving(), context);
+        let mut parts = Parts {
+            register: &mut self.register,
+            ranges: &mut self.ranges,
+            reservations: &mut self.reservations,
+            recovery: &mut self.recovery,
+            outgoing: &mut self.outgoing,
+            effort,
+        };
+        self.calls.advance(&mut parts, context);
+        self.release(context);
+        self.fates.resend_due(context);
+    }
+
+    fn hear(&mut self, operator: OperatorId, reply: Reply, context: &mut Context) {
+        match reply {
+            Reply::Receipt(receipt) => self.fates.hear_receipt(operator, receipt.into(), context),
+            Reply::Refused { sheets, reason } => {
+                for id in &sheets {
+                    self.fates.hear_refusal(operator, id, reason, context);
+                }
+                context.report(Event::Refusal {
+                    operator,
+                    sheets,
+                    reason,
+                });
+            }
+            Reply::Busy { sheets } => {
+                self.outgoing.hear_busy(operator, sheets, context.now);
+                self.fates.resends.note_busy(operator, context);
+            }
+            Reply::Reserved(answer) if answer.scope == context.me.scope() => {
+                self.ranges.overhear(operator, &answer);
+                self.reservations
+                    .hear(operator, &answer, self.ranges.mark(), context);
+            }
+            Reply::LastGrant { nonce, answer } => {
+                self.ranges.overhear(operator, &answer);
+                self.rivals
+                    .hear(operator, nonce, &answer, &mut self.ranges, context);
+            }
+            Reply::Ruling(shard, ruling) => {
+                self.reservations
+                    .hear_ruling(shard.window, &ruling, &context.me)
+            }
+            _ => {}
+        }
+    }
+
+    fn take_calendar(&mut self, calendar: &Calendar, context: &mut Context) {
+        let me = context.me.clone();
+        self.fates
+            .resends
+            .set_pause_max(timing::resend_max(calendar.schedule.least_time()));
+        if Some(calendar.open) > self.open {
+            self.open = Some(calendar.open);
+            if let Some(agreed) = calendar.open.previous(me.program.form.stages) {
+                self.fates.ask_for_verdicts(agreed, context);
+            }
+        }
+        for (window, close) in calendar.moved_closes(&me.program) {
+            if self.moved_closes.insert(window, close) == Some(close) {
+                continue;
+            }
+            context.report(Event::CloseMoved { window, close });
+            // The pauses have grown during the outage, and may now be longer than what is left of the window.
+            for operator in me.roster.committee().operators() {
+                self.fates.send_afresh(operator, |of| of == window, context);
+            }
+        }
+    }
+
+    /// Follows the sheets that have just been signed or taken back, and lets go those whose turn it is.
+    fn release(&mut self, context: &mut Context) {
+        let late = self.outgoing.advance(self.open, context);
+        for sheet in self.outgoing.take_new() {
+            // Its wait for a receipt has begun, though it is not even durable.
+            if self.fates.track(&sheet) && !self.outgoing.is_on_its_way(&sheet) {
+                self.reported.insert(sheet.id);
+                context.report(Event::Sent(sheet));
+            }
+        }
+        for sheet in late {
+            self.reported.remove(&sheet.id);
+            self.fates
+                .settle(&sheet.id, Fate::Refused(Refusal::Late), context);
+        }
+    }
+
+    fn send_durable(&mut self, context: &mut Context) {
+        let is_unsent =
+            |sheet: &Arc<SheetWithValues>| self.fates.status(&sheet.id) == Status::Unsent;
+        let (sheets, known): (Vec<_>, _) = mem::take(&mut self.durable)
+            .into_iter()
+            .partition(is_unsent);
+        // The register has nothing of a round that is forgotten, so a sheet may be taken back twice.
+        for sheet in known {
+            self.outgoing.note_answered(&sheet.id, sheet.window());
+        }
+        if sheets.is_empty() {
+            return;
+        }
+        let mut unchecked = Vec::new();
+        for sheet in &sheets {
+            if !self.reported.remove(&sheet.id) {
+                context.report(Event::Sent(sheet.clone()));
+            }
+            self.fates.note_sent(sheet, context);
+            match self.outgoing.take_rivalry(&sheet.id) {
+                Some(rivalry) => self.rivals.conclude(sheet.clone(), rivalry),
+                None => unchecked.push(sheet.clone()),
+            }
+        }
+        let questions = self.rivals.check(
+            &unchecked,
+            Occasion::Sending,
+            self.fates.incarnations(),
+            context,
+        );
+        context.effects.push(Effect::Submit { sheets, questions });
+    }
+
+    fn pass_on_milestones(&mut self) {
+        for (milestone, id, window) in self.fates.take_milestones() {
+            self.outgoing.note_answered(&id, window);
+            match milestone {
+                Milestone::TurnedAway => {}
+                Milestone::Receipted => self.rivals.press(&id),
+                Milestone::Settled => self.rivals.forget(&id, window),
+            }
+        }
+    }
+
+    fn take_reading(
+        &mut self,
+        id: JobId,
+        mut sheets: Vec<Arc<SheetWithValues>>,
+        context: &mut Context,
+    ) {
+        let Some(window) = self.recovery.end_reading(id) else {
+            let foreign = sheets.iter().filter(|sheet| !self.fates.is_ours(&sheet.id));
+            return self.rivals.take_reading(id, foreign, &mut self.ranges);
+        };
+        // Our next range is above all that had been reserved by now. So a version that is above that one
+        // too belongs to no range, and only then may we jump over it.
+        if let Some(floor) = passed_floor(&sheets, &self.ranges) {
+            self.ranges.give_up(floor);
+            // An attempt that is under way may be older than these sheets.
+            self.reservations.begin_anew();
+        }
+        // A posting must be known before its withdrawal, or both would count against the quota.
+        sheets.sort_by_cached_key(|sheet| sheet.versions().map(|(_, version)| version).min());
+        // Some may have been signed by this very process, while it was asking.
+        sheets.retain(|sheet| self.register.remember(sheet));
+        if sheets.is_empty() {
+            return;
+        }
+        let shard = context.me.shard(window);
+        for sheet in sheets {
+            tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
+            self.outgoing.push(sheet, None);
+        }
+        // They have been sent before, so only the operators can tell whether they are late.
+        self.outgoing.journal_all(context);
+    }
+
+    /// The round's sheets that have no fate are sent again. If it is over, the operators answer from the
+    /// agreed set.
+    fn recall(&mut self, round: u64, records: &[JournalRecord], context: &mut Context) {
+        if !self.recalled_rounds.insert(round) {
+            return;
+        }
+        let mut unsettled = Vec::new();
+        let mut rivalries = BTreeMap::new();
+        for record in records {
+            if round >= self.first_kept_round {
+                self.register.recall(round, record);
+            }
+            match record {
+                JournalRecord::Sheet(sheet) if self.fates.track(sheet) => {
+                    unsettled.push(sheet.clone())
+                }
+                JournalRecord::Rivalry(id, rivalry) => rivalries.extend([(*id, *rivalry)]),
+                record => self.fates.recall(record, context.wall_clock),
+            }
+        }
+        unsettled.retain(|sheet| self.fates.status(&sheet.id) == Status::Unsent);
+        if unsettled.is_empty() {
+            return;
+        }
+        let mut unchecked = Vec::new();
+        for sheet in &unsettled {
+            self.fates.note_sent(sheet, context);
+            match rivalries.get(&sheet.id) {
+                Some(rivalry) => self.rivals.conclude(sheet.clone(), *rivalry),
+                None => unchecked.push(sheet.clone()),
+            }
+        }
+        // Any other round is recalled at the start, and its sheets go out with each first link.
+        if round < self.first_kept_round {
+            for operator in context.me.roster.committee().operators() {
+                self.fates
+                    .send_afresh(operator, |window| window.round == round, context);
+            }
+        }
+        let occasion = if self.reservations.is_asking() {
+            Occasion::LateRecall
+        } else {
+            Occasion::Recall
+        };
+        self.rivals
+            .check(&unchecked, occasion, self.fates.incarnations(), context);
+        self.reservations
+            .hold_back(self.rivals.holds_back_reserving(), context);
+    }
+
+    fn forget_before(&mut self, round: u64, context: &Context) {
+        self.first_kept_round = round;
+        self.recalled_rounds.clear();
+        let window = Window {
+            round,
+            ..Window::first(context.me.deployment)
+        };
+        self.moved_closes = self.moved_closes.split_off(&window);
+        self.ranges.forget_before(window);
+        self.recovery.forget_before(window);
+        self.register.forget_before(window);
+        self.fates.forget_before(round);
+    }
+
+    /// All that the driver should be doing now.
+    pub fn jobs(&self) -> impl Iterator<Item = &Job> {
+        let questions = self.reservations.jobs().chain(self.rivals.jobs());
+        questions.chain(self.recovery.jobs())
+    }
+
+    /// When to advance, if there is no input before then.
+    pub fn next_due(&self) -> Instant {
+        let dues = [
+            self.calls.next_due(),
+            self.reservations.next_due(),
+            self.outgoing.next_due(),
+            self.rivals.next_due(),
+        ];
+        dues.into_iter()
+            .flatten()
+            .fold(self.fates.next_due(), Instant::min)
+    }
+
+    /// Whether to advance with [`Effort::Heavy`] next.
+    pub fn has_heavy_work(&self) -> bool {
+        self.calls.has_heavy_work()
+    }
+
+    pub fn has_pending_sheets(&self) -> bool {
+        self.fates.has_pending()
+    }
+
+    /// The windows for which we have reserved, and have not given that up.
+    pub fn reserved(&self) -> &BTreeSet<Window> {
+        self.ranges.reserved()
+    }
+
+    pub fn status(&self, id: &SheetId) -> Status {
+        self.fates.status(id)
+    }
+
+    /// `None` for a round that is forgotten, until its journal has been recalled.
+    pub fn progress(&self, round: u64, committee: Committee) -> Option<Vec<Progress>> {
+        let is_kept = round >= self.first_kept_round || self.recalled_rounds.contains(&round);
+        is_kept.then(|| self.fates.progress(round, committee))
+    }
+
+    /// `None` for a round that is forgotten, of which only the journal has all names.
+    pub fn names(&self, round: u64) -> Option<&Names> {
+        (round >= self.first_kept_round).then_some(&self.register.names)
+    }
+
+    pub fn moved_close(&self, window: Window) -> Option<Time> {
+        self.moved_closes.get(&window).copied()
+    }
+}

@@ -1,0 +1,50 @@
+//! Bidding, as one state machine without I/O: rules R1, R5, V1 to V7, A1, D7, Q1 and Q4 of `docs/protocol.md`.
+//!
+//! Its driver hands it each [`Input`], and then has it [advance](Bidding::advance). The machine asks for
+//! [`Effect`]s, which are done once, and lists [`Job`]s, which go on for as long as they are listed.
+//!
+//! A sheet passes through the parts in this order. Each owns its state, and only `machine` knows them all.
+//!
+//! | part | what it decides |
+//! | --- | --- |
+//! | `calls` | what a request needs before it can be signed |
+//! | `reservations`, `attempt`, `ranges`, `spending` | which versions and rows this process may use |
+//! | `recovery`, `register`, `names` | what the party has signed before |
+//! | `submission`, `signing` | the sheets |
+//! | `outgoing` | when a sheet is journaled, and first sent |
+//! | `rivals` | whether another process of the party may outrank it |
+//! | `fates`, `resends`, `receipt_room` | what the operators' answers come to, and when to ask again |
+
+mod attempt;
+mod calls;
+mod context;
+mod fates;
+mod machine;
+mod names;
+mod outgoing;
+mod ranges;
+mod receipt_room;
+mod records;
+mod recovery;
+mod register;
+mod resends;
+mod reservations;
+mod rivals;
+mod signing;
+mod spending;
+mod submission;
+
+pub(crate) use calls::{Call, Effort, Patience};
+pub(crate) use context::{CallId, Context, Effect, Identity, Job, JobId, Outcome, Rejection, Work};
+pub(crate) use fates::Status;
+pub(crate) use machine::{Bidding, Input};
+pub use names::RequestName;
+pub(crate) use names::{NamedRequest, Naming, OrdersBySheet, SentTerms};
+pub(crate) use records::{JournalRecord, drop_torn_requests};
+pub(crate) use register::running_window;
+pub(crate) use signing::{
+    bids::BidDraft,
+    postings::PostDraft,
+    signer::{Value, WindowKeys},
+};
+pub(crate) use submission::{Content, LIGHT_ORDERS, Submission};

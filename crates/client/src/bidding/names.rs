@@ -1,0 +1,124 @@
+//! Requests that may be repeated at no cost: rule V7 of `docs/protocol.md`.
+//!
+//! A caller that has had no answer cannot tell whether its request was signed. To sign it again would
+//! use quota, and to compare it with earlier sheets would show everybody which values have not changed.
+//! So the caller names the request, and the name is synced with its sheets. A repeat signs nothing.
+//!
+//! A name never leaves the folder. If that is lost, a repeat is one more amendment.
+
+use crate::sheet::{Origin, Subject};
+use bulkhead_primitives::{Digest, Window};
+use bulkhead_protocol::{posting::Posting, sheet::SheetId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The indexes of a request's orders or posts, by the sheet that carries them.
+pub(crate) type OrdersBySheet = BTreeMap<SheetId, Vec<usize>>;
+
+/// A caller's own name for one request of one round. Postings count as requests of the round in which
+/// they are sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestName(Digest);
+
+impl RequestName {
+    /// Any bytes will do, of any length. Only their hash is kept.
+    pub fn new(name: impl AsRef<[u8]>) -> Self {
+        Self(Digest::of("name of a request", name.as_ref()))
+    }
+}
+
+/// A request's name, and what the request is about.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Naming {
+    pub name: RequestName,
+    /// Covers what is public of each order, and none of its values.
+    subjects: Digest,
+}
+
+impl Naming {
+    /// `subjects` has each order's subject, and whether it withdraws.
+    pub fn new(
+        name: RequestName,
+        window: Window,
+        subjects: impl Iterator<Item = (Subject, bool)>,
+    ) -> Self {
+        let subjects = Digest::of("subjects of a request", &(window, Vec::from_iter(subjects)));
+        Self { name, subjects }
+    }
+
+    /// Whether a request of this name can be a repeat of `first`.
+    pub fn can_repeat(&self, first: &NamedRequest) -> bool {
+        // Otherwise the first one's tickets would tell of bids that this one has not made.
+        self.subjects == first.naming.subjects
+    }
+}
+
+/// What became of the first request of a name.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NamedRequest {
+    pub naming: Naming,
+    /// The sheets that were signed for it.
+    pub fresh: Vec<SheetId>,
+    pub orders_by_sheet: OrdersBySheet,
+}
+
+/// Postings that have their versions. Whoever signs them makes the very same sheets.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Versioned {
+    /// That in which they are sent.
+    pub window: Window,
+    /// One for each post.
+    pub postings: Vec<Posting>,
+    pub origin: Origin,
+    /// A folder may be a backup, whose original has signed them already. With another salt, it would put
+    /// the same versions into another sheet, which is equivocation.
+    pub salt: [u8; 16],
+}
+
+/// Postings that may be signed once their terms are saved.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SentTerms {
+    pub versioned: Versioned,
+    /// By the sheet that carries their terms.
+    pub posts_by_sheet: OrdersBySheet,
+}
+
+/// The named requests of the rounds that matter.
+#[derive(Default, Clone)]
+pub(crate) struct Names {
+    signed: BTreeMap<u64, BTreeMap<RequestName, Arc<NamedRequest>>>,
+    /// Those of which the terms have been sent.
+    begun: BTreeMap<u64, BTreeMap<Naming, Arc<SentTerms>>>,
+}
+
+impl Names {
+    pub fn remember(&mut self, round: u64, request: &Arc<NamedRequest>) {
+        let names = self.signed.entry(round).or_default();
+        names.insert(request.naming.name, request.clone());
+    }
+
+    pub fn get(&self, round: u64, name: RequestName) -> Option<&Arc<NamedRequest>> {
+        self.signed.get(&round)?.get(&name)
+    }
+
+    pub fn begin(&mut self, naming: Naming, sent: &Arc<SentTerms>) {
+        let begun = self.begun.entry(sent.versioned.window.round).or_default();
+        begun.insert(naming, sent.clone());
+    }
+
+    pub fn begun(&self, round: u64, naming: Naming) -> Option<&Arc<SentTerms>> {
+        self.begun.get(&round)?.get(&naming)
+    }
+
+    /// Frees the name of a request whose terms will not be saved.
+    pub fn abandon(&mut self, sent: &Arc<SentTerms>) {
+        if let Some(begun) = self.begun.get_mut(&sent.versioned.window.round) {
+            begun.retain(|_, other| !Arc::ptr_eq(other, sent));
+        }
+    }
+
+    pub fn forget_before(&mut self, round: u64) {
+        self.signed = self.signed.split_off(&round);
+        self.begun = self.begun.split_off(&round);
+    }
+}

@@ -1,0 +1,120 @@
+//! Giving bids their versions, and putting them into as few sheets as can be.
+
+use super::signer::{Signer, Value, WindowKeys};
+use crate::{bidding::context::Rejection, sheet::Origin};
+use bulkhead_primitives::Window;
+use bulkhead_protocol::sheet::Bid;
+use std::collections::BTreeMap;
+
+/// An order as the sender's program has left it. Its version may be still to choose.
+pub(crate) struct BidDraft {
+    pub bid: Bid,
+    pub needs_version: bool,
+    pub value: Option<Value>,
+}
+
+/// A draft that is ready for a sheet.
+struct Row<'a> {
+    draft: &'a BidDraft,
+    bid: Bid,
+    /// The indexes of those that it carries.
+    orders: Vec<usize>,
+}
+
+/// `chosen` is the origin of a sheet in which we choose a version.
+pub(in crate::bidding) fn sign(
+    signer: &mut Signer,
+    keys: &WindowKeys,
+    drafts: &[BidDraft],
+    chosen: Origin,
+) -> Result<(), Rejection> {
+    let slot_of =
+        |(_, draft): &(usize, &BidDraft)| (draft.bid.auction, draft.bid.input, draft.bid.slot);
+    let mut drafts = Vec::from_iter(drafts.iter().enumerate());
+    // The sort is stable, so of two orders for one slot the later gets the higher version.
+    drafts.sort_by_cached_key(slot_of);
+
+    let mut piles: BTreeMap<usize, Vec<Row>> = BTreeMap::new();
+    // The rows for one slot.
+    let mut neighbours = Vec::new();
+    for of_slot in drafts.chunk_by(|one, other| slot_of(one) == slot_of(other)) {
+        for (order, draft) in of_slot {
+            add_row(signer, keys.window, *order, draft, &mut neighbours)?;
+        }
+        // Two bids with one slot and version cannot share a sheet, so the second goes on another pile.
+        neighbours.sort_by_key(|row| row.bid.version);
+        let mut previous = None;
+        let mut pile = 0;
+        for row in neighbours.drain(..) {
+            if previous == Some(row.bid.version) {
+                pile += 1;
+            } else {
+                pile = 0;
+            }
+            previous = Some(row.bid.version);
+            piles.entry(pile).or_default().push(row);
+        }
+    }
+
+    let rows_max = signer.rows_max::<Bid>();
+    for rows in piles.values().flat_map(|pile| pile.chunks(rows_max)) {
+        let mut header = signer.header(keys.window, keys.epoch);
+        header.bids = rows.iter().map(|row| row.bid).collect();
+        let has_chosen = rows.iter().any(|row| row.draft.needs_version);
+        let origin = if has_chosen { chosen } else { Origin::Given };
+        let values = rows.iter().map(|row| row.draft.value.as_ref());
+        let sheet = signer.encrypt_and_sign(header, values, &keys.pad_keys, origin);
+        signer.carries(sheet, rows.iter().flat_map(|row| &row.orders).copied());
+    }
+    Ok(())
+}
+
+/// Adds a row to those for its slot, unless one of them or an earlier sheet says the very same.
+fn add_row<'a>(
+    signer: &mut Signer,
+    window: Window,
+    order: usize,
+    draft: &'a BidDraft,
+    neighbours: &mut Vec<Row<'a>>,
+) -> Result<(), Rejection> {
+    let mut bid = draft.bid;
+    let earlier = signer
+        .register
+        .of(window)
+        .bids((bid.auction, bid.input, bid.slot));
+    if draft.needs_version {
+        // A value that has not changed gets a new version too, or everybody would see that.
+        let mut highest = 0;
+        for (signed, index) in earlier {
+            highest = highest.max(signed.sheet.header.bids[*index].version);
+        }
+        for other in neighbours.iter() {
+            highest = highest.max(other.bid.version);
+        }
+        let Some(version) = signer.version_after(highest) else {
+            return Err(Rejection::of([order], "this slot has run out of versions"));
+        };
+        bid.version = version;
+    }
+
+    // The same order again must share the first one's sheet. A new sheet would have a new pad, and so
+    // look like another bid under the same version.
+    let json_of = |draft: &'a BidDraft| draft.value.as_ref().map(|value| &value.json);
+    for (signed, index) in earlier {
+        if signed.sheet.header.bids[*index] == bid
+            && signed.values[*index].as_ref() == json_of(draft)
+        {
+            signer.carries(signed.id, [order]);
+            return Ok(());
+        }
+    }
+    for other in neighbours.iter_mut() {
+        if other.bid == bid && json_of(other.draft) == json_of(draft) {
+            other.orders.push(order);
+            return Ok(());
+        }
+    }
+    let orders = vec![order];
+    neighbours.push(Row { draft, bid, orders });
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! What bids, postings and terms have in common: the next version, the pad and the signature.
+
+use crate::{
+    bidding::{context::Identity, names::OrdersBySheet, register::Register},
+    sheet::{Origin, SheetWithValues},
+};
+use bulkhead_engine::PreparedBid;
+use bulkhead_host::Rng;
+use bulkhead_mpc_core::PadKeys;
+use bulkhead_primitives::{SeedEpoch, Window};
+use bulkhead_protocol::{
+    sheet::{Header, SHEET_BYTES_MAX, Sheet, SheetId},
+    versions,
+};
+use bytes::Bytes;
+use rand::RngExt;
+use std::{cmp::Ordering, sync::Arc};
+
+/// How far a version may jump above one that a caller gave.
+const JUMP_MAX: u64 = 1 << 32;
+
+/// What it takes to encrypt for one window.
+pub(crate) struct WindowKeys {
+    pub window: Window,
+    pub epoch: SeedEpoch,
+    pub pad_keys: Arc<PadKeys>,
+}
+
+/// The value of an input, and what the sender's program has made of it.
+pub(crate) struct Value {
+    pub json: String,
+    pub prepared: PreparedBid,
+}
+
+/// The sheets that carry some orders.
+#[derive(Default)]
+pub(in crate::bidding) struct Signing {
+    /// Those that the register does not have yet.
+    pub fresh: Vec<Arc<SheetWithValues>>,
+    pub orders_by_sheet: OrdersBySheet,
+}
+
+/// Makes the sheets of one request.
+pub(in crate::bidding) struct Signer<'a> {
+    pub me: &'a Identity,
+    pub register: &'a Register,
+    pub random: &'a mut Rng,
+    /// The version after which our range begins.
+    pub floor: u64,
+    pub signing: Signing,
+}
+
+impl Signer<'_> {
+    /// The next version of a slot or a posting that has had this one. The highest version counts, and a
+    /// second row under a used one would be equivocation.
+    pub(super) fn version_after(&mut self, highest: u64) -> Option<u64> {
+        let highest = highest.max(self.floor);
+        match (highest - self.floor).cmp(&versions::RANGE) {
+            Ordering::Less => highest.checked_add(1),
+            // What follows is the range of the next process.
+            Ordering::Equal => None,
+            // A caller gave this version, since we give up a range that another process's has passed. An
+            // earlier process may have gone on from it too, in a sheet that a cheater hides, and the
+            // jump keeps us off that one.
+            Ordering::Greater => highest.checked_add(self.random.random_range(1..=JUMP_MAX)),
+        }
+    }
+
+    /// How many rows of the heaviest input fill half of the largest sheet that operators take, if each
+    /// has such an entry in the header.
+    pub(super) fn rows_max<Entry>(&self) -> usize {
+        let mut heaviest = 0;
+        for input in &self.me.program.form.inputs {
+            heaviest = heaviest.max(input.plaintext_bytes + input.ciphertext_bytes);
+        }
+        (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Entry>())).max(1)
+    }
+
+    /// One without rows.
+    pub(super) fn header(&mut self, window: Window, epoch: SeedEpoch) -> Header {
+        Header {
+            program: self.me.program.hash,
+            epoch,
+            shard: self.me.shard(window),
+            party: self.me.party,
+            salt: self.random.random(),
+            bids: Vec::new(),
+            clear: Bytes::new(),
+            postings: Vec::new(),
+            terms: Vec::new(),
+        }
+    }
+
+    /// Signs a sheet that has one of these values for each row. A withdrawal has none.
+    pub(super) fn encrypt_and_sign<'v>(
+        &mut self,
+        mut header: Header,
+        values: impl Iterator<Item = Option<&'v Value>>,
+        pad_keys: &PadKeys,
+        origin: Origin,
+    ) -> SheetId {
+        let mut plaintext = Vec::new();
+        let mut secret = Vec::new();
+        let mut json = Vec::new();
+        for value in values {
+            if let Some(Value { prepared, .. }) = value {
+                plaintext.extend_from_slice(&prepared.clear);
+                secret.extend_from_slice(&prepared.sealed);
+            }
+            json.push(value.map(|value| value.json.clone()));
+        }
+        header.clear = plaintext.into();
+        // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
+        pad_keys.encrypt(&header.digest(self.me.roster.genesis()), &mut secret);
+        self.sign(header, secret.into(), json, origin)
+    }
+
+    pub(super) fn sign(
+        &mut self,
+        header: Header,
+        sealed: Bytes,
+        values: Vec<Option<String>>,
+        origin: Origin,
+    ) -> SheetId {
+        let genesis = self.me.roster.genesis();
+        let sheet = Sheet::sign(header, sealed, genesis, &self.me.key);
+        let id = sheet.id(genesis);
+        let sheet = SheetWithValues {
+            id,
+            sheet,
+            values,
+            origin,
+        };
+        self.signing.fresh.push(Arc::new(sheet));
+        id
+    }
+
+    /// Notes that a sheet, whether fresh or earlier, carries these orders.
+    pub(super) fn carries(&mut self, sheet: SheetId, orders: impl IntoIterator<Item = usize>) {
+        let carried = self.signing.orders_by_sheet.entry(sheet).or_default();
+        carried.extend(orders);
+    }
+}

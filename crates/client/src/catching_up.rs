@@ -1,0 +1,52 @@
+//! Asking for the sheets of the party's other processes, earlier ones included.
+
+use crate::{
+    Client, Error,
+    bidding::{Call, Patience},
+    own_sheets::has_opened,
+};
+use bulkhead_primitives::Shard;
+use futures::future::join_all;
+use std::collections::BTreeSet;
+
+impl Client {
+    /// Takes back the party's sheets of every stage, unless we are known to have them.
+    pub(crate) async fn recover_round(&self, round: u64, patience: Patience) {
+        let recover = |shard: Shard| self.0.driver.call(Call::Recover(shard.window, patience));
+        join_all(self.shards_of_round(round).map(recover)).await;
+    }
+
+    /// Takes back what this folder lacks of a round, so that [`Self::sheets`] has the sheets of the
+    /// party's earlier and other processes too. It always asks, since this process may have missed
+    /// every sign of another. Once a round is published, that gives every sheet that has counted.
+    pub async fn catch_up(&self, round: u64) -> Result<(), Error> {
+        let calendar = self.0.subscription.until(|_| true).await;
+        // A retirement is final, and comes before the round would have opened.
+        if calendar.retired_before(round).is_some() {
+            return Ok(());
+        }
+        // The register has nothing of a round that is marked as read.
+        let sheets = self.sheets(round).await?;
+        let known: BTreeSet<_> = sheets.iter().map(|it| it.sheet.id).collect();
+        let shards = self.shards_of_round(round);
+        let take_back = |shard: Shard| {
+            self.0
+                .driver
+                .call(Call::TakeBack(shard.window, known.clone()))
+        };
+        let taking_back = join_all(shards.map(take_back));
+        if has_opened(&calendar, round) {
+            taking_back.await;
+        } else {
+            // Our calendar may be old. Operators show no sheets of a round that has not opened, so
+            // they are asked both things.
+            let open = self.intake_shard(calendar.open);
+            tokio::select! {
+                biased;
+                _ = taking_back => {}
+                () = self.0.own_sheets.until_shown_unopened(round, open) => {}
+            }
+        }
+        self.flush().await
+    }
+}

@@ -1,0 +1,452 @@
+//! The one task that drives [`Bidding`]: it brings the inputs, does the effects and keeps the jobs going.
+
+use crate::{
+    Error,
+    bidding::{
+        Bidding, Call, CallId, Context, Effect, Effort, Identity, Input, Job, JobId, OrdersBySheet,
+        Outcome, Rejection, SentTerms, Status, Work,
+    },
+    journal::JournalHandle,
+    observer::{Event, Reporter},
+    own_sheets::OwnSheets,
+    quorum_rpc::QuorumRpc,
+    sheet::{SheetWithValues, Verdict},
+    subscription::Subscription,
+};
+use bulkhead_host::{Host, Task};
+use bulkhead_primitives::{Instant, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Calendar, Reply, Request},
+    sheet::{SHEET_BYTES_MAX, SheetId},
+    timing,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+use tokio::sync::{mpsc, oneshot};
+
+/// One sheet on its way. The client goes on with it whether or not the ticket is kept.
+pub struct Ticket {
+    /// The sheet that this ticket follows.
+    pub sheet: SheetId,
+    /// The indexes, among the orders submitted, of those that this sheet carries.
+    pub orders: Vec<usize>,
+    /// Whether an earlier request had the same [name](crate::RequestName). The sheet is then that one's,
+    /// with that one's values.
+    pub is_repeat: bool,
+    pub(crate) verdict: oneshot::Receiver<Verdict>,
+}
+
+impl Ticket {
+    /// Waits until the sheet's fate is known.
+    pub async fn verdict(self) -> Result<Verdict, Error> {
+        self.verdict.await.map_err(|_| Error::Stopped)
+    }
+}
+
+/// An [`Outcome`], with a ticket for each sheet.
+pub(crate) struct Returned {
+    pub tickets: Vec<Ticket>,
+    pub sent_terms: Option<Arc<SentTerms>>,
+}
+
+type Caller = oneshot::Sender<Result<Returned, Error>>;
+
+enum Command {
+    Input(Input),
+    Call(CallId, Call, Caller),
+    /// Runs once the effects of all earlier commands are done.
+    Run(Box<dyn FnOnce(&mut Driver) + Send>),
+}
+
+/// The way to the [`Driver`], which does what it is told in order.
+pub(crate) struct DriverHandle {
+    commands: mpsc::UnboundedSender<Command>,
+    last_call: AtomicU64,
+    reserved: Arc<Mutex<BTreeSet<Window>>>,
+}
+
+/// Cancels a call whose caller has stopped waiting.
+struct CancelOnDrop<'a>(&'a DriverHandle, CallId);
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.tell(Input::Cancel(self.1));
+    }
+}
+
+impl DriverHandle {
+    pub fn tell(&self, input: Input) {
+        self.commands.send(Command::Input(input)).ok();
+    }
+
+    pub async fn call(&self, call: Call) -> Result<Returned, Error> {
+        let id = self.last_call.fetch_add(1, Relaxed);
+        let (caller, returned) = oneshot::channel();
+        self.commands.send(Command::Call(id, call, caller)).ok();
+        let cancel = CancelOnDrop(self, id);
+        let returned = returned.await.map_err(|_| Error::Stopped)?;
+        mem::forget(cancel);
+        returned
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&mut Driver) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (sender, result) = oneshot::channel();
+        let action = move |driver: &mut Driver| drop(sender.send(action(driver)));
+        self.commands.send(Command::Run(Box::new(action))).ok();
+        result.await.map_err(|_| Error::Stopped)
+    }
+
+    /// The effects of all that the driver was told before have been done by then.
+    pub async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Bidding) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.run(|driver| look(&driver.bidding)).await
+    }
+
+    /// For the repeat of a request.
+    pub async fn tickets_again(
+        &self,
+        orders_by_sheet: OrdersBySheet,
+    ) -> Result<Vec<Ticket>, Error> {
+        self.run(|driver| driver.tickets(orders_by_sheet, true))
+            .await
+    }
+
+    pub fn has_reserved(&self, window: Window) -> bool {
+        self.reserved.lock().contains(&window)
+    }
+}
+
+/// The parts of the client through which the driver reaches the world.
+pub(crate) struct Ports {
+    pub host: Host,
+    pub rpc: Arc<QuorumRpc<Reply>>,
+    pub journal: JournalHandle,
+    pub reporter: Reporter,
+    pub subscription: Arc<Subscription>,
+    pub own_sheets: Arc<OwnSheets>,
+}
+
+pub(crate) struct Driver {
+    bidding: Bidding,
+    context: Context,
+    ports: Ports,
+    commands: mpsc::UnboundedReceiver<Command>,
+    to_self: mpsc::UnboundedSender<Command>,
+    callers: BTreeMap<CallId, Caller>,
+    waiters: BTreeMap<SheetId, Vec<oneshot::Sender<Verdict>>>,
+    jobs: BTreeMap<JobId, Task>,
+    /// A copy of [`Bidding::reserved`], for those who cannot wait.
+    reserved: Arc<Mutex<BTreeSet<Window>>>,
+}
+
+impl Driver {
+    pub fn new(me: Identity, ports: Ports) -> (Box<Self>, DriverHandle) {
+        let host = &ports.host;
+        let (to_self, commands) = mpsc::unbounded_channel();
+        let handle = DriverHandle {
+            commands: to_self.clone(),
+            last_call: AtomicU64::new(0),
+            reserved: Arc::default(),
+        };
+        let context = Context {
+            me: Arc::new(me),
+            now: host.now(),
+            wall_clock: host.wall_clock(),
+            round_trip: ports.rpc.round_trip(),
+            random: host.rng(),
+            effects: Vec::new(),
+        };
+        let driver = Self {
+            bidding: Bidding::new(host.rng().random()),
+            context,
+            ports,
+            commands,
+            to_self,
+            callers: BTreeMap::new(),
+            waiters: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            reserved: handle.reserved.clone(),
+        };
+        (Box::new(driver), handle)
+    }
+
+    /// `news` is from the operators.
+    pub async fn run(mut self: Box<Self>, mut news: mpsc::Receiver<Input>) {
+        let host = self.ports.host.clone();
+        let journal = self.ports.journal.clone();
+        let subscription = self.ports.subscription.clone();
+        let mut disk_failure = pin!(journal.failed());
+        let mut has_disk_failed = false;
+        let mut next_calendar = pin!(calendar_after(&subscription, None));
+        let mut alarm_at = Instant::NEVER;
+        let mut alarm = host.sleep_until(alarm_at);
+        loop {
+            let first = tokio::select! {
+                biased;
+                calendar = &mut next_calendar => {
+                    self.ports.rpc.set_resend_max(timing::resend_max(calendar.schedule.least_time()));
+                    next_calendar.set(calendar_after(&subscription, Some(calendar.clone())));
+                    Some(Command::Input(Input::Calendar(calendar)))
+                }
+                command = self.commands.recv() => command,
+                Some(input) = news.recv() => Some(Command::Input(input)),
+                () = &mut alarm, if alarm_at != Instant::NEVER => {
+                    alarm_at = Instant::NEVER;
+                    None
+                }
+                () = &mut disk_failure, if !has_disk_failed => {
+                    has_disk_failed = true;
+                    None
+                }
+            };
+            self.take_all(first, &mut news);
+            self.bidding.advance(Effort::Light, &mut self.context);
+            self.do_effects();
+            if self.bidding.has_heavy_work() {
+                let sign = move || {
+                    self.bidding.advance(Effort::Heavy, &mut self.context);
+                    self
+                };
+                self = host.compute(sign).await;
+                self.do_effects();
+            }
+            self.follow_jobs();
+            if has_disk_failed {
+                self.callers.clear();
+                self.waiters
+                    .retain(|id, _| self.bidding.status(id) == Status::Sent);
+            }
+            if self.bidding.next_due() != alarm_at {
+                alarm_at = self.bidding.next_due();
+                alarm = host.sleep_until(alarm_at);
+            }
+        }
+    }
+
+    /// All that has come by now shares one step. What comes meanwhile waits, so no flood keeps that off.
+    fn take_all(&mut self, first: Option<Command>, news: &mut mpsc::Receiver<Input>) {
+        let Ports {
+            host,
+            rpc,
+            subscription,
+            ..
+        } = &self.ports;
+        self.context.now = host.now();
+        self.context.wall_clock = host.wall_clock();
+        self.context.round_trip = rpc.round_trip();
+        if let Some(round) = subscription.first_new_round() {
+            self.obey(Command::Input(Input::FirstNewRound(round)));
+        }
+        if let Some(command) = first {
+            self.obey(command);
+        }
+        for _ in 0..self.commands.len() {
+            if let Ok(command) = self.commands.try_recv() {
+                self.obey(command);
+            }
+        }
+        for _ in 0..news.len() {
+            if let Ok(input) = news.try_recv() {
+                self.obey(Command::Input(input));
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Input(input) => self.bidding.take(input, &mut self.context),
+            Command::Call(id, call, caller) => {
+                self.callers.insert(id, caller);
+                self.bidding.take(Input::Call(id, call), &mut self.context);
+            }
+            Command::Run(action) => {
+                self.do_effects();
+                action(self);
+            }
+        }
+    }
+
+    fn do_effects(&mut self) {
+        // This comes first, since a caller that is woken may look at it.
+        let mut reserved = self.reserved.lock();
+        if *reserved != *self.bidding.reserved() {
+            reserved.clone_from(self.bidding.reserved());
+        }
+        drop(reserved);
+        self.ports
+            .rpc
+            .set_awaits_receipts(self.bidding.has_pending_sheets());
+        for effect in mem::take(&mut self.context.effects) {
+            self.perform(effect);
+        }
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        let Ports {
+            rpc,
+            journal,
+            reporter,
+            ..
+        } = &self.ports;
+        match effect {
+            Effect::Append(round, record) => journal.append(round, record),
+            Effect::Sync(durable) => {
+                let to_self = self.to_self.clone();
+                let synced = Command::Input(Input::Synced(durable));
+                journal.after_sync(move || drop(to_self.send(synced)));
+            }
+            Effect::Submit { sheets, questions } => {
+                let mut frames = frames_of(&sheets);
+                frames.extend(questions.iter().map(codec::encode));
+                for operator in self.context.me.roster.committee().operators() {
+                    rpc.send(operator, &frames);
+                }
+            }
+            Effect::Resend(operator, sheets) => {
+                if rpc.link(operator).is_some() {
+                    let ids = || sheets.iter().map(|sheet| sheet.id).collect();
+                    reporter.report(|| Event::Resent {
+                        operator,
+                        sheets: ids(),
+                    });
+                    rpc.send(operator, &frames_of(&sheets));
+                }
+            }
+            Effect::Overdue(operator) => rpc.note_reminder(operator),
+            Effect::Tell(operator, request) => rpc.send(operator, &[codec::encode(&request)]),
+            Effect::Report(event) => self.report(event),
+            Effect::Return(id, result) => self.give_back(id, result),
+        }
+    }
+
+    fn report(&mut self, event: Event) {
+        let mut settled = None;
+        match &event {
+            Event::Sent(sheet) => self.ports.subscription.note_sheet(sheet.window().round),
+            Event::Settled { sheet, fate } => {
+                settled = self.waiters.remove(&sheet.id).zip(Some(*fate))
+            }
+            _ => {}
+        }
+        self.ports.reporter.report(|| event);
+        if let Some((waiters, fate)) = settled {
+            // Read after the observer has been told, so that no wait is reported as shorter than it saw.
+            let at = self.ports.host.wall_clock();
+            for waiter in waiters {
+                waiter.send(Verdict { fate, at }).ok();
+            }
+        }
+    }
+
+    fn give_back(&mut self, id: CallId, result: Result<Outcome, Rejection>) {
+        let Some(caller) = self.callers.remove(&id) else {
+            return;
+        };
+        let returned = match result {
+            Ok(outcome) => Ok(Returned {
+                tickets: self.tickets(outcome.orders_by_sheet, outcome.is_repeat),
+                sent_terms: outcome.sent_terms,
+            }),
+            Err(Rejection::Orders(complaints)) => Err(Error::Orders(complaints)),
+            Err(Rejection::NameTaken) => Err(Error::NameTaken),
+        };
+        caller.send(returned).ok();
+    }
+
+    fn tickets(&mut self, orders_by_sheet: OrdersBySheet, is_repeat: bool) -> Vec<Ticket> {
+        let mut tickets = Vec::new();
+        for (sheet, orders) in orders_by_sheet {
+            let (waiter, verdict) = oneshot::channel();
+            match self.bidding.status(&sheet) {
+                Status::Settled(verdict) => drop(waiter.send(verdict)),
+                Status::Unsent | Status::Sent => {
+                    self.waiters.entry(sheet).or_default().push(waiter)
+                }
+                Status::Unknown => {}
+            }
+            tickets.push(Ticket {
+                sheet,
+                orders,
+                is_repeat,
+                verdict,
+            });
+        }
+        tickets
+    }
+
+    /// Starts the jobs that are new, and ends those that are listed no more.
+    fn follow_jobs(&mut self) {
+        let mut earlier = mem::take(&mut self.jobs);
+        for job in self.bidding.jobs() {
+            let task = earlier.remove(&job.id).unwrap_or_else(|| self.start(job));
+            self.jobs.insert(job.id, task);
+        }
+    }
+
+    fn start(&self, job: &Job) -> Task {
+        let Ports {
+            host,
+            rpc,
+            own_sheets,
+            ..
+        } = &self.ports;
+        let id = job.id;
+        match job.work.clone() {
+            Work::Ask(request) => {
+                // The answers come as news, so the inquiry only repeats the question.
+                let mut inquiry = rpc.ask_all(&request, |_| false);
+                if let Request::Appeal(_) = request {
+                    inquiry = inquiry.pausing(timing::APPEAL_PAUSES);
+                }
+                host.spawn(async move { drop(inquiry.next().await) })
+            }
+            Work::Read(shard, known) => {
+                let own_sheets = own_sheets.clone();
+                let to_self = self.to_self.clone();
+                host.spawn(async move {
+                    let sheets = own_sheets.at_operators(shard, known).await;
+                    to_self.send(Command::Input(Input::Read(id, sheets))).ok();
+                })
+            }
+        }
+    }
+}
+
+async fn calendar_after(subscription: &Subscription, known: Option<Calendar>) -> Calendar {
+    subscription
+        .until(|believed| known.as_ref() != Some(believed))
+        .await
+}
+
+/// Requests that are small enough for a gateway to take at once.
+fn frames_of(sheets: &[Arc<SheetWithValues>]) -> Vec<Bytes> {
+    let mut frames = Vec::new();
+    let mut sheets = sheets.iter().map(|it| &it.sheet).peekable();
+    while sheets.peek().is_some() {
+        let mut batch = Vec::new();
+        let mut weight = 0;
+        while weight < SHEET_BYTES_MAX / 4
+            && let Some(sheet) = sheets.next()
+        {
+            weight += sheet.weight_bytes();
+            batch.push(sheet.clone());
+        }
+        frames.push(codec::encode(&Request::Submit(batch)));
+    }
+    frames
+}
