@@ -57,6 +57,8 @@ pub(crate) struct Copy {
     pub indexes: Vec<u32>,
     /// What a seal in the log names, if `ids` is exactly that list.
     pinned: Option<BookPrefix>,
+    /// The start of `ids` that we have acked. Its seal need not be compared again in the log.
+    pub acked: Option<BookPrefix>,
     /// How long the author says that the book is.
     claimed: usize,
     journaled: usize,
@@ -185,6 +187,7 @@ impl Copy {
         self.ids.truncate(sheets);
         self.indexes.truncate(sheets);
         self.journaled = self.journaled.min(sheets);
+        self.acked = None;
         self.pinned = Some(extent);
         self.fetch_retry = Retry::Idle;
     }
@@ -388,7 +391,7 @@ impl Intake {
             if copy.is_logged() || self.copies.searches.contains_key(&book) {
                 continue;
             }
-            if starts_with(&copy.ids, target) {
+            if copy.acked == Some(target) || starts_with(&copy.ids, target) {
                 copy.cut_to_seal(target);
             } else if book.author == self.seat.me && starts_with(&self.book.ids, target) {
                 let indexes = self.book.indexes[..target.sheets as usize].to_vec();

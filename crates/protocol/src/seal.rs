@@ -20,10 +20,9 @@ pub struct BookPrefix {
 
 impl BookPrefix {
     pub fn of(book: &[SheetId]) -> Self {
-        let bytes: Vec<[u8; 32]> = book.iter().map(|id| id.0).collect();
         Self {
             sheets: book.len() as u32,
-            hash: Digest::of_bytes(bytes.as_flattened()),
+            hash: Digest::of_digests(book),
         }
     }
 }

@@ -250,16 +250,29 @@ impl Sheet {
     /// forgotten.
     pub fn inspect(self, ledger: &Ledger) -> Result<InspectedSheet, Refusal> {
         let key = self.admission(ledger)?.key.clone();
-        let header_digest = self.header.digest(ledger.roster().genesis());
+        Ok(self.with_key(key, ledger.roster().genesis()))
+    }
+
+    /// The same for a caller that must tell the party which sheet it refuses.
+    pub fn inspect_or_name(self, ledger: &Ledger) -> Result<InspectedSheet, (SheetId, Refusal)> {
+        let genesis = ledger.roster().genesis();
+        match self.admission(ledger) {
+            Ok(admission) => Ok(self.with_key(admission.key.clone(), genesis)),
+            Err(refusal) => Err((self.id(genesis), refusal)),
+        }
+    }
+
+    fn with_key(self, key: PublicKey, genesis: &Digest) -> InspectedSheet {
+        let header_digest = self.header.digest(genesis);
         let id = identify(&header_digest, &self.sealed);
-        Ok(InspectedSheet {
+        InspectedSheet {
             key,
             facts: Facts {
                 sheet: self,
                 id,
                 header_digest,
             },
-        })
+        }
     }
 
     fn admission<'a>(&self, ledger: &'a Ledger) -> Result<&'a Admission, Refusal> {

@@ -14,7 +14,7 @@ use crate::{
 };
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Those of one sheet's bids that one shard clears.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,9 +104,11 @@ impl ParticipationBuilder {
 
     pub fn finish(self) -> Participation {
         let mut parties = Vec::new();
-        for (party, auctions) in self.0 {
-            let distinct = BTreeSet::from_iter(auctions);
-            parties.push((party, distinct.into_iter().collect()));
+        for (party, mut auctions) in self.0 {
+            auctions.sort_unstable();
+            auctions.dedup();
+            auctions.shrink_to_fit();
+            parties.push((party, auctions));
         }
         Participation(parties)
     }

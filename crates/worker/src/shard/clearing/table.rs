@@ -55,6 +55,9 @@ pub struct Table {
     /// How many lines each party has. Every intake shard's sheets may have a fragment here, far more
     /// than this shard's capacity in sheets, so nothing but one flag is ever kept for each.
     parties: BTreeMap<Party, u64>,
+    /// How many lines are in memory, and how many of those are known to be in order.
+    lines: usize,
+    sorted_lines: usize,
     /// Of the lines that are in memory.
     used_bytes: u64,
     room_bytes: u64,
@@ -195,6 +198,8 @@ impl Table {
             pages: Vec::new(),
             fragments: 0,
             parties: BTreeMap::new(),
+            lines: 0,
+            sorted_lines: 0,
             used_bytes: 0,
             room_bytes,
             overflow,
@@ -248,11 +253,14 @@ impl Table {
         let bytes = fragment.rows.len() * size_of::<BidEntry<Source>>()
             + fragment.plaintext.len()
             + 3 * fragment.ciphertext.len();
+        self.lines += fragment.rows.len();
         self.used_bytes += bytes as u64;
         if self.used_bytes > self.room_bytes {
             for lines in &mut self.auctions {
                 lines.spill(&self.sharer.schema.inputs, &self.overflow);
             }
+            self.lines = 0;
+            self.sorted_lines = 0;
             self.used_bytes = 0;
         }
     }
@@ -260,17 +268,16 @@ impl Table {
     /// Whether the table has grown by a third since it was in order. Tidying only then costs a few
     /// passes in all.
     pub fn is_messy(&self) -> bool {
-        let (lines, sorted) = self.auctions.iter().fold((0, 0), |(lines, sorted), it| {
-            (lines + it.lines.len(), sorted + it.sorted)
-        });
-        3 * lines > 4 * sorted
+        3 * self.lines > 4 * self.sorted_lines
     }
 
     /// Puts one more auction in order ahead of time. Returns where to go on, or `None` if all are
     /// in order.
     pub fn tidy(&mut self, from: usize) -> Option<usize> {
         let index = (from..self.auctions.len()).find(|&index| !self.auctions[index].is_sorted())?;
-        self.auctions[index].sort();
+        let auction = &mut self.auctions[index];
+        self.sorted_lines += auction.lines.len() - auction.sorted;
+        auction.sort();
         Some(index + 1)
     }
 

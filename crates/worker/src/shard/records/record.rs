@@ -190,7 +190,7 @@ struct Writer {
 
 impl Writer {
     fn write<T: Serialize>(&mut self, value: &T) {
-        self.buffer.extend_from_slice(&codec::encode(value));
+        codec::append(&mut self.buffer, value);
         let whole_bytes = self.buffer.len() - self.buffer.len() % PIECE_BYTES;
         for piece in self.buffer[..whole_bytes].chunks(PIECE_BYTES) {
             self.record.push(Bytes::copy_from_slice(piece));
