@@ -1,6 +1,6 @@
 //! How much of each template's pool a computation takes.
 
-use crate::{GROUP_BITS, Layer, Template};
+use crate::{GROUP_BITS, Layer, Positions, Template};
 use std::collections::BTreeMap;
 
 /// Groups of gates, by template. A layer takes whole groups, so each rounds up.
@@ -12,6 +12,18 @@ impl Usage {
     pub fn of_ands(ands: u64) -> Self {
         let groups = ands.div_ceil(GROUP_BITS as u64);
         Self(BTreeMap::from([(Template::AND, groups)]))
+    }
+
+    /// What the streams have taken together, to get from these positions to those.
+    pub fn between(start: &Positions, end: &Positions) -> Self {
+        let mut usage = BTreeMap::new();
+        for (stream, template, position) in end.iter() {
+            let groups = position.saturating_sub(start.get(stream, template));
+            if groups > 0 {
+                *usage.entry(template).or_default() += u64::from(groups);
+            }
+        }
+        Self(usage)
     }
 
     pub fn add_layer(&mut self, layer: &Layer) {

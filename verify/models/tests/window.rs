@@ -134,6 +134,7 @@ const PLAIN: Scenario = Scenario {
 enum Step {
     Open,
     Close,
+    Reopen,
     LogAgrees,
     HearLedger,
     IntakeAgrees,
@@ -326,6 +327,7 @@ impl Scenario {
         let table = [
             (Step::Open, !process.is_open),
             (Step::Close, process.intake == Intake::Open),
+            (Step::Reopen, process.intake == Intake::Closed && !is_agreed),
             (Step::LogAgrees, !is_agreed),
             (
                 Step::HearLedger,
@@ -380,6 +382,10 @@ impl Scenario {
             Step::Close => {
                 process.intake = Intake::Closed;
                 Some(Event::Closed)
+            }
+            Step::Reopen => {
+                process.intake = Intake::Open;
+                Some(Event::Reopened)
             }
             Step::LogAgrees => {
                 state.ledger.is_agreed = true;

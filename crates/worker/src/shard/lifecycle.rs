@@ -71,6 +71,8 @@ pub enum Event<Set, Results, Record> {
     Recovered,
     /// The intake takes no more bids.
     Closed,
+    /// It takes bids again, since the log has moved the close.
+    Reopened,
     /// The intake holds every sheet that the log has agreed.
     Agreed(Set),
 
@@ -306,6 +308,8 @@ impl<Set, Results: Clone, Record> Lifecycle<Set, Results, Record> {
             Event::Recovered => self.is_recovered = true,
             Event::Closed if self.is_closed() => {}
             Event::Closed => self.bids = Bids::Closed,
+            Event::Reopened if self.agreed_set().is_some() => {}
+            Event::Reopened => self.bids = Bids::Open,
             Event::Agreed(set) => self.bids = Bids::Agreed(set),
             Event::Ledger(standing) => self.follow_ledger(standing),
             Event::Stored => self.retire(),

@@ -34,9 +34,9 @@ use bulkhead_deployment::sizing::BATCH_BYTES_MIN;
 use bulkhead_engine::{Auction, Dormant, Engine, RoundSize};
 use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
 use bulkhead_intake::{AgreedSet, KeptSheet};
-use bulkhead_mpc_core::{Evidence, PadCache, Positions, Seeds, StockCursor};
+use bulkhead_mpc_core::{Evidence, PadCache, Positions, Seeds, StockCursor, Usage};
 use bulkhead_mpc_net::{Computation, Sink, Stream};
-use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
+use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Time, Window, codec};
 use bulkhead_protocol::{
     circuits::{Circuits, Cost},
     ledger::WindowState,
@@ -44,6 +44,7 @@ use bulkhead_protocol::{
     results::{AuctionResult, ShardResult},
     seal::agreed_set_digest,
     stock::Continuation,
+    timing,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -52,6 +53,9 @@ use tokio::sync::mpsc;
 
 /// From this long before the close, the table is kept in order all the time.
 const FINAL_STRETCH: Duration = Duration::from_millis(500);
+/// Far from the close, bids are cut up and forecast no more often than this. Each time wakes several
+/// threads, and there is time to catch up with any bids.
+const CALM_PAUSE: Duration = Duration::from_secs(5);
 /// With less, the table would go to disk in runs of a few bids each.
 const TABLE_BYTES_MIN: u64 = 4 << 20;
 
@@ -275,6 +279,20 @@ impl Clearing {
     }
 }
 
+/// How long the bids that come now may be left alone. That is zero near the close.
+fn calm_pause(live: &WindowTask) -> Duration {
+    let worker = &live.server.worker;
+    let close = worker
+        .view()
+        .deployment(live.server.deployment)
+        .close_of(live.window);
+    // A window that is closed by hand may close at any moment.
+    if close == Time::NEVER {
+        return Duration::ZERO;
+    }
+    CALM_PAUSE.min(close.since(worker.host.wall_clock() + timing::NEAR_CLOSE))
+}
+
 async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
     loop {
         let blamed = worker.view().ledger.blamed().clone();
@@ -299,8 +317,8 @@ async fn fill_table(
 ) -> Result<AgreedTable, DiskError> {
     let server = &live.server;
     let worker = &server.worker;
-    let mut is_closed = false;
     loop {
+        let is_closed = live.mailbox.read(Lifecycle::is_closed);
         let close = worker
             .view()
             .deployment(server.deployment)
@@ -325,7 +343,7 @@ async fn fill_table(
             Some(request) = sample_requests.recv() => {
                 answer_sample(&live, &engine, &mut table, request);
             }
-            () = live.mailbox.until(Lifecycle::is_closed), if !is_closed => is_closed = true,
+            () = live.mailbox.until(Lifecycle::is_closed), if !is_closed => {}
         }
         bids.lock().clone_from(table.bids());
     }
@@ -489,6 +507,7 @@ async fn evaluate(
     let made_late = computation.made_ands() - made_ahead;
     tracing::debug!(%shard, ready, made_ahead, made_late, sent_bytes = host.sent_bytes(), "products");
 
+    pool::note_use(live, Usage::between(&cursor.positions, &positions));
     // Every stream has finished, so these cover all that the window takes. Unused templates keep
     // their positions.
     cursor.positions.merge(&positions);

@@ -1,8 +1,8 @@
 //! Deciding how much to get ready before the close: triples, and memory to compute in.
 //!
 //! Any amount is right: a stream that runs out makes more, and what a window leaves goes to the
-//! next (`stock`). The pool starts from what the last round was expected to take, and follows the
-//! bids as they arrive. When it has all that, it adds enough for a burst that comes with no
+//! next (`stock`). The pool starts from what the last round took, and follows the bids
+//! once they pass those of that round, or the close is near. When it has all that, it adds enough for a burst that comes with no
 //! warning. So a later round makes about as much as it uses.
 //!
 //! A bid that is kept waiting at the close is lost, and a triple only costs time. So nothing is made
@@ -11,22 +11,21 @@
 //! Nothing here can affect what is computed.
 
 use crate::shard::{
-    clearing::{Clearing, busy_streams, stock, table::SampleRequest},
+    clearing::{Clearing, busy_streams, calm_pause, stock, table::SampleRequest},
     window::{Lifecycle, WindowTask},
 };
 use bulkhead_engine::{Engine, RoundSize};
 use bulkhead_host::Host;
 use bulkhead_mpc_core::Usage;
 use bulkhead_mpc_net::Computation;
-use bulkhead_primitives::{Instant, Time};
-use bulkhead_protocol::timing;
+use bulkhead_primitives::Instant;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 const REVIEW: Duration = Duration::from_millis(100);
-/// Far from the close there is time to catch up with any bids, and each review may cost a dry run.
-const CALM_REVIEW: Duration = Duration::from_secs(5);
+/// One part in so many is made beyond each forecast.
+const MARGIN_PARTS: u64 = 4;
 /// A dry run on real bids takes an eighth of the engine's work for a round, so they are kept this
 /// far apart.
 const DRY_RUN_GAP: Duration = Duration::from_secs(1);
@@ -61,7 +60,7 @@ impl Load {
 /// What the latest windows of one stage were like.
 #[derive(Clone, Default)]
 pub struct Demand {
-    /// What the last one was expected to use.
+    /// What the last one took. Until it is computed, what it was expected to take.
     usage: Usage,
     /// Of the last two that had bids, by round.
     loads: BTreeMap<u64, Load>,
@@ -107,6 +106,9 @@ struct Forecast<'a> {
     bids: u64,
     made_at: Instant,
     samples_taken: usize,
+    /// The same of the last window that had bids.
+    last_usage: Usage,
+    last_bids: u64,
 }
 
 /// Triples and the reserve take an eighth of `memory_bytes` at most.
@@ -118,43 +120,73 @@ pub async fn fill(
     computation: &Computation,
     arrivals: Arrivals<'_>,
 ) {
-    let Clearing { live, engine, .. } = clearing;
-    let memory_bytes = clearing.bytes_before_the_close();
-    let server = &live.server;
-    let worker = &live.server.worker;
-    let most_products = products_max(memory_bytes);
-    let streams_for = |bids: usize| {
-        busy_streams(
-            server,
-            engine,
-            server.listing(&worker.view(), live.window.round).len(),
-            bids,
-        )
+    let live = &clearing.live;
+    let mut pool = Pool {
+        clearing,
+        computation,
+        is_stock_settled: false,
+        forecast: Forecast {
+            live,
+            host: &host,
+            has_wide_gates: clearing.engine.has_wide_gates(),
+            arrivals,
+            usage: Usage::default(),
+            bids: 0,
+            made_at: Instant::default(),
+            samples_taken: 0,
+            last_usage: Usage::default(),
+            last_bids: 0,
+        },
     };
-    let want = |usage: &Usage, streams: u8, burst: &Usage, burst_streams: u8| {
-        // Half the room is left for templates that this window's own bids turn out to call for.
-        let burst = burst.with_products(
-            burst
-                .products()
-                .min(most_products / 2)
-                .min(BURST_PRODUCTS_MAX),
-        );
-        let usage = usage.with_products(usage.products().min(most_products));
-        computation.want_with_spare(&usage, streams, &burst, burst_streams);
-    };
-    let mut forecast = Forecast {
-        live,
-        host: &host,
-        has_wide_gates: engine.has_wide_gates(),
-        arrivals,
-        usage: Usage::default(),
-        bids: 0,
-        made_at: Instant::default(),
-        samples_taken: 0,
-    };
+    loop {
+        tokio::select! {
+            biased;
+            () = live.mailbox.until(Lifecycle::is_closed) => {}
+            () = pool.follow_bids(), if !live.server.worker.config.cold => {}
+        }
+        pool.close().await;
+        // The log may yet move the close.
+        live.mailbox.until(|it| !it.is_closed()).await;
+    }
+}
 
-    let ahead = async {
-        stock::until_settled(live, computation).await;
+/// The window has been computed, and has taken this. No forecast is as good a guide to the next.
+pub fn note_use(live: &WindowTask, usage: Usage) {
+    report_traffic(live, &usage);
+    if let Some(demand) = live.server.demand.lock().get_mut(&live.window.stage)
+        && demand.loads.keys().next_back() == Some(&live.window.round)
+    {
+        demand.usage = usage;
+    }
+}
+
+fn report_traffic(live: &WindowTask, usage: &Usage) {
+    // A product takes one bit to prepare. Openings may be folded to half of this.
+    let bits_a_peer = usage.products().saturating_add(usage.opened_bits());
+    let server = &live.server;
+    server
+        .worker
+        .note_demand(server.shard(live.window), bits_a_peer / 8);
+}
+
+/// Tells one computation what to make.
+struct Pool<'a> {
+    clearing: &'a Clearing,
+    computation: &'a Computation,
+    forecast: Forecast<'a>,
+    is_stock_settled: bool,
+}
+
+impl Pool<'_> {
+    async fn follow_bids(&mut self) {
+        let Clearing { live, engine, .. } = self.clearing;
+        let server = &live.server;
+        let worker = &server.worker;
+        // After a move of the close there is no time to wait again.
+        if !self.is_stock_settled {
+            stock::until_settled(live, self.computation).await;
+            self.is_stock_settled = true;
+        }
         worker
             .view
             .until(|view| server.listing(view, live.window.round).len() > 0)
@@ -168,69 +200,65 @@ pub async fn fill(
         let last_bids = demand.loads.values().next_back().map_or(0, Load::all_bids);
         let burst_bids = BURST_FACTOR * demand.usual_load().map_or(0, Load::all_bids);
         let usual = demand.usage;
-        let burst = estimate_burst(live, engine, &host).await;
+        self.forecast.last_bids = last_bids as u64;
+        self.forecast.last_usage = usual.clone();
+        let burst = estimate_burst(live, engine, self.forecast.host).await;
         let mut wanted = usual.scaled(11, 10);
         let mut reserve = Reserve::default();
         loop {
-            if forecast.is_stale() {
-                forecast.renew(engine).await;
+            if self.forecast.is_stale() {
+                self.forecast.renew(engine).await;
                 // Batches differ in which gates they take, so what any sample took stays wanted.
-                wanted.cover(&forecast.usage.scaled(5, 4));
+                wanted.cover(&self.forecast.usage.scaled(MARGIN_PARTS + 1, MARGIN_PARTS));
             }
             let spare = if is_rush(live) {
                 &Usage::default()
             } else {
                 &burst
             };
-            let expected_bids = last_bids.max(forecast.bids as usize);
-            want(
-                &wanted,
-                streams_for(expected_bids),
-                spare,
-                streams_for(burst_bids),
-            );
+            let expected_bids = last_bids.max(self.forecast.bids as usize);
+            self.want(&wanted, expected_bids, spare, burst_bids);
             // The allocator has kept what the last round used.
-            let opened_bits = forecast
-                .usage
-                .opened_bits()
-                .saturating_sub(usual.opened_bits());
-            reserve
-                .grow(&worker.host, opened_bits.min(memory_bytes / 16))
-                .await;
-            worker.host.sleep(review_period(live)).await;
+            let opened_bits = self.forecast.usage.opened_bits();
+            let new_bits = opened_bits.saturating_sub(usual.opened_bits());
+            let room_bytes = self.clearing.bytes_before_the_close() / 16;
+            reserve.grow(&worker.host, new_bits.min(room_bytes)).await;
+            worker.host.sleep(REVIEW.max(calm_pause(live))).await;
         }
-    };
-    tokio::select! {
-        biased;
-        () = live.mailbox.until(Lifecycle::is_closed) => {}
-        () = ahead, if !worker.config.cold => {}
-    }
-    if forecast.bids > 0 {
-        let auctions = server.listing(&worker.view(), live.window.round).len();
-        let load = Load {
-            auctions,
-            bids: forecast.arrivals.bids.lock().clone(),
-        };
-        let usage = forecast.for_all_bids();
-        server
-            .demand
-            .lock()
-            .entry(live.window.stage)
-            .or_default()
-            .note(live.window.round, load, usage);
     }
 
-    // The log now takes a while to agree, and the processors have nothing else to do.
-    if forecast.bids == 0 {
-        forecast.renew(engine).await;
+    async fn close(&mut self) {
+        let Clearing { live, engine, .. } = self.clearing;
+        if self.forecast.bids > 0 {
+            let load = Load {
+                auctions: self.forecast.auctions(),
+                bids: self.forecast.arrivals.bids.lock().clone(),
+            };
+            let mut demands = live.server.demand.lock();
+            let demand = demands.entry(live.window.stage).or_default();
+            demand.note(live.window.round, load, self.forecast.for_all_bids());
+        } else {
+            // The log now takes a while to agree, and the processors have nothing else to do.
+            self.forecast.renew(engine).await;
+        }
+        let bids = self.forecast.bids_so_far() as usize;
+        self.want(&self.forecast.for_all_bids(), bids, &Usage::default(), bids);
     }
-    let streams = streams_for(forecast.bids_so_far() as usize);
-    want(
-        &forecast.for_all_bids(),
-        streams,
-        &Usage::default(),
-        streams,
-    );
+
+    fn want(&self, usage: &Usage, bids: usize, burst: &Usage, burst_bids: usize) {
+        let Clearing { live, engine, .. } = self.clearing;
+        let auctions = self.forecast.auctions();
+        let streams_for = |bids| busy_streams(&live.server, engine, auctions, bids);
+        let most_products = products_max(self.clearing.bytes_before_the_close());
+        // Half the room is left for templates that this window's own bids turn out to call for.
+        let most_spare = BURST_PRODUCTS_MAX.min(most_products / 2);
+        self.computation.want_with_spare(
+            &usage.with_products(usage.products().min(most_products)),
+            streams_for(bids),
+            &burst.with_products(burst.products().min(most_spare)),
+            streams_for(burst_bids),
+        );
+    }
 }
 
 /// What either kind of burst would take. Longer lists take other templates, so this is no multiple
@@ -268,20 +296,43 @@ async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usag
 }
 
 impl Forecast<'_> {
+    fn auctions(&self) -> usize {
+        let server = &self.live.server;
+        server
+            .listing(&server.worker.view(), self.live.window.round)
+            .len()
+    }
+
     fn bids_so_far(&self) -> u64 {
         self.arrivals.bids.lock().iter().sum::<usize>() as u64
     }
 
     fn is_stale(&self) -> bool {
-        // With wide gates a few more bids may call for other templates.
-        let parts = if self.has_wide_gates { 16 } else { 8 };
+        let bids = self.bids_so_far();
+        let is_near_close = calm_pause(self.live).is_zero();
+        // What the last window took is wanted already.
+        let is_covered = bids <= self.last_bids;
+        let parts = match (is_near_close, is_covered) {
+            (false, true) => return false,
+            // A window that stays much smaller may call for other templates.
+            (true, true) => 2,
+            (false, false) => MARGIN_PARTS,
+            // With wide gates even a few more bids may do so.
+            (true, false) if self.has_wide_gates => 16,
+            (true, false) => 8,
+        };
         let is_time = self.host.now() >= self.made_at + DRY_RUN_GAP;
-        is_time && self.bids_so_far() > self.bids + self.bids / parts
+        is_time && bids > self.bids + self.bids / parts
     }
 
-    /// The latest estimate, scaled up for the bids that have come since.
+    /// The latest estimate or what the last window took, whichever was for more nearly as many bids,
+    /// scaled to those that have come.
     fn for_all_bids(&self) -> Usage {
-        self.usage.scaled(self.bids_so_far(), self.bids)
+        let bids = self.bids_so_far();
+        if bids.abs_diff(self.last_bids) < bids.abs_diff(self.bids) {
+            return self.last_usage.scaled(bids, self.last_bids);
+        }
+        self.usage.scaled(bids, self.bids)
     }
 
     async fn renew(&mut self, engine: &Engine) {
@@ -298,9 +349,7 @@ impl Forecast<'_> {
             None => {
                 let engine = engine.clone();
                 let stage = self.live.window.stage;
-                let auctions = server
-                    .listing(&server.worker.view(), self.live.window.round)
-                    .len();
+                let auctions = self.auctions();
                 self.host
                     .compute(move || {
                         engine
@@ -311,14 +360,7 @@ impl Forecast<'_> {
                     .await
             }
         };
-        // A product takes one bit to prepare. Openings may be folded to half of this.
-        let bits_a_peer = self
-            .usage
-            .products()
-            .saturating_add(self.usage.opened_bits());
-        server
-            .worker
-            .note_demand(self.live.window.shard(server.index), bits_a_peer / 8);
+        report_traffic(self.live, &self.usage);
         self.bids = total;
         self.made_at = server.worker.host.now();
     }
@@ -354,21 +396,6 @@ fn is_rush(live: &WindowTask) -> bool {
     let view = worker.view();
     let deployment = view.deployment(live.server.deployment);
     worker.host.wall_clock() + deployment.schedule.least_time() >= deployment.close_of(live.window)
-}
-
-fn review_period(live: &WindowTask) -> Duration {
-    let server = &live.server;
-    let close = server
-        .worker
-        .view()
-        .deployment(server.deployment)
-        .close_of(live.window);
-    // A window that is closed by hand may close at any moment.
-    if close == Time::NEVER {
-        return REVIEW;
-    }
-    let calm_left = close.since(server.worker.host.wall_clock() + timing::NEAR_CLOSE);
-    calm_left.clamp(REVIEW, CALM_REVIEW)
 }
 
 /// Memory that has been touched, and goes back to the allocator at the close for the computation to

@@ -3,7 +3,10 @@
 use crate::{
     Error,
     latest::Latest,
-    shard::window::{Lifecycle, WindowTask},
+    shard::{
+        clearing::calm_pause,
+        window::{Lifecycle, WindowTask},
+    },
     wire::{Greeting, Manifest, StreamId, Streamed},
 };
 use bulkhead_host::{DiskError, Host, Link, Sender, Spool, Spooled, Tasks};
@@ -184,7 +187,7 @@ impl<'a> Splitter<'a> {
         let fragments = Fragment::split(self.sheets, &sheet.read()?, self.program, &self.listed);
         for (clearing, fragment) in fragments {
             let draft = &mut self.drafts[usize::from(clearing)];
-            draft.bytes.extend_from_slice(&codec::encode(&fragment));
+            codec::append(&mut draft.bytes, &fragment);
             if draft.bytes.len() >= PAGE_BYTES {
                 self.finish_page(clearing);
             }
@@ -235,13 +238,22 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
     let mut splitter = Splitter::new(&server.program, listed, server.worker.spool());
     let mut is_closed = false;
     loop {
+        let pause = calm_pause(&live);
+        if !pause.is_zero() {
+            tokio::select! {
+                biased;
+                () = mailbox.until(Lifecycle::is_closed) => {}
+                () = server.worker.host.sleep(pause) => {}
+            }
+        }
         let taken = splitter.sheets as usize;
         tokio::select! {
             biased;
             () = mailbox.until(|lifecycle| lifecycle.agreed_set().is_some()) => {}
             () = mailbox.sheets.until(|sheets| sheets.len() > taken) => {}
-            () = mailbox.until(Lifecycle::is_closed), if !is_closed => is_closed = true,
+            () = mailbox.until(Lifecycle::is_closed), if !is_closed => {}
         }
+        is_closed = mailbox.read(Lifecycle::is_closed);
         // The set is read first. The intake hands it over last, so we then have all of its sheets.
         let agreed = mailbox.read(|lifecycle| lifecycle.agreed_set().cloned());
         for sheet in mailbox.sheets.read(|sheets| sheets[taken..].to_vec()) {
