@@ -6,9 +6,9 @@ use bulkhead_protocol::sheet::SheetId;
 use bytes::Bytes;
 use std::mem;
 
-/// An item of the journal ends with the record that brings it to this size. To frame and hash an
-/// item costs more than to make a small record.
-const ITEM_BYTES: usize = 32 << 10;
+/// Records share an item of the journal up to this size, and a larger one has its own. To frame and
+/// hash an item costs more than to make a small record.
+const ITEM_BYTES: usize = 8 << 10;
 
 /// Records for the journal, and what must wait until they are synced.
 #[derive(Default)]
@@ -36,12 +36,13 @@ impl Commit {
     /// For sheets and sightings, and gives the record's bytes. Nothing rests on those alone, so they
     /// wait for the book or the ack that needs them, and share its sync.
     pub(crate) fn write_ahead(&mut self, record: &Record) -> &[u8] {
-        if self.draft.len() >= ITEM_BYTES {
-            self.finish_item();
-        }
         let start = self.draft.len();
         codec::append(&mut self.draft, record);
-        &self.draft[start..]
+        if self.draft.len() <= ITEM_BYTES {
+            return &self.draft[start..];
+        }
+        self.finish_item(start);
+        &self.draft
     }
 
     /// What was written ahead waits no longer.
@@ -58,14 +59,14 @@ impl Commit {
         if !self.is_urgent && self.receipts.is_empty() && self.effects.is_empty() {
             return None;
         }
-        self.finish_item();
+        self.finish_item(self.draft.len());
         Some(mem::take(self))
     }
 
-    fn finish_item(&mut self) {
-        if !self.draft.is_empty() {
-            self.items.push(Bytes::copy_from_slice(&self.draft));
-            self.draft.clear();
+    fn finish_item(&mut self, end: usize) {
+        if end > 0 {
+            self.items.push(Bytes::copy_from_slice(&self.draft[..end]));
+            self.draft.drain(..end);
         }
     }
 }
