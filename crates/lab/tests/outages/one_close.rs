@@ -5,6 +5,7 @@
 
 use super::*;
 use bulkhead_client::Fate;
+use bulkhead_mpc_net::wire::Message as Mpc;
 use bulkhead_primitives::{Party, Window};
 use std::collections::BTreeMap;
 
@@ -153,6 +154,52 @@ fn a_sheet_that_is_saved_after_the_move_in_the_shard_that_was_full_is_in_the_res
     assert!(!saved_late.is_empty());
     let record = &staged.audits[0].0.shards[usize::from(was_full.index)];
     assert!(saved_late.iter().all(|sheet| record.sheets.contains(sheet)));
+}
+
+/// Notes the shards that make triples.
+#[derive(Clone, Default)]
+struct Preparing(Arc<Mutex<BTreeSet<Shard>>>);
+
+impl Meddler for Preparing {
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Mpc(address, Mpc::Block { .. }) = &message {
+            self.0.lock().insert(address.shard);
+        }
+        vec![message]
+    }
+}
+
+/// Every bid comes after the move, and some seconds before the new close.
+#[test]
+fn the_shard_that_was_full_makes_triples_for_the_bids_that_come_after_the_move() {
+    let mut scenario = two_shards(LANE, 1);
+    let preparing = Preparing::default();
+    let listener = preparing.clone();
+    scenario
+        .meddlers
+        .push(Box::new(move || Box::new(listener.clone())));
+    let mut prepared = BTreeSet::new();
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        clock.at(-11.0).await;
+        let mut bidders = cluster.members();
+        bidders.retain(|member| matches!(member, Member::Bidder(_)));
+        let bidders: Vec<_> = bidders.iter().map(|it| cluster.machine(it)).collect();
+        bidders.iter().for_each(Machine::pause);
+        clock.at(-4.0).await;
+        let workers = second_workers().map(|worker| cluster.machine(&worker));
+        workers.iter().for_each(Machine::pause);
+        clock.at(2.0).await;
+        workers.iter().for_each(Machine::resume);
+        clock.at(7.0).await;
+        preparing.0.lock().clear();
+        bidders.iter().for_each(Machine::resume);
+        clock.at(11.0).await;
+        prepared = preparing.0.lock().clone();
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    assert_eq!(reopened(&staged).len(), 1);
+    assert_eq!(prepared, [FIRST.shard(0), FIRST.shard(1)].into());
 }
 
 #[test]

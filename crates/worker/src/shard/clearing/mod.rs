@@ -53,9 +53,9 @@ use tokio::sync::mpsc;
 
 /// From this long before the close, the table is kept in order all the time.
 const FINAL_STRETCH: Duration = Duration::from_millis(500);
-/// Far from the close, bids are cut up and forecast no more often than this. Each time wakes several
-/// threads, and there is time to catch up with any bids.
-const CALM_PAUSE: Duration = Duration::from_secs(5);
+/// Bids gather for one part in so many of the time that is left before that stretch.
+const PAUSE_PARTS: u32 = 16;
+const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// With less, the table would go to disk in runs of a few bids each.
 const TABLE_BYTES_MIN: u64 = 4 << 20;
 
@@ -279,18 +279,23 @@ impl Clearing {
     }
 }
 
-/// How long the bids that come now may be left alone. That is zero near the close.
-fn calm_pause(live: &WindowTask) -> Duration {
+/// Until the window's close. That is zero for one that is closed by hand, which may be at any moment.
+fn time_left(live: &WindowTask) -> Duration {
     let worker = &live.server.worker;
     let close = worker
         .view()
         .deployment(live.server.deployment)
         .close_of(live.window);
-    // A window that is closed by hand may close at any moment.
     if close == Time::NEVER {
         return Duration::ZERO;
     }
-    CALM_PAUSE.min(close.since(worker.host.wall_clock() + timing::NEAR_CLOSE))
+    close.since(worker.host.wall_clock())
+}
+
+/// How long the bids that come now may wait to be cut up and forecast. Each time wakes several threads
+/// on cold caches, which costs far more than a few bids do.
+fn gathering_pause(live: &WindowTask) -> Duration {
+    (time_left(live).saturating_sub(FINAL_STRETCH) / PAUSE_PARTS).min(PAUSE_MAX)
 }
 
 async fn shun_the_blamed(worker: &Worker, computation: &Computation) {

@@ -11,7 +11,7 @@
 //! Nothing here can affect what is computed.
 
 use crate::shard::{
-    clearing::{Clearing, busy_streams, calm_pause, stock, table::SampleRequest},
+    clearing::{Clearing, busy_streams, gathering_pause, stock, table::SampleRequest, time_left},
     window::{Lifecycle, WindowTask},
 };
 use bulkhead_engine::{Engine, RoundSize};
@@ -19,6 +19,7 @@ use bulkhead_host::Host;
 use bulkhead_mpc_core::Usage;
 use bulkhead_mpc_net::Computation;
 use bulkhead_primitives::Instant;
+use bulkhead_protocol::timing;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -223,7 +224,7 @@ impl Pool<'_> {
             let new_bits = opened_bits.saturating_sub(usual.opened_bits());
             let room_bytes = self.clearing.bytes_before_the_close() / 16;
             reserve.grow(&worker.host, new_bits.min(room_bytes)).await;
-            worker.host.sleep(REVIEW.max(calm_pause(live))).await;
+            worker.host.sleep(REVIEW.max(gathering_pause(live))).await;
         }
     }
 
@@ -309,7 +310,7 @@ impl Forecast<'_> {
 
     fn is_stale(&self) -> bool {
         let bids = self.bids_so_far();
-        let is_near_close = calm_pause(self.live).is_zero();
+        let is_near_close = time_left(self.live) <= timing::NEAR_CLOSE;
         // What the last window took is wanted already.
         let is_covered = bids <= self.last_bids;
         let parts = match (is_near_close, is_covered) {

@@ -410,20 +410,17 @@ impl IntakeDriver {
         let mut inspected = Vec::new();
         let mut refused = BTreeMap::<_, Vec<_>>::new();
         for sheet in self.backlog.next_batch(worker.host.now()) {
-            let reason = match sheet.clone().inspect(ledger) {
+            let party = sheet.header.party;
+            let (id, reason) = match sheet.inspect_or_name(ledger) {
                 Ok(sheet) => {
                     inspected.push(sheet);
                     continue;
                 }
                 // Its verdict will come from the archive.
-                Err(Refusal::Forgotten) => Refusal::NotReady,
-                Err(reason) => reason,
+                Err((id, Refusal::Forgotten)) => (id, Refusal::NotReady),
+                Err(refused) => refused,
             };
-            let id = sheet.id(worker.roster.genesis());
-            refused
-                .entry((sheet.header.party, reason))
-                .or_default()
-                .push(id);
+            refused.entry((party, reason)).or_default().push(id);
         }
         for ((party, reason), sheets) in refused {
             self.tell(party, &Reply::Refused { sheets, reason });
@@ -472,6 +469,8 @@ impl IntakeDriver {
                 tracing::debug!(shard = %server.shard(window), sheets = self.handed_over, "closed");
                 mailbox.handle(Event::Closed);
             }
+        } else if std::mem::take(&mut self.closed) {
+            mailbox.handle(Event::Reopened);
         }
         let mut notes = BTreeMap::<OperatorId, Vec<Bytes>>::new();
         let mut latest: Option<(Note, Bytes)> = None;

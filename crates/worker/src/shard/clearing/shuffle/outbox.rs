@@ -4,7 +4,7 @@ use crate::{
     Error,
     latest::Latest,
     shard::{
-        clearing::calm_pause,
+        clearing::gathering_pause,
         window::{Lifecycle, WindowTask},
     },
     wire::{Greeting, Manifest, StreamId, Streamed},
@@ -238,7 +238,7 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
     let mut splitter = Splitter::new(&server.program, listed, server.worker.spool());
     let mut is_closed = false;
     loop {
-        let pause = calm_pause(&live);
+        let pause = gathering_pause(&live);
         if !pause.is_zero() {
             tokio::select! {
                 biased;
