@@ -204,7 +204,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         }
         (Greeting::Mpc { deployment, index }, false) => {
             if let Some(server) = worker.server(deployment, index) {
-                server.mpc.adopt(operator, link);
+                server.clearing.mpc.adopt(operator, link);
             }
         }
         _ => {}

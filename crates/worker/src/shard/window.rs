@@ -301,7 +301,7 @@ impl WindowTask {
         results: oneshot::Sender<Computed>,
     ) -> CannotCompute {
         let worker = &self.server.worker;
-        let engine = match &self.server.engine {
+        let engine = match &self.server.clearing.engine {
             Ok(engine) => engine,
             Err(reason) => return CannotCompute::OtherProgram(reason.clone()),
         };
@@ -355,7 +355,9 @@ impl WindowTask {
         // Only now, so that the log is not busy with it while the control nodes sign the head.
         if let Some(continuation) = own.continuation.clone() {
             let voting = stock::vote(server.worker.clone(), continuation);
-            *server.stock_vote.lock() = Some(server.worker.host.spawn(voting));
+            server
+                .clearing
+                .set_stock_vote(server.worker.host.spawn(voting));
         }
     }
 

@@ -149,7 +149,7 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
         return None;
     }
 
-    let engine = server.engine.as_ref().ok()?;
+    let engine = server.clearing.engine.as_ref().ok()?;
     let mut found = Vec::new();
     for digest in page_digests {
         link.sender.send(codec::encode(&true));
@@ -182,7 +182,11 @@ impl ShardServer {
         let stages = self.program.form.stages;
         let view = self.worker.view();
         let deployment = view.deployment(self.deployment);
-        if self.engine.as_ref().is_ok_and(|engine| !engine.has_state())
+        if self
+            .clearing
+            .engine
+            .as_ref()
+            .is_ok_and(|engine| !engine.has_state())
             || window.stage != stages - 1
             || window >= deployment.first_open()
         {
@@ -196,7 +200,7 @@ impl ShardServer {
             return None;
         }
 
-        let (transfers, allowance) = self.carry_readers.0.get(reader.index())?;
+        let (transfers, allowance) = self.clearing.carry_readers.0.get(reader.index())?;
         let turn = async {
             let turn = host
                 .timeout(timing::STEP_TIMEOUT, transfers.acquire())

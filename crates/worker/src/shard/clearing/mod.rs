@@ -9,6 +9,7 @@ pub mod failure;
 pub mod output_keys;
 pub mod persistent;
 pub mod pool;
+pub mod role;
 pub mod shuffle;
 pub mod stock;
 pub mod table;
@@ -44,7 +45,6 @@ use bulkhead_protocol::{
     results::{AuctionResult, ShardResult},
     seal::agreed_set_digest,
     stock::Continuation,
-    timing,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -249,7 +249,7 @@ impl Clearing {
             config,
             leftovers,
             Outlet {
-                mesh: server.mpc.clone(),
+                mesh: server.clearing.mpc.clone(),
                 worker: worker.clone(),
             },
         )

@@ -154,7 +154,12 @@ pub async fn fill(
 /// The window has been computed, and has taken this. No forecast is as good a guide to the next.
 pub fn note_use(live: &WindowTask, usage: Usage) {
     report_traffic(live, &usage);
-    if let Some(demand) = live.server.demand.lock().get_mut(&live.window.stage)
+    if let Some(demand) = live
+        .server
+        .clearing
+        .demand
+        .lock()
+        .get_mut(&live.window.stage)
         && demand.loads.keys().next_back() == Some(&live.window.round)
     {
         demand.usage = usage;
@@ -193,6 +198,7 @@ impl Pool<'_> {
             .until(|view| server.listing(view, live.window.round).len() > 0)
             .await;
         let demand = server
+            .clearing
             .demand
             .lock()
             .entry(live.window.stage)
@@ -235,7 +241,7 @@ impl Pool<'_> {
                 auctions: self.forecast.auctions(),
                 bids: self.forecast.arrivals.bids.lock().clone(),
             };
-            let mut demands = live.server.demand.lock();
+            let mut demands = live.server.clearing.demand.lock();
             let demand = demands.entry(live.window.stage).or_default();
             demand.note(live.window.round, load, self.forecast.for_all_bids());
         } else {
@@ -266,7 +272,14 @@ impl Pool<'_> {
 /// of the usual need.
 async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usage {
     let stage = live.window.stage;
-    let demand = live.server.demand.lock().entry(stage).or_default().clone();
+    let demand = live
+        .server
+        .clearing
+        .demand
+        .lock()
+        .entry(stage)
+        .or_default()
+        .clone();
     let Some(usual) = demand.usual_load().cloned() else {
         return Usage::default();
     };
@@ -292,7 +305,13 @@ async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usag
         usage.scaled(9, 8)
     };
     let usage = host.compute(estimate).await;
-    live.server.demand.lock().entry(stage).or_default().burst = Some((usual, usage.clone()));
+    live.server
+        .clearing
+        .demand
+        .lock()
+        .entry(stage)
+        .or_default()
+        .burst = Some((usual, usage.clone()));
     usage
 }
 

@@ -41,7 +41,7 @@ impl ResultIndex {
     pub fn new(server: &ShardServer, results: Arc<Results>) -> Self {
         let mut bidders =
             Audience::of_bidders(&results.participation, server.program.clearing_shards());
-        match &server.engine {
+        match &server.clearing.engine {
             Ok(engine) => bidders.add_publicly_named(&results, engine),
             // We cannot read whom an outcome names, and a party must not miss its own.
             Err(_) => bidders.is_everybody = true,

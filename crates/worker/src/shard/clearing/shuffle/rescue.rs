@@ -242,7 +242,7 @@ impl Rescuer {
 /// Cuts each window that is asked about, in a task of its own. To read a long record can take more
 /// time than any one reader waits, so no reader's request may carry that work.
 pub async fn cut_when_asked(server: Arc<ShardServer>) {
-    let windows = &server.rescuer.windows;
+    let windows = &server.clearing.rescuer.windows;
     let mut cutting = BTreeMap::new();
     loop {
         windows
@@ -264,7 +264,7 @@ async fn cut(server: Arc<ShardServer>, window: Window) -> Result<(), Error> {
     let spool = server.worker.spool();
     let cut = move || AgreedPages::of(sheets, &program, listed, spool);
     let pages = server.worker.host.compute(cut).await?;
-    server.rescuer.windows.update(|windows| {
+    server.clearing.rescuer.windows.update(|windows| {
         if let Some(place) = windows.get_mut(&window) {
             *place = Some(Arc::new(pages));
         }
@@ -287,9 +287,9 @@ impl ShardServer {
             return None;
         }
         let host = &self.worker.host;
-        let (transfers, allowance) = self.rescuer.limits.get(reader.index())?;
+        let (transfers, allowance) = self.clearing.rescuer.limits.get(reader.index())?;
         let ready = async {
-            let agreed = self.rescuer.pages(window).await;
+            let agreed = self.clearing.rescuer.pages(window).await;
             let turn = transfers.acquire().await;
             host.sleep(allowance.debt(host.now())).await;
             (agreed, turn)
