@@ -6,6 +6,7 @@ from pathlib import Path
 
 # The span that is measured, in seconds before the close. It is as long as the longest of a bidder's timers.
 SPAN_S = (104, 40)
+PARTS = ("control", "worker")
 
 
 def postpone_bids(workload, window_ms):
@@ -23,12 +24,12 @@ def postpone_bids(workload, window_ms):
             writer.writerows(rows)
 
 
-def cpu_s_of_nodes(out):
+def cpu_s_of_nodes(out, parts=PARTS):
     total_s = 0
     for process in Path("/proc").glob("[0-9]*"):
         try:
             words = (process / "cmdline").read_text(errors="replace").split("\0")
-            if words[1:2] in (["control"], ["worker"]) and any(word.startswith(f"{out}/") for word in words):
+            if any(word in parts for word in words[1:2]) and any(word.startswith(f"{out}/") for word in words):
                 # The clock that clock_getcpuclockid(3) gives. /proc counts in hundredths, which is too coarse.
                 total_s += time.clock_gettime(~int(process.name) << 3 | 2)
         except OSError:
@@ -39,8 +40,9 @@ def cpu_s_of_nodes(out):
 class Meter:
     """While it is entered, notes every second what the nodes under `out` have used."""
 
-    def __init__(self, out):
+    def __init__(self, out, parts=PARTS):
         self.out = out
+        self.parts = parts
         self.samples = []
         self.ended = threading.Event()
 
@@ -53,7 +55,11 @@ class Meter:
 
     def sample(self):
         while not self.ended.wait(1):
-            self.samples.append((time.time(), cpu_s_of_nodes(self.out)))
+            self.samples.append((time.time(), cpu_s_of_nodes(self.out, self.parts)))
+
+    def cpu_s_by(self, time_s):
+        """What the nodes had used at the first sample from that time on."""
+        return next((cpu_s for at_s, cpu_s in self.samples if at_s >= time_s), self.samples[-1][1])
 
     def ms_a_second(self, close_us):
         def nearest(before_s):

@@ -9,12 +9,16 @@ import fcntl
 import json
 import os
 import shlex
+import statistics
 import struct
 import subprocess
 import sys
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
+
+import idle
+import measure
 
 ROOT = Path(__file__).resolve().parent.parent
 OPERATORS = 7
@@ -101,6 +105,20 @@ def describe_traffic(relay):
     )
 
 
+def describe_cpu(run, controls, workers):
+    """A round costs what is used from the last result of the round before it to its own last result."""
+    rounds = json.loads((run / "report.json").read_text())["rounds"]
+    closes_us = {event["round"]: event["close_us"] for event in measure.events(run, "closes")}
+    ends_s = [closes_us[number] / 1e6 + figures["close_to_result_ms"]["max"] / 1e3 for number, figures in enumerate(rounds)]
+    totals_s = []
+    for number, (start_s, end_s) in enumerate(zip(ends_s, ends_s[1:]), start=1):
+        control_s, worker_s = (meter.cpu_s_by(end_s) - meter.cpu_s_by(start_s) for meter in (controls, workers))
+        totals_s.append(control_s + worker_s)
+        yield f"round {number}: cpu_s={totals_s[-1]:.1f} control_s={control_s:.1f} worker_s={worker_s:.1f} in {end_s - start_s:.0f} s"
+    if totals_s:
+        yield f"after the first round: mean cpu_s={statistics.mean(totals_s):.1f}, worst {max(totals_s):.1f}"
+
+
 def play(arguments, site):
     network = CASES[arguments.case]
     os.environ["SITE"] = str(site)
@@ -119,7 +137,11 @@ def play(arguments, site):
     for number in range(OPERATORS):
         machines[number].run(script, "start", str(number), arguments.fault)
     print(f"{arguments.rule}, {arguments.case}, {arguments.fault}; TCP's default is {arguments.congestion}", flush=True)
-    played = machines[OPERATORS].run(script, "play", "bids", f"--patience={arguments.patience}", check=False)
+    disks = site / "disks"
+    with idle.Meter(disks, ["control"]) as controls, idle.Meter(disks, ["worker"]) as workers:
+        played = machines[OPERATORS].run(script, "play", "bids", f"--patience={arguments.patience}", check=False)
+    if (disks / "run" / "report.json").exists():
+        print(*describe_cpu(disks / "run", controls, workers), sep="\n")
     for number in range(OPERATORS):
         cost = machines[number].run(script, "stop", str(number), stdout=subprocess.PIPE, text=True).stdout
         print(f"operator-{number}: {'; '.join(cost.splitlines()) or 'dead'}")
