@@ -43,7 +43,7 @@ impl Coalition {
         bytes: &mut [u8],
     ) {
         let keys_of = |seeds: &Seeds| {
-            let held = output_keys::held(seeds, window.deployment, party, identity);
+            let held = output_keys::KeyPairs::of(seeds).held(window.deployment, party, identity);
             held.map(|held| held.0.0).unwrap_or_default()
         };
         self.pool(keys_of)

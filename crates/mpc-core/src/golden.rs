@@ -118,7 +118,7 @@ fn pin_pads(vectors: &mut Vectors, everyones: &[Seeds]) {
     );
 
     let identity = SecretKey::from_seed(&[1; 32]);
-    let held = output_keys::held(seeds, deployment, party, identity.public());
+    let held = output_keys::KeyPairs::of(seeds).held(deployment, party, identity.public());
     vectors.value("one operator's output keys", &held.unwrap());
 }
 

@@ -57,21 +57,39 @@ fn context(genesis: &Digest, epoch: SeedEpoch, deployment: DeploymentId, party: 
     Digest::of("output keys", &(genesis, epoch, deployment, party))
 }
 
-/// The keys that one operator holds. Each takes two multiplications on a curve, so keep them for
-/// the epoch. `None` for an identity of small order, under which nothing could be kept secret.
-pub fn held(
-    seeds: &Seeds,
-    deployment: DeploymentId,
-    party: Party,
-    identity: &PublicKey,
-) -> Option<HeldOutputKeys> {
-    let context = context(seeds.genesis(), seeds.epoch(), deployment, party);
-    let mut keys = Vec::new();
-    for (holders, seed) in seeds.iter() {
-        let coins = seed.coins(seeds.epoch(), holders);
-        keys.push(Key(*key_agreement::as_sender(&coins, identity, &context)?));
+/// One operator's side of the agreement, for one epoch. It is as secret as the seeds.
+pub struct KeyPairs {
+    genesis: Digest,
+    epoch: SeedEpoch,
+    senders: Vec<key_agreement::Sender>,
+}
+
+impl KeyPairs {
+    pub fn of(seeds: &Seeds) -> Self {
+        let epoch = seeds.epoch();
+        let senders = seeds
+            .iter()
+            .map(|(holders, seed)| key_agreement::Sender::new(&seed.coins(epoch, holders)));
+        Self {
+            genesis: *seeds.genesis(),
+            epoch,
+            senders: senders.collect(),
+        }
     }
-    Some(HeldOutputKeys(HeldPadKeys(keys)))
+
+    /// The keys that the operator holds. Each takes a multiplication on a curve, so keep them for
+    /// the epoch. `None` for an identity of small order, under which nothing could be kept secret.
+    pub fn held(
+        &self,
+        deployment: DeploymentId,
+        party: Party,
+        identity: &PublicKey,
+    ) -> Option<HeldOutputKeys> {
+        let context = context(&self.genesis, self.epoch, deployment, party);
+        let secrets = key_agreement::as_senders(&self.senders, identity, &context)?;
+        let keys = secrets.iter().map(|secret| Key(**secret));
+        Some(HeldOutputKeys(HeldPadKeys(keys.collect())))
+    }
 }
 
 /// All of the keys, from the log's commitments to the epoch's seeds. `None` if these cannot be
@@ -122,7 +140,10 @@ mod tests {
             (other_genesis, 0, 0, party, &identity),
         ] {
             let seeds = &Seeds::dealt(genesis, Committee::Seven, epoch, 1)[0];
-            let of_outputs = held(seeds, deployment, party, identity).unwrap().0;
+            let of_outputs = KeyPairs::of(seeds)
+                .held(deployment, party, identity)
+                .unwrap()
+                .0;
             let of_bids = seeds.pad_keys(deployment, party);
             for key in of_outputs.0.iter().chain(&of_bids.0) {
                 assert!(seen.insert(key.0), "a key serves twice");

@@ -86,7 +86,7 @@ impl PublicKey {
         Ok(key)
     }
 
-    fn of_any_order(bytes: &[u8]) -> Result<Self, BadKey> {
+    pub(crate) fn of_any_order(bytes: &[u8]) -> Result<Self, BadKey> {
         VerifyingKey::decode(Copying(bytes))
             .map(|key| Self(Arc::new(key)))
             .map_err(|_| BadKey)

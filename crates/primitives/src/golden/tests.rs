@@ -23,7 +23,10 @@ fn golden_vectors_are_unchanged() {
         "HPKE encapsulated key",
         &key_agreement::encapsulated_key(&[2; 32]),
     );
-    let secret = key_agreement::as_sender(&[2; 32], key.public(), &digest);
+    let senders = [key_agreement::Sender::new(&[2; 32])];
+    let secret = key_agreement::as_senders(&senders, key.public(), &digest)
+        .unwrap()
+        .pop();
     vectors.bytes("HPKE exported secret", &*secret.unwrap());
 
     let tree = merkle::Tree::new((0..5).map(|leaf| Digest([leaf; 32])).collect());

@@ -14,7 +14,7 @@ use bulkhead_primitives::{DeploymentId, Party, PublicKey, Window};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
 };
 
 /// So many parties' keys are derived before other heavy tasks get their turn.
@@ -27,6 +27,8 @@ pub struct OutputKeys {
 
 struct Derived {
     seeds: Arc<Seeds>,
+    /// Made with the first keys, and so on a heavy thread.
+    pairs: OnceLock<output_keys::KeyPairs>,
     deployment: DeploymentId,
     /// Only of admitted parties, so bids cannot make it grow.
     by_party: Mutex<BTreeMap<Party, Option<HeldOutputKeys>>>,
@@ -110,6 +112,7 @@ impl Derived {
     fn new(seeds: &Arc<Seeds>, deployment: DeploymentId) -> Arc<Self> {
         Arc::new(Self {
             seeds: seeds.clone(),
+            pairs: OnceLock::new(),
             deployment,
             by_party: Mutex::default(),
         })
@@ -120,7 +123,10 @@ impl Derived {
         if let Some(keys) = self.by_party.lock().get(&party) {
             return keys.clone();
         }
-        let keys = output_keys::held(&self.seeds, self.deployment, party, identity);
+        let pairs = self
+            .pairs
+            .get_or_init(|| output_keys::KeyPairs::of(&self.seeds));
+        let keys = pairs.held(self.deployment, party, identity);
         self.by_party.lock().insert(party, keys.clone());
         keys
     }
