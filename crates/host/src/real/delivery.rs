@@ -48,10 +48,34 @@ impl Delivery {
     }
 }
 
+/// A connection's counts since it began. They wrap around.
+#[derive(Clone, Copy, Default)]
+pub struct Segments {
+    pub sent: u32,
+    /// Those sent again, less those that the peer says it got twice. So it can fall.
+    pub lost: u32,
+}
+
+impl Segments {
+    #[cfg(not(target_os = "linux"))]
+    pub fn of(_: &TcpStream) -> Option<Self> {
+        None
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn of(stream: &TcpStream) -> Option<Self> {
+        let info = linux::TcpCounts::of(stream)?;
+        Some(Self {
+            sent: info.sent_segments,
+            lost: info.resent_segments.wrapping_sub(info.duplicate_segments),
+        })
+    }
+}
+
 #[cfg(target_os = "linux")]
 mod linux {
     use nix::{getsockopt_impl, libc, sockopt_impl, sys::socket::getsockopt};
-    use std::{net::TcpStream, time::Duration};
+    use std::{net::TcpStream, sync::LazyLock, time::Duration};
 
     /// The start of the kernel's `struct tcp_info`, as it has been since Linux 4.6.
     #[repr(C)]
@@ -70,6 +94,42 @@ mod linux {
     }
 
     sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfo);
+
+    /// A longer start of the same, as it has been since Linux 4.19.
+    #[repr(C)]
+    pub struct TcpCounts {
+        _states_and_times: [u32; 25],
+        pub resent_segments: u32,
+        _rates_and_bytes: [u32; 8],
+        pub sent_segments: u32,
+        _statistics: [u32; 19],
+        pub duplicate_segments: u32,
+    }
+
+    sockopt_impl!(
+        Counts,
+        GetOnly,
+        libc::IPPROTO_TCP,
+        libc::TCP_INFO,
+        TcpCounts
+    );
+
+    impl TcpCounts {
+        pub fn of(stream: &TcpStream) -> Option<Self> {
+            // `nix` panics if the kernel gives fewer bytes than were asked for.
+            static IS_KNOWN: LazyLock<bool> = LazyLock::new(|| release() >= Some((4, 19)));
+            if !*IS_KNOWN {
+                return None;
+            }
+            getsockopt(stream, Counts).ok()
+        }
+    }
+
+    fn release() -> Option<(u32, u32)> {
+        let text = std::fs::read_to_string("/proc/sys/kernel/osrelease").ok()?;
+        let mut numbers = text.split('.').map(|number| number.parse().ok());
+        Some((numbers.next()??, numbers.next()??))
+    }
 
     impl TcpInfo {
         pub fn of(stream: &TcpStream) -> Option<Self> {
@@ -97,10 +157,11 @@ mod linux {
 mod tests {
     use super::super::{
         network::tune,
+        quic::{Profile, Upgrade},
         sockets::{Class, Duplex, Sockets},
     };
     use socket2::{SockFilter, SockRef, TcpKeepalive};
-    use std::time::Duration;
+    use std::{pin::pin, time::Duration};
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::{TcpListener, TcpStream},
@@ -153,6 +214,22 @@ mod tests {
         SockRef::from(&theirs).detach_filter().expect("a filter");
         ours.write_u8(7).await.expect("the connection lives");
         assert_eq!(theirs.read_u8().await.expect("a byte"), 7);
+    }
+
+    #[tokio::test]
+    async fn a_link_between_operators_is_due_to_move_once_it_has_lost_a_packet() {
+        let (mut ours, mut theirs) = connection(|_| ()).await;
+        let (upgrade, ..) = Upgrade::new(ours.0.clone());
+        let mut due = pin!(upgrade.due(Profile::Operator));
+        ours.write_u8(1).await.expect("room");
+        assert_eq!(theirs.read_u8().await.expect("a byte"), 1);
+        assert!(timeout(Duration::from_secs(3), &mut due).await.is_err());
+
+        cut_off(&theirs);
+        ours.write_u8(2).await.expect("room");
+        assert!(timeout(Duration::from_secs(90), due).await.is_ok());
+        let segments = ours.0.segments().expect("the connection lives");
+        assert!(segments.lost > 0 && segments.sent > segments.lost);
     }
 
     #[tokio::test]

@@ -319,6 +319,11 @@ impl Socket {
         }
     }
 
+    /// `None` once it is closed, and where the kernel does not say.
+    pub fn segments(&self) -> Option<delivery::Segments> {
+        delivery::Segments::of(self.stream.read().as_ref()?.fd.get_ref())
+    }
+
     /// Closes the connection, and has the kernel forget what it has not delivered.
     fn abort(&self) {
         if let Some(stream) = &*self.stream.read() {

@@ -77,6 +77,7 @@ impl Dialler {
                 Ok(connection) => {
                     return Ok(Accepted {
                         connection,
+                        profile,
                         window_bytes,
                     });
                 }
@@ -153,6 +154,7 @@ impl Listener {
                     endpoint.set_server_config(None);
                     return Some(Accepted {
                         connection,
+                        profile,
                         window_bytes,
                     });
                 }

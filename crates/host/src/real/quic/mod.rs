@@ -1,9 +1,9 @@
 //! Moving a link's frames from TCP to QUIC, which does not depend on the host's congestion control.
 //!
-//! Every link starts on TCP, and carries frames at once. The caller then tries QUIC on the same
-//! port number, for as long as the link lives. When that succeeds, each end writes a mark on TCP
-//! and goes on over QUIC, so frames keep their order. Where UDP is blocked it never succeeds, and
-//! nothing has waited for it.
+//! Every link starts on TCP, and carries frames at once. When its [`Profile`] says so, the caller
+//! tries QUIC on the same port number, for as long as the link lives. When that succeeds, each end
+//! writes a mark on TCP and goes on over QUIC, so frames keep their order. Where UDP is blocked it
+//! never succeeds, and nothing has waited for it.
 //!
 //! A path may pass the handshake and fail later. An end moves only once it has had a `pulse` from
 //! the other. If the connection then stalls, the link ends, and the next ones stay on TCP for a
@@ -20,10 +20,12 @@
 
 mod congestion;
 mod endpoints;
+mod one_task;
 mod parity;
 mod port;
 mod pulse;
 mod room;
+mod tcp_loss;
 mod transfer;
 mod trial;
 
@@ -35,8 +37,9 @@ pub use transfer::Sending;
 use super::sockets::Socket;
 use crate::LinkKind;
 use bytes::Bytes;
+use parity::LossRate;
 use parking_lot::Mutex;
-use quinn::{Connection, ConnectionError, IdleTimeout, TransportConfig};
+use quinn::{AckFrequencyConfig, Connection, ConnectionError, IdleTimeout, TransportConfig};
 use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
@@ -50,6 +53,9 @@ use trial::Filler;
 
 /// A connection ends after so long without a packet, or three probe timeouts if that is longer.
 const SILENCE_MAX: Duration = Duration::from_secs(15);
+/// A receiver acknowledges so many packets together, or those of so long. It tells of a gap at once.
+const UNACKNOWLEDGED_PACKETS_MAX: u32 = 64;
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10);
 /// A link is busy once it has carried this much in a burst, which is more than TCP sends in its
 /// first round trip.
 const BURST_BYTES: f64 = (16 << 10) as f64;
@@ -61,7 +67,8 @@ const TRICKLE_BYTES_A_SECOND: f64 = (4 << 10) as f64;
 pub enum Profile {
     /// Between different operators, for shares and products. It moves at once.
     Mpc,
-    /// Any other between different operators. It moves at once too.
+    /// Any other between different operators. It carries small frames, which cost far less on TCP,
+    /// so it moves only once it loses packets.
     Operator,
     /// It moves only if it gets busy. Most bidders send and get a few packets a round, and QUIC
     /// would only cost more.
@@ -131,6 +138,13 @@ impl Profile {
         }
     }
 
+    fn loss_so_far(self) -> LossRate {
+        match self {
+            Self::Operator => LossRate::after_a_loss(),
+            Self::Mpc | Self::Bidder => LossRate::default(),
+        }
+    }
+
     fn transport(self, side: Side, round_trip: Duration) -> Arc<TransportConfig> {
         let receiving_bytes = self.window_bytes(side);
         let sending_bytes = self.window_bytes(side.other());
@@ -142,6 +156,10 @@ impl Profile {
         transport.datagram_receive_buffer_size(Some(receiving_bytes / 4));
         transport.datagram_send_buffer_size(sending_bytes / 4);
         transport.initial_rtt(round_trip);
+        let mut acknowledgements = AckFrequencyConfig::default();
+        acknowledgements.ack_eliciting_threshold(UNACKNOWLEDGED_PACKETS_MAX.into());
+        acknowledgements.max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));
+        transport.ack_frequency_config(Some(acknowledgements));
         transport.max_idle_timeout(IdleTimeout::try_from(SILENCE_MAX).ok());
         let bounds = congestion::WindowBounds {
             initial_bytes: self.initial_window_bytes(),
@@ -155,6 +173,7 @@ impl Profile {
 /// A QUIC connection whose handshake is over.
 pub struct Accepted {
     connection: Connection,
+    profile: Profile,
     /// What may be in flight towards us.
     window_bytes: usize,
 }
@@ -211,9 +230,12 @@ impl Upgrade {
     /// Ends when a link of this profile should try to move.
     pub fn due(&self, profile: Profile) -> impl Future<Output = ()> + use<> {
         let got_busy = self.got_busy.clone();
+        let socket = self.socket.clone();
         async move {
-            if profile == Profile::Bidder {
-                got_busy.notified().await;
+            match profile {
+                Profile::Mpc => {}
+                Profile::Operator => tcp_loss::until_lossy(&socket).await,
+                Profile::Bidder => got_busy.notified().await,
             }
         }
     }
@@ -237,9 +259,14 @@ impl Upgrade {
             let connection = &accepted.connection;
             // Boxed, since most links never get here and each has this task.
             let carry = Box::pin(async {
-                let sending = Sending::open(connection.clone())?;
+                let sending = Sending::open(connection.clone(), accepted.profile.loss_so_far())?;
                 let written_bytes = sending.written_bytes();
-                let watchdog = pulse::Watchdog::new(penalty);
+                let watchdog = pulse::Watchdog::new(
+                    connection.clone(),
+                    sending.written_bytes(),
+                    &filler,
+                    penalty,
+                );
                 let mut receiving =
                     Receiving::new(connection, accepted.window_bytes, watchdog, &filler);
                 let receive = async {
@@ -250,7 +277,6 @@ impl Upgrade {
                 };
                 tokio::select! {
                     biased;
-                    never = pulse::send(connection, &written_bytes, &filler) => match never {},
                     never = filler.supply(&socket, &written_bytes) => match never {},
                     ended = receive => ended,
                 }

@@ -6,24 +6,24 @@
 //! packets wait in a bounded inbox, and what does not fit there is dropped, as by a router. The
 //! socket itself is always read.
 
-use bytes::Bytes;
+use super::one_task::{OneTask, take_turns};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use quinn::{
-    AsyncTimer, AsyncUdpSocket, ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig,
-    Runtime, ServerConfig, TokioRuntime, UdpPoller,
+    AsyncUdpSocket, ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig, Runtime,
+    ServerConfig, TokioRuntime, UdpPoller,
     udp::{BATCH_SIZE, RecvMeta, Transmit},
 };
 use socket2::SockRef;
 use std::{
     collections::{BTreeMap, VecDeque, btree_map::Entry},
     future::poll_fn,
-    io::{self, IoSliceMut},
+    io::{self, IoSliceMut, Read},
     net::{SocketAddr, UdpSocket},
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::{
     runtime,
@@ -41,6 +41,14 @@ const PACKET_BYTES_MAX: u16 = 1472;
 const FULL_PACKET_BYTES_MIN: usize = 1200;
 /// The room in an inbox that has no endpoint yet. A caller's first flight is two packets.
 const FIRST_PACKETS_MAX: usize = 4;
+/// An inbox keeps so much memory while it is empty.
+const KEPT_BYTES: usize = 64 << 10;
+
+/// In a run of full packets, the socket is left alone for so long between reads. Each packet would
+/// otherwise wake two threads, which costs several times what the packet does.
+const GATHERING_MAX: Duration = Duration::from_micros(500);
+/// At 10 Gbit/s, with the kernel's overhead, so much of a socket's buffer fills in a microsecond.
+const BUFFER_BYTES_A_MICROSECOND: usize = 2_500;
 
 const ROUTE_BYTES: usize = 6;
 /// A route, and two bytes that tell a link's ids apart.
@@ -50,7 +58,6 @@ pub type Ticket = [u8; 16];
 /// The start of a link's ticket. Nobody off the link's path can guess it.
 type Route = [u8; ROUTE_BYTES];
 type Routes = Arc<Mutex<BTreeMap<Route, Arc<Queue>>>>;
-type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 #[derive(Debug)]
 pub struct Port {
@@ -64,11 +71,13 @@ impl Port {
         let socket = UdpSocket::bind(address)?;
         SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let full_after_us = SockRef::from(&socket).recv_buffer_size()? / BUFFER_BYTES_A_MICROSECOND;
+        let gathering = GATHERING_MAX.min(Duration::from_micros(full_after_us as u64));
         let _inside = receiving_thread()?.enter();
         let socket = TokioRuntime.wrap_udp_socket(socket)?;
         let routes = Routes::default();
         let mut task = JoinSet::new();
-        task.spawn(share_out(socket.clone(), routes.clone()));
+        task.spawn(share_out(socket.clone(), routes.clone(), gathering));
         Ok(Arc::new(Self {
             socket,
             routes,
@@ -85,6 +94,7 @@ impl Port {
         };
         let waiting = Waiting {
             packets: VecDeque::new(),
+            bytes: VecDeque::new(),
             packets_max: FIRST_PACKETS_MAX,
         };
         let queue = entry.insert(Arc::new(Queue {
@@ -117,13 +127,14 @@ fn receiving_thread() -> io::Result<&'static runtime::Runtime> {
         .map_err(|error| io::Error::from(error.kind()))
 }
 
-async fn share_out(socket: Arc<dyn AsyncUdpSocket>, routes: Routes) {
+async fn share_out(socket: Arc<dyn AsyncUdpSocket>, routes: Routes, gathering: Duration) {
     let mut space = vec![0; BATCH_SIZE * MESSAGE_BYTES_MAX];
     let mut buffers: Vec<IoSliceMut> = space
         .chunks_mut(MESSAGE_BYTES_MAX)
         .map(IoSliceMut::new)
         .collect();
     let mut messages = [RecvMeta::default(); BATCH_SIZE];
+    let mut filled = Vec::new();
     loop {
         let count =
             match poll_fn(|context| socket.poll_recv(context, &mut buffers, &mut messages)).await {
@@ -133,14 +144,27 @@ async fn share_out(socket: Arc<dyn AsyncUdpSocket>, routes: Routes) {
                 Err(error) => return tracing::warn!(%error, "cannot read a UDP socket"),
             };
         for (message, buffer) in messages.iter().zip(&buffers).take(count) {
-            deliver(&routes, message, &buffer[..message.len]);
+            deliver(&routes, message, &buffer[..message.len], &mut filled);
+        }
+        // Only now, so that each link takes its share of the batch in one turn.
+        for queue in filled.drain(..) {
+            queue.reader.wake();
+        }
+        let is_in_a_run = messages[..count]
+            .last()
+            .is_some_and(|last| last.len >= FULL_PACKET_BYTES_MIN);
+        if is_in_a_run && count < BATCH_SIZE {
+            // Tokio's timers are too coarse. The thread's other sockets gather meanwhile, and are
+            // read next.
+            std::thread::sleep(gathering);
+            tokio::task::yield_now().await;
         }
     }
 }
 
 /// The packets of one message come from one address and are of one length, but may be for several
-/// links.
-fn deliver(routes: &Routes, message: &RecvMeta, mut bytes: &[u8]) {
+/// links. The inboxes that were empty are added to `filled`.
+fn deliver(routes: &Routes, message: &RecvMeta, mut bytes: &[u8], filled: &mut Vec<Arc<Queue>>) {
     let stride = message.stride.max(1);
     if stride.min(bytes.len()) > PACKET_BYTES_MAX.into() {
         return;
@@ -152,8 +176,14 @@ fn deliver(routes: &Routes, message: &RecvMeta, mut bytes: &[u8]) {
             .take_while(|packet| route_of(packet) == route)
             .count();
         let (run, rest) = bytes.split_at(bytes.len().min(count * stride));
-        if let Some(queue) = route.and_then(|route| routes.lock().get(route).cloned()) {
-            queue.push(message, run);
+        if let Some(route) = route
+            && let Some(queue) = routes.lock().get(route)
+        {
+            let mut waiting = queue.waiting.lock();
+            if waiting.packets.is_empty() {
+                filled.push(queue.clone());
+            }
+            waiting.push(message, run);
         }
         bytes = rest;
     }
@@ -173,34 +203,46 @@ struct Queue {
     reader: AtomicWaker,
 }
 
-impl Queue {
-    /// Drops the packets that there is no room for.
-    fn push(&self, message: &RecvMeta, run: &[u8]) {
-        let stride = message.stride.max(1);
-        let mut waiting = self.waiting.lock();
-        let room_bytes = (waiting.packets_max - waiting.packets.len()) * stride;
-        // They leave the inbox in order, so they can share an allocation.
-        let mut run = Bytes::copy_from_slice(&run[..run.len().min(room_bytes)]);
-        while !run.is_empty() {
-            let packet = run.split_to(stride.min(run.len()));
-            waiting.packets.push_back((
-                RecvMeta {
-                    len: packet.len(),
-                    stride: packet.len(),
-                    ..*message
-                },
-                packet,
-            ));
-        }
-        drop(waiting);
-        self.reader.wake();
-    }
-}
-
 #[derive(Debug)]
 struct Waiting {
-    packets: VecDeque<(RecvMeta, Bytes)>,
+    packets: VecDeque<RecvMeta>,
+    /// Of all those packets, end to end.
+    bytes: VecDeque<u8>,
     packets_max: usize,
+}
+
+impl Waiting {
+    /// Drops the packets that there is no room for.
+    fn push(&mut self, message: &RecvMeta, run: &[u8]) {
+        let stride = message.stride.max(1);
+        let room_bytes = (self.packets_max - self.packets.len()) * stride;
+        let run = &run[..run.len().min(room_bytes)];
+        let needed_bytes = self.bytes.len() + run.len();
+        if needed_bytes > self.bytes.capacity() {
+            // Plain doubling could take twice what the link is allowed.
+            let bytes_max = self.packets_max * usize::from(PACKET_BYTES_MAX);
+            self.bytes
+                .reserve_exact(bytes_max.min(2 * needed_bytes) - self.bytes.len());
+        }
+        self.bytes.extend(run);
+        self.packets
+            .extend(run.chunks(stride).map(|packet| RecvMeta {
+                len: packet.len(),
+                stride: packet.len(),
+                ..*message
+            }));
+    }
+
+    fn pop(&mut self, buffer: &mut [u8]) -> Option<RecvMeta> {
+        let packet = self.packets.pop_front()?;
+        self.bytes
+            .read_exact(&mut buffer[..packet.len])
+            .expect("each packet has its bytes");
+        if self.packets.is_empty() {
+            self.bytes.shrink_to(KEPT_BYTES);
+        }
+        Some(packet)
+    }
 }
 
 /// One link's share of a port. To the link's endpoint it is a socket.
@@ -220,7 +262,9 @@ impl Inbox {
     }
 
     pub fn clear(&self) {
-        self.queue.waiting.lock().packets.clear();
+        let mut waiting = self.queue.waiting.lock();
+        waiting.packets.clear();
+        waiting.bytes.clear();
     }
 
     /// Starts the link's endpoint. The inbox then has room for all that an honest peer can have in
@@ -276,10 +320,12 @@ impl AsyncUdpSocket for Inbox {
     ) -> Poll<io::Result<usize>> {
         std::task::ready!(self.poll_waiting(context));
         let mut waiting = self.queue.waiting.lock();
-        let count = waiting.packets.len().min(buffers.len());
-        for (index, (meta, packet)) in waiting.packets.drain(..count).enumerate() {
-            buffers[index][..packet.len()].copy_from_slice(&packet);
-            messages[index] = meta;
+        let mut count = 0;
+        while let Some(buffer) = buffers.get_mut(count)
+            && let Some(packet) = waiting.pop(buffer)
+        {
+            messages[count] = packet;
+            count += 1;
         }
         Poll::Ready(Ok(count))
     }
@@ -324,43 +370,6 @@ impl ConnectionIdGenerator for Ids {
     }
 }
 
-/// Tokio, except that an endpoint and its connections all run in [`take_turns`].
-#[derive(Debug)]
-struct OneTask(mpsc::UnboundedSender<Task>);
-
-impl Runtime for OneTask {
-    fn new_timer(&self, at: Instant) -> Pin<Box<dyn AsyncTimer>> {
-        TokioRuntime.new_timer(at)
-    }
-
-    fn spawn(&self, task: Task) {
-        self.0.send(task).ok();
-    }
-
-    fn wrap_udp_socket(&self, socket: UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        TokioRuntime.wrap_udp_socket(socket)
-    }
-}
-
-/// In its turn the endpoint takes a few dozen packets from the inbox, and then the connection works
-/// through all of them. So the queue between the two never grows, and other tasks get the thread
-/// between turns.
-async fn take_turns(mut spawned: mpsc::UnboundedReceiver<Task>) {
-    let mut tasks = Vec::new();
-    poll_fn(|context| {
-        while let Poll::Ready(Some(task)) = spawned.poll_recv(context) {
-            tasks.push(task);
-        }
-        tasks.retain_mut(|task| task.as_mut().poll(context).is_pending());
-        if tasks.is_empty() {
-            Poll::Ready(())
-        } else {
-            Poll::Pending
-        }
-    })
-    .await;
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -388,6 +397,7 @@ mod tests {
                 ..RecvMeta::default()
             },
             &bytes,
+            &mut Vec::new(),
         );
         let too_long = packet_for(2).repeat(15);
         deliver(
@@ -397,6 +407,7 @@ mod tests {
                 ..RecvMeta::default()
             },
             &too_long,
+            &mut Vec::new(),
         );
         assert_eq!(
             flooded.queue.waiting.lock().packets.len(),

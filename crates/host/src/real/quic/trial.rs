@@ -52,11 +52,15 @@ impl Filler {
 
     /// Writes what the peer wants. That is never more than the stream has had, so a cheater can only
     /// double what it is sent.
-    pub(super) async fn supply(&self, socket: &Socket, written_bytes: &AtomicU64) -> Infallible {
+    pub(super) async fn supply(
+        &self,
+        socket: &Socket,
+        written_bytes: &watch::Receiver<u64>,
+    ) -> Infallible {
         let mut wishes = self.wanted_by_peer.subscribe();
         let mut granted = 0;
         loop {
-            let wanted = written_bytes.load(Relaxed).min(*wishes.borrow_and_update());
+            let wanted = (*written_bytes.borrow()).min(*wishes.borrow_and_update());
             if wanted > granted {
                 // If the socket has failed, the link's reader notices.
                 timeout(TRIAL_TIME, write(socket, wanted - granted))
