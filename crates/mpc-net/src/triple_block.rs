@@ -483,16 +483,23 @@ impl TripleBlock {
         let mut triple_proofs = Vec::new();
         for peer in context.peers() {
             let prover = &self.operators[peer];
-            let has_new_answers = prover.answers.len() > prover.judged;
-            let has_enough_answers = prover.answers.len() >= context.enough_peers();
+            // A proven cheater's answer calls for no work, unless the block may depend on it.
+            let needs_all = self.stuck && prover.standing == ProofState::Answered;
+            let is_heeded =
+                |answer: &&Signed<VerifierShares>| needs_all || !context.is_blamed(answer.signer);
+            let heeded_from =
+                |first: usize| prover.answers[first..].iter().filter(is_heeded).count();
             // An upheld proof is judged again, to find those who lied in a later answer.
             let is_answered = matches!(prover.standing, ProofState::Answered | ProofState::Upheld);
-            if has_new_answers
-                && has_enough_answers
-                && is_answered
+            if is_answered
+                && heeded_from(prover.judged) > 0
+                && heeded_from(0) >= context.enough_peers()
                 && let Some(triple_proof) = &prover.triple_proof
             {
-                triple_proofs.push((triple_proof.clone(), prover.answers.clone()));
+                // Quorums are tried in this order.
+                let mut answers = prover.answers.clone();
+                answers.sort_by_cached_key(|answer| context.is_blamed(answer.signer));
+                triple_proofs.push((triple_proof.clone(), answers));
             }
         }
         if triple_proofs.is_empty() {
