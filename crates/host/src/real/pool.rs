@@ -6,7 +6,7 @@
 //! The thread that went to sleep last is woken first. Each thread has a heap and caches of its own,
 //! so work that needs four threads should keep finding the same four, however many there are.
 
-use async_task::Runnable;
+use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -59,7 +59,8 @@ impl HeavyPool {
 
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
         let pool = self.clone();
-        let (runnable, task) = async_task::spawn(task, move |runnable| pool.push(runnable));
+        let schedule = WithInfo(move |runnable, info| pool.push(runnable, info));
+        let (runnable, task) = async_task::spawn(task, schedule);
         task.detach();
         runnable.schedule();
     }
@@ -73,10 +74,14 @@ impl HeavyPool {
         }
     }
 
-    fn push(&self, task: Runnable) {
+    fn push(&self, task: Runnable, info: ScheduleInfo) {
         let sleeper = match &mut *self.queue.lock() {
             Some(queue) => {
                 queue.tasks.push_back(task);
+                // Then the caller is the thread that has just run it, which looks for work next.
+                if info.woken_while_running {
+                    return;
+                }
                 queue.sleepers.pop()
             }
             // Dropping it here would run its destructors under whatever lock its waker holds.
