@@ -165,8 +165,7 @@ impl Computation {
             signals: pool::Signals::new(streams),
             streams: (0..streams).map(channel).collect(),
         });
-        let workers = host.parallelism().clamp(1, 2 * usize::from(streams));
-        let mut tasks: Vec<_> = (0..workers)
+        let mut tasks: Vec<_> = (0..pool::task_count(&shared.context))
             .map(|_| host.spawn_heavy(pool::work(shared.clone())))
             .collect();
         tasks.push(host.spawn(pool::time_out_stragglers(shared.clone())));

@@ -19,7 +19,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 /// How hard the pool works.
 struct PoolRate {
@@ -46,8 +46,11 @@ const DURING_EVALUATION: PoolRate = PoolRate {
 /// Spare blocks have minutes to spare. With their proofs, and the link's own overhead, half of a
 /// slow link was all of it.
 const SPARE_LINK_PARTS: u32 = 6;
-/// Timers are coarse, so the pool may run so far ahead of its pace.
-const BURST: Duration = Duration::from_millis(4);
+/// Blocks are started in batches that take so much of the link's time, which a receipt may have to
+/// wait. A batch shares its wake-ups and acknowledgements, and those cost more than its arithmetic.
+const BATCH_LINK_TIME: Duration = Duration::from_millis(20);
+/// Ahead of need, a further thread is woken only for so many more jobs. Its caches are cold.
+const JOBS_FOR_A_THREAD: usize = 16;
 /// Of the blocks that we have not started, we keep what one peer sends for so many. The rest is
 /// asked for later.
 const EARLY_BLOCKS: u32 = 128;
@@ -68,9 +71,23 @@ fn stretch(context: &Context) -> u32 {
     (1 + context.network.round_trip.as_millis() / 50).min(8) as u32
 }
 
+/// How long it takes to send one block's products to every peer.
+fn link_time(context: &Context, series: Series) -> Duration {
+    let bytes = context.shape.of_template(series.template).block_bytes() * context.peers().count();
+    let bytes_a_second = context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
+    Duration::from_secs(bytes as u64) / bytes_a_second
+}
+
+/// How many tasks run the pool's jobs.
+pub fn task_count(context: &Context) -> usize {
+    let streams = usize::from(context.shape.streams());
+    context.host.parallelism().clamp(1, 2 * streams)
+}
+
 /// What the pool's tasks, and the streams, wait for.
 pub struct Signals {
-    work: Notify,
+    /// Each permit sets one task to work, until no job is left.
+    work: Semaphore,
     stragglers: Notify,
     unstarted: Notify,
     pub busy: Notify,
@@ -80,7 +97,7 @@ pub struct Signals {
 impl Signals {
     pub fn new(streams: u8) -> Self {
         Self {
-            work: Notify::new(),
+            work: Semaphore::new(0),
             stragglers: Notify::new(),
             unstarted: Notify::new(),
             busy: Notify::new(),
@@ -129,6 +146,8 @@ pub struct TriplePool {
     revived_blocks: PerOperator<u32>,
     /// When the blocks that were started so far will have had their share of the link.
     link_free_at: Instant,
+    /// How many tasks have been set to work, and have not yet run out of it.
+    working_tasks: usize,
     fast_path: FastPathBackoff,
     evaluating: bool,
     inherited_products: u64,
@@ -374,6 +393,8 @@ impl TriplePool {
     /// Starts wanted blocks, and then postponed work, as far as the pace allows. Returns when to go
     /// on, if there is more.
     fn start_wanted_blocks(&mut self, turn: Turn) -> Option<Instant> {
+        let is_due = self.link_free_at <= turn.context.host.now();
+        let mut batch_link_time = Duration::ZERO;
         loop {
             let to_fill = if self.has_memory(turn.context) {
                 self.next_to_fill(turn.context)
@@ -383,15 +404,17 @@ impl TriplePool {
             if to_fill.is_none() && (self.evaluating || self.postponed.is_empty()) {
                 return None;
             }
-            if self.link_free_at > turn.context.host.now() + BURST {
+            if !is_due || batch_link_time >= BATCH_LINK_TIME {
                 return Some(self.link_free_at);
             }
             if let Some(series) = to_fill {
+                batch_link_time += link_time(turn.context, series);
                 self.start_next_block(turn, series);
             } else if let Some((series, index)) = self.postponed.pop_first() {
+                batch_link_time += link_time(turn.context, series);
                 self.book_link(turn.context, series, SPARE_LINK_PARTS);
                 self.stirred.insert((Urgency::AheadOfNeed, index, series));
-                turn.signals.work.notify_one();
+                self.set_to_work(turn);
             }
         }
     }
@@ -420,11 +443,8 @@ impl TriplePool {
 
     /// Counts one block's products against the pace.
     fn book_link(&mut self, context: &Context, series: Series, link_parts: u32) {
-        let bytes =
-            context.shape.of_template(series.template).block_bytes() * context.peers().count();
-        let bytes_a_second = context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
-        let link_time = Duration::from_secs(bytes as u64) / bytes_a_second;
-        self.link_free_at = self.link_free_at.max(context.host.now()) + link_time * link_parts;
+        self.link_free_at =
+            self.link_free_at.max(context.host.now()) + link_time(context, series) * link_parts;
     }
 
     fn start_next_block(&mut self, turn: Turn, series: Series) {
@@ -486,7 +506,17 @@ impl TriplePool {
                 turn.signals.unstarted.notify_one();
             }
         } else if self.stirred.insert((urgency, index, series)) {
-            turn.signals.work.notify_one();
+            self.set_to_work(turn);
+        }
+    }
+
+    /// Wakes one more task, if the jobs that wait call for it.
+    fn set_to_work(&mut self, turn: Turn) {
+        let is_called_for =
+            self.evaluating || self.stirred.len() > JOBS_FOR_A_THREAD * self.working_tasks;
+        if is_called_for && self.working_tasks < task_count(turn.context) {
+            self.working_tasks += 1;
+            turn.signals.work.add_permits(1);
         }
     }
 
@@ -501,10 +531,11 @@ impl TriplePool {
                 continue;
             };
             if !self.stirred.is_empty() {
-                turn.signals.work.notify_one();
+                self.set_to_work(turn);
             }
             return Some((series, index, job, sent));
         }
+        self.working_tasks -= 1;
         None
     }
 
@@ -649,14 +680,13 @@ impl Shared {
 
 /// Runs the pool's jobs, one at a time.
 pub(crate) async fn work(shared: Arc<Shared>) {
-    loop {
-        let Some((series, index, job, mut sent)) = shared.with_pool(TriplePool::take_job) else {
-            shared.signals.work.notified().await;
-            continue;
-        };
-        let done = job.run(&shared.context, series, index, &mut sent);
-        shared.with_pool(|pool, turn| pool.finish_job(turn, series, index, done, sent));
-        shared.context.host.yield_now().await;
+    while let Ok(permit) = shared.signals.work.acquire().await {
+        permit.forget();
+        while let Some((series, index, job, mut sent)) = shared.with_pool(TriplePool::take_job) {
+            let done = job.run(&shared.context, series, index, &mut sent);
+            shared.with_pool(|pool, turn| pool.finish_job(turn, series, index, done, sent));
+            shared.context.host.yield_now().await;
+        }
     }
 }
 
