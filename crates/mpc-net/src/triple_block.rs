@@ -334,7 +334,12 @@ impl TripleBlock {
                 .peers()
                 .filter(|&peer| self.finished && !self.operators[peer].has_sent_proof());
             for peer in silent {
-                self.chase(context, peer, Want::TripleProof);
+                if context.shuns(peer) {
+                    // A probe would call it back, which is for the peer that is stuck to decide.
+                    context.send(peer, &self.message(Part::Want(Want::TripleProof)));
+                } else {
+                    self.chase(context, peer, Want::TripleProof);
+                }
             }
         }
     }
@@ -362,7 +367,14 @@ impl TripleBlock {
     pub fn ask_everyone(&mut self, context: &Context) {
         self.queued_ticks = 0;
         self.stuck |= self.proving;
-        for peer in context.peers() {
+        let is_long_overdue = self.overdue.is_long_overdue(context);
+        // A shunned operator's blocks are late because it is shunned.
+        if is_long_overdue && !context.is_blamed(context.me) {
+            context.stop_shunning();
+        }
+        let is_asked =
+            |&peer: &OperatorId| is_long_overdue || !self.proving || !context.shuns(peer);
+        for peer in context.peers().filter(is_asked) {
             self.ask(context, peer, true);
         }
     }
