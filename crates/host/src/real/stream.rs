@@ -4,7 +4,7 @@
 //! socket in large pieces, and an idle connection holds no buffer of ours.
 
 use super::{
-    quic::{self, Sending, Upgrade},
+    quic::{self, Sending, Upgrade, Way},
     sockets::{Class, Socket},
     tls,
 };
@@ -32,6 +32,8 @@ const LENGTH_BYTES: usize = 4;
 /// In place of a length, the last thing in TLS: all later frames come over QUIC. No frame is that
 /// long.
 const MOVE_MARK: [u8; LENGTH_BYTES] = [0xff; LENGTH_BYTES];
+/// In place of a frame: that one comes over QUIC.
+const DETOUR_MARK: [u8; LENGTH_BYTES] = [0xfe, 0xff, 0xff, 0xff];
 /// How much is read or written with one system call.
 const PIECE_BYTES: usize = 256 << 10;
 /// Smaller pieces of plaintext are gathered, so that they share TLS records.
@@ -75,6 +77,7 @@ impl Established {
             session: session.clone(),
             frames,
             quic_stream,
+            quic_frames: Frames::default(),
             has_moved: false,
             invitation: None,
             upgrade: upgrade.clone(),
@@ -84,6 +87,7 @@ impl Established {
             session,
             quic_ready,
             quic: None,
+            has_moved: false,
             upgrade: upgrade.clone(),
         };
         Ok(Self {
@@ -113,7 +117,8 @@ impl Established {
 /// keeping a small one does not keep its neighbours.
 #[derive(Default)]
 struct Frames {
-    whole: VecDeque<Bytes>,
+    /// `None` stands for a frame that makes a detour.
+    whole: VecDeque<Option<Bytes>>,
     /// The frame being filled, and its full length.
     current: Option<(Vec<u8>, usize)>,
     /// All from a length that is incomplete, or over the limit. The limit may be raised before its
@@ -150,13 +155,18 @@ impl Frames {
                     bytes.advance(LENGTH_BYTES);
                     (Vec::with_capacity(length), length)
                 }
+                (None, _) if self.undecided.is_empty() && bytes.starts_with(&DETOUR_MARK) => {
+                    bytes.advance(LENGTH_BYTES);
+                    self.whole.push_back(None);
+                    continue;
+                }
                 (None, _) => return self.undecided.extend_from_slice(bytes),
             };
             let taken = bytes.len().min(length - frame.len());
             frame.extend_from_slice(&bytes[..taken]);
             bytes.advance(taken);
             if frame.len() == length {
-                self.whole.push_back(frame.into());
+                self.whole.push_back(Some(frame.into()));
             } else {
                 self.current = Some((frame, length));
             }
@@ -177,6 +187,7 @@ impl Frames {
             self.whole.shrink_to(4);
             if let Some(length) =
                 length_of(&self.undecided).filter(|length| *length > frame_bytes_max)
+                && !self.undecided.starts_with(&DETOUR_MARK)
             {
                 tracing::warn!(length, frame_bytes_max, "a peer's frame is over the limit");
                 return Err(io::Error::new(
@@ -187,7 +198,35 @@ impl Frames {
             let undecided = std::mem::take(&mut self.undecided);
             self.cut(&undecided, frame_bytes_max);
         }
-        Ok(self.whole.pop_front())
+        if self.awaits_detour() {
+            return Ok(None);
+        }
+        Ok(self.whole.pop_front().flatten())
+    }
+
+    fn buffered_bytes(&self) -> usize {
+        let Self {
+            whole,
+            current,
+            undecided,
+        } = self;
+        // One read can bring tens of thousands of tiny frames, each of which takes far more than
+        // its bytes.
+        let whole_bytes = if whole.is_empty() {
+            0
+        } else {
+            whole.capacity() * SMALL_FRAME_BYTES
+        };
+        whole_bytes + current.as_ref().map_or(0, |(_, length)| *length) + undecided.len()
+    }
+
+    fn partial_bytes(&self) -> usize {
+        let current = self.current.as_ref();
+        current.map_or(0, |(frame, _)| frame.len())
+    }
+
+    fn awaits_detour(&self) -> bool {
+        self.whole.front() == Some(&None)
     }
 }
 
@@ -202,21 +241,36 @@ struct Inward {
     session: Session,
     frames: Frames,
     quic_stream: mpsc::Receiver<Bytes>,
+    quic_frames: Frames,
     has_moved: bool,
     invitation: Option<(Weak<quic::Listener>, quic::Ticket)>,
     upgrade: Arc<Upgrade>,
 }
 
 impl Inward {
-    fn poll_quic(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<()>> {
-        if let Poll::Ready(stretch) = self.quic_stream.poll_recv(context) {
-            self.frames.cut(
+    fn poll_quic(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
+        loop {
+            if let Some(frame) = self.quic_frames.next(frame_bytes_max)? {
+                return Poll::Ready(Ok(frame));
+            }
+            // Frames would pile up behind it for ever.
+            if self.quic_frames.awaits_detour() {
+                return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
+            }
+            let stretch = ready!(self.quic_stream.poll_recv(context));
+            self.quic_frames.cut(
                 &stretch.ok_or(io::ErrorKind::UnexpectedEof)?,
                 frame_bytes_max,
             );
-            return Poll::Ready(Ok(()));
         }
-        // All that can still come on TCP is its end, and filler that we have asked for.
+    }
+
+    /// After the move, all that can come on TCP is its end, and filler that we have asked for.
+    fn poll_filler(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         let bytes = ready!(CIPHERTEXT.with_borrow_mut(|scratch| {
             let mut filler = ReadBuf::new(scratch);
             let read = self.socket.poll_read(context, &mut filler);
@@ -253,24 +307,11 @@ impl Inward {
 
 impl Reader for Inward {
     fn buffered_bytes(&self) -> usize {
-        let Frames {
-            whole,
-            current,
-            undecided,
-        } = &self.frames;
-        // One read can bring tens of thousands of tiny frames, each of which takes far more than
-        // its bytes.
-        let whole_bytes = if whole.is_empty() {
-            0
-        } else {
-            whole.capacity() * SMALL_FRAME_BYTES
-        };
-        whole_bytes + current.as_ref().map_or(0, |(_, length)| *length) + undecided.len()
+        self.frames.buffered_bytes() + self.quic_frames.buffered_bytes()
     }
 
     fn partial_bytes(&self) -> usize {
-        let current = self.frames.current.as_ref();
-        current.map_or(0, |(frame, _)| frame.len())
+        self.frames.partial_bytes() + self.quic_frames.partial_bytes()
     }
 
     fn watch_with(&mut self, poller: Option<&Poller>) {
@@ -305,8 +346,19 @@ impl Reader for Inward {
             if self.frames.take_move_mark() {
                 self.has_moved = true;
             }
+            if (self.has_moved || self.frames.awaits_detour())
+                && let Poll::Ready(frame) = self.poll_quic(context, frame_bytes_max)?
+            {
+                self.frames.whole.pop_front();
+                return Poll::Ready(Ok(frame));
+            }
             if self.has_moved {
-                ready!(self.poll_quic(context, frame_bytes_max))?;
+                ready!(self.poll_filler(context))?;
+            } else if self.frames.awaits_detour()
+                && (self.frames.whole.len() > 1 || !self.frames.undecided.is_empty())
+            {
+                // During a detour TCP is read only to notice its end, so nothing piles up.
+                return Poll::Pending;
             } else {
                 ready!(CIPHERTEXT.with_borrow_mut(|scratch| self.poll_piece(
                     context,
@@ -323,6 +375,7 @@ struct Outward {
     session: Session,
     quic_ready: oneshot::Receiver<Sending>,
     quic: Option<Sending>,
+    has_moved: bool,
     upgrade: Arc<Upgrade>,
 }
 
@@ -386,10 +439,24 @@ impl Writer for Outward {
     fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
         Box::pin(async move {
             if let Ok(quic) = self.quic_ready.try_recv() {
-                self.flush(&mut MOVE_MARK.to_vec(), &[]).await?;
                 self.quic = Some(quic);
             }
-            if let Some(quic) = &mut self.quic {
+            let way = match &mut self.quic {
+                Some(_) if self.has_moved => Way::Move,
+                Some(quic) => quic.way_for(&frames, &self.socket),
+                None => Way::Tcp,
+            };
+            if way == Way::Detour {
+                self.flush(&mut DETOUR_MARK.repeat(frames.len()), &[])
+                    .await?;
+            } else if way == Way::Move && !self.has_moved {
+                self.flush(&mut MOVE_MARK.to_vec(), &[]).await?;
+                self.has_moved = true;
+                self.upgrade.note_move();
+            }
+            if way != Way::Tcp
+                && let Some(quic) = &mut self.quic
+            {
                 return quic.write(&frames).await;
             }
 
@@ -426,6 +493,21 @@ impl Writer for Outward {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_frame_overtakes_a_detour_wherever_the_stream_is_split() {
+        let stream = b"\x01\0\0\0a\xfe\xff\xff\xff\x01\0\0\0b";
+        for place in 0..stream.len() {
+            let mut frames = Frames::default();
+            frames.cut(&stream[..place], 1);
+            frames.cut(&stream[place..], 1);
+            assert_eq!(frames.next(1).unwrap().unwrap(), "a");
+            assert_eq!(frames.next(1).unwrap(), None);
+            assert!(frames.awaits_detour());
+            frames.whole.pop_front();
+            assert_eq!(frames.next(1).unwrap().unwrap(), "b");
+        }
+    }
 
     #[test]
     fn frames_come_out_the_same_wherever_the_stream_is_split_and_the_limit_is_that_of_their_turn() {

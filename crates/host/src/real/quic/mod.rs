@@ -32,7 +32,7 @@ mod trial;
 pub use endpoints::{Dialler, Listener, ticket};
 pub use port::Ticket;
 pub use room::{Penalty, Room};
-pub use transfer::Sending;
+pub use transfer::{Sending, Way};
 
 use super::sockets::Socket;
 use crate::LinkKind;
@@ -41,7 +41,7 @@ use parity::LossRate;
 use parking_lot::Mutex;
 use quinn::{AckFrequencyConfig, Connection, ConnectionError, IdleTimeout, TransportConfig};
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 use tokio::{
@@ -70,8 +70,9 @@ pub enum Profile {
     /// Any other between different operators. It carries small frames, which cost far less on TCP,
     /// so it moves only once it loses packets.
     Operator,
-    /// It moves only if it gets busy. Most bidders send and get a few packets a round, and QUIC
-    /// would only cost more.
+    /// It gets a connection only if it gets busy, since most bidders send and get a few packets a
+    /// round. Even then only long writes make a *detour* over QUIC, behind a mark for each frame.
+    /// Each direction moves once it loses packets.
     Bidder,
 }
 
@@ -222,6 +223,11 @@ impl Upgrade {
         }
     }
 
+    /// Says that our mark is written, and no frame will follow it on TCP.
+    pub fn note_move(&self) {
+        self.filler.may_be_written.store(true, Relaxed);
+    }
+
     /// Counts bytes that came on TCP after the peer's mark. Returns whether we have asked for them.
     pub fn take_filler(&self, bytes: usize) -> bool {
         self.filler.take(bytes)
@@ -259,7 +265,7 @@ impl Upgrade {
             let connection = &accepted.connection;
             // Boxed, since most links never get here and each has this task.
             let carry = Box::pin(async {
-                let sending = Sending::open(connection.clone(), accepted.profile.loss_so_far())?;
+                let sending = Sending::open(connection.clone(), accepted.profile)?;
                 let written_bytes = sending.written_bytes();
                 let watchdog = pulse::Watchdog::new(
                     connection.clone(),

@@ -4,7 +4,7 @@
 //! time, so on a lossy path its first loss seldom falls there, and it has moved before the second.
 
 use crate::real::{delivery::Segments, sockets::Socket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Even a good path loses a packet now and then. So many that arrive pay for one that does not.
@@ -12,15 +12,31 @@ const SEGMENTS_FOR_A_LOSS: i64 = 20_000;
 /// A long good past must not excuse a path that has turned bad.
 const CREDIT_SEGMENTS_MAX: i64 = 2 * SEGMENTS_FOR_A_LOSS;
 
-/// It sees only what this end sends, and an operator sends on the links that it dials. It ends at
-/// once where the kernel does not say.
+/// For the caller of a link between operators, which sends nearly all that the link carries.
 pub async fn until_lossy(socket: &Socket) {
-    let mut tolerance = Tolerance::default();
-    while socket
-        .segments()
-        .is_some_and(|so_far| tolerance.bears(so_far))
-    {
+    let mut losses = Losses::default();
+    while !losses.are_too_many(socket) {
         tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Of what this end sends.
+#[derive(Default)]
+pub struct Losses {
+    checked: Option<Instant>,
+    tolerance: Tolerance,
+}
+
+impl Losses {
+    /// True also where the kernel does not say.
+    pub fn are_too_many(&mut self, socket: &Socket) -> bool {
+        if self.checked.is_some_and(|at| at.elapsed() < CHECK_INTERVAL) {
+            return false;
+        }
+        self.checked = Some(Instant::now());
+        !socket
+            .segments()
+            .is_some_and(|so_far| self.tolerance.bears(so_far))
     }
 }
 

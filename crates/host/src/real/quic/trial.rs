@@ -11,7 +11,7 @@ use std::{
     convert::Infallible,
     future::poll_fn,
     io::{self, IoSlice},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 use tokio::{
@@ -41,6 +41,8 @@ pub struct Filler {
     pub(super) wanted: watch::Sender<u64>,
     pub(super) wanted_by_peer: watch::Sender<u64>,
     received: AtomicU64,
+    /// Whether we have written our mark. Until then, filler would fall among frames.
+    pub(super) may_be_written: AtomicBool,
 }
 
 impl Filler {
@@ -61,7 +63,7 @@ impl Filler {
         let mut granted = 0;
         loop {
             let wanted = (*written_bytes.borrow()).min(*wishes.borrow_and_update());
-            if wanted > granted {
+            if wanted > granted && self.may_be_written.load(Relaxed) {
                 // If the socket has failed, the link's reader notices.
                 timeout(TRIAL_TIME, write(socket, wanted - granted))
                     .await

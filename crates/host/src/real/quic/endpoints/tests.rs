@@ -1,6 +1,6 @@
 use super::*;
 use crate::real::quic::Sending;
-use crate::real::quic::{parity::LossRate, pulse::Watchdog, transfer::Receiving, trial::Filler};
+use crate::real::quic::{pulse::Watchdog, transfer::Receiving, trial::Filler};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -127,7 +127,7 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
         let (to_reader, _unread) = mpsc::channel(1);
         let penalty = listener.penalty(SecretKey::from_seed(&[1; 32]).public());
         let filler = Filler::default();
-        let sending = Sending::open(far.connection.clone(), LossRate::default()).unwrap();
+        let sending = Sending::open(far.connection.clone(), Profile::Bidder).unwrap();
         let watchdog = Watchdog::new(
             far.connection.clone(),
             sending.written_bytes(),
@@ -163,8 +163,8 @@ async fn a_peer_that_grants_no_stream_is_not_waited_for() {
     let (listener, address) = listener_with_room_for(1);
     let (_near, far) = call(&listener, address, 1, [1; 16]).await;
     // This takes the only one that it does grant.
-    let _first = Sending::open(far.connection.clone(), LossRate::default()).unwrap();
-    assert!(Sending::open(far.connection.clone(), LossRate::default()).is_err());
+    let _first = Sending::open(far.connection.clone(), Profile::Bidder).unwrap();
+    assert!(Sending::open(far.connection.clone(), Profile::Bidder).is_err());
 }
 
 /// The kernel hands over up to 64 KiB of packets at once, and a peer can fill all but one of them
