@@ -214,6 +214,11 @@ impl Endpoint {
         self.mesh.send(to, codec::encode(message));
     }
 
+    /// For a short message that would otherwise wake a task of its own.
+    pub fn send_now(&self, to: OperatorId, message: &Message) {
+        self.mesh.send_now(to, [codec::encode(message)]);
+    }
+
     pub fn broadcast(&self, message: &Message) {
         self.mesh.broadcast(codec::encode(message));
     }

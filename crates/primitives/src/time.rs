@@ -69,6 +69,14 @@ macro_rules! arithmetic {
 arithmetic!(Time, unix_micros);
 arithmetic!(Instant, micros);
 
+impl Time {
+    /// How long it is to the next multiple of `interval`.
+    pub fn until_beat(self, interval: Duration) -> Duration {
+        let past_micros = self.since(Self::default()).as_micros() % interval.as_micros().max(1);
+        interval - Duration::from_micros(past_micros as u64)
+    }
+}
+
 impl Instant {
     /// The earliest that there is, like the default.
     pub const LONG_AGO: Self = Self { micros: 0 };
