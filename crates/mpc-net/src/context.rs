@@ -14,10 +14,7 @@ use bulkhead_primitives::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 /// A peer may fetch again all that we ever sent, once, and beyond that so much a second.
 const RESEND_BYTES_A_SECOND: u64 = 8 << 20;
@@ -43,7 +40,6 @@ pub struct Context {
     prefix: Bytes,
     sink: Arc<dyn Sink>,
     peers: Mutex<PerOperator<Peer>>,
-    needs_the_blamed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -106,7 +102,6 @@ impl Context {
             spool,
             sink,
             peers: Mutex::default(),
-            needs_the_blamed: false.into(),
         }
     }
 
@@ -231,23 +226,6 @@ impl Context {
 
     pub fn is_blamed(&self, operator: OperatorId) -> bool {
         self.peers.lock()[operator].blamed
-    }
-
-    /// Whether triples that need proofs are made without this operator, since it is blamed and the
-    /// others have sufficed so far.
-    pub fn shuns(&self, operator: OperatorId) -> bool {
-        let blamed = self.committee.operators().filter(|&it| self.is_blamed(it));
-        self.is_blamed(operator)
-            && !self.needs_the_blamed.load(Relaxed)
-            && blamed.count() <= self.committee.faults()
-    }
-
-    /// For the rest of this window.
-    pub fn stop_shunning(&self) {
-        if self.committee.operators().any(|operator| self.shuns(operator)) {
-            tracing::info!(shard = %self.shard, "blamed operators take part in triples again");
-            self.needs_the_blamed.store(true, Relaxed);
-        }
     }
 
     pub fn is_suspect(&self, operator: OperatorId) -> bool {

@@ -43,14 +43,11 @@ impl Job {
     pub fn run(self, context: &Context, series: Series, index: u32, sent: &mut Sent) -> Done {
         let block = || context.block(series, index);
         let mut broadcast = |part: Part| {
-            let message = Message::Block {
+            context.broadcast(&Message::Block {
                 series,
                 index,
                 part: part.clone(),
-            };
-            // A blamed operator may have been mended, and the fast path needs everyone.
-            let is_for_all = matches!(part, Part::Products { .. });
-            context.multicast(&message, |peer| is_for_all || !context.shuns(peer));
+            });
             sent.add(&context.spool, part);
         };
         match self {

@@ -27,9 +27,7 @@
 //! from one computation to the next.
 //!
 //! Being blamed lowers no threshold. A blamed operator's word is looked at last, and only if the
-//! others' does not suffice. It gets our vectors only once a stream has ended or stalled. While
-//! triples need proofs it is *shunned*: it is sent none unasked, and makes none. That ends for the
-//! window once the others' blocks are long overdue, or its own streams have waited for a second.
+//! others' does not suffice. It gets our vectors only once a stream has ended or stalled.
 //!
 //! What was sent is kept for laggards to ask for: a bit for each product and each opened bit. It
 //! goes into a [`Spool`], so beyond that spool's budget memory grows only by some tens of bytes for

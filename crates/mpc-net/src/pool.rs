@@ -9,7 +9,7 @@ use crate::{
     sent::Sent,
     supply::Supply,
     triple_block::{Event, TripleBlock},
-    wire::{Part, Series, Want},
+    wire::{Part, Series},
 };
 use bulkhead_mpc_core::{Template, TripleLayout, triples::Corrections};
 use bulkhead_primitives::{Instant, OperatorId};
@@ -65,10 +65,6 @@ const REVIVED_UNNEEDED_BLOCKS: u32 = REVIVED_BLOCKS / 2;
 /// at once, a link that breaks under a burst would lose the same end of it every time, and the
 /// streams may be waiting for just that end.
 const LONG_OVERDUE_BLOCKS_A_TICK: usize = 16;
-
-/// A shunned operator's streams wait so many ticks for triples before it makes any. By then the
-/// others have usually certified the shard.
-const STANDBY_TICKS: u32 = 10;
 
 /// On a slow network more blocks must be in flight to keep up the same rate: so many times as many.
 fn stretch(context: &Context) -> u32 {
@@ -154,8 +150,6 @@ pub struct TriplePool {
     working_tasks: usize,
     fast_path: FastPathBackoff,
     evaluating: bool,
-    /// Since a stream first had to wait for a block.
-    dry_ticks: Option<u32>,
     inherited_products: u64,
     /// In the blocks that we have started ourselves.
     pub made_products: u64,
@@ -218,29 +212,6 @@ impl TriplePool {
         self.evaluating || self.inherited_products + self.made_products < context.products_max
     }
 
-    /// Nobody would read our proofs, or send us theirs.
-    fn stands_by(&self, context: &Context) -> bool {
-        self.fast_path.given_up && context.shuns(context.me)
-    }
-
-    fn may_start(&self, context: &Context) -> bool {
-        self.has_memory(context) && !self.stands_by(context)
-    }
-
-    fn end_standby(&mut self, turn: Turn) {
-        if turn.context.shuns(turn.context.me) {
-            turn.context.stop_shunning();
-            self.start_all_urgent_blocks(turn);
-        }
-    }
-
-    fn start_all_urgent_blocks(&mut self, turn: Turn) {
-        for series in self.all_series() {
-            self.start_urgent_blocks(turn, series);
-        }
-        turn.signals.unstarted.notify_one();
-    }
-
     fn supply(&mut self, series: Series) -> &mut Supply {
         self.supplies.entry(series).or_default()
     }
@@ -296,7 +267,10 @@ impl TriplePool {
     pub fn begin_evaluation(&mut self, turn: Turn) -> bool {
         let first = !self.evaluating;
         self.evaluating = true;
-        self.start_all_urgent_blocks(turn);
+        for series in self.all_series() {
+            self.start_urgent_blocks(turn, series);
+        }
+        turn.signals.unstarted.notify_one();
         turn.signals.busy.notify_one();
         first
     }
@@ -357,9 +331,6 @@ impl TriplePool {
         index: u32,
         part: Part,
     ) {
-        if part == Part::Probe(Want::TripleProof) && !turn.context.is_blamed(from) {
-            self.end_standby(turn);
-        }
         let count = index.saturating_add(1);
         let supply = self.supplies.entry(series).or_default();
         if index < supply.first {
@@ -409,7 +380,7 @@ impl TriplePool {
         let urgent = self.supply(series).urgent(turn.context);
         while self.supply(series).in_the_making.end < urgent
             && self.supply(series).has_room(depth)
-            && self.may_start(turn.context)
+            && self.has_memory(turn.context)
         {
             self.start_next_block(turn, series);
         }
@@ -425,7 +396,7 @@ impl TriplePool {
         let is_due = self.link_free_at <= turn.context.host.now();
         let mut batch_link_time = Duration::ZERO;
         loop {
-            let to_fill = if self.may_start(turn.context) {
+            let to_fill = if self.has_memory(turn.context) {
                 self.next_to_fill(turn.context)
             } else {
                 None
@@ -628,10 +599,6 @@ impl TriplePool {
     }
 
     pub fn retry(&mut self, turn: Turn) {
-        self.dry_ticks = self.dry_ticks.map(|ticks| ticks.saturating_add(1));
-        if self.dry_ticks >= Some(STANDBY_TICKS) {
-            self.end_standby(turn);
-        }
         self.for_unfinished(turn, |block| block.retry(turn.context));
 
         let mut queue = Vec::new();
@@ -690,7 +657,6 @@ impl Shared {
             return corrections;
         }
         self.with_pool(|pool, turn| {
-            pool.dry_ticks.get_or_insert(0);
             let supply = pool.supply(series);
             if supply.lead == 0 {
                 tracing::info!(path = "joint-pool-dry", shard = %self.context.shard, ?series, index);

@@ -334,12 +334,7 @@ impl TripleBlock {
                 .peers()
                 .filter(|&peer| self.finished && !self.operators[peer].has_sent_proof());
             for peer in silent {
-                if context.shuns(peer) {
-                    // A probe would call it back, which is for the peer that is stuck to decide.
-                    context.send(peer, &self.message(Part::Want(Want::TripleProof)));
-                } else {
-                    self.chase(context, peer, Want::TripleProof);
-                }
+                self.chase(context, peer, Want::TripleProof);
             }
         }
     }
@@ -367,14 +362,7 @@ impl TripleBlock {
     pub fn ask_everyone(&mut self, context: &Context) {
         self.queued_ticks = 0;
         self.stuck |= self.proving;
-        let is_long_overdue = self.overdue.is_long_overdue(context);
-        // A shunned operator's blocks are late because it is shunned.
-        if is_long_overdue && !context.is_blamed(context.me) {
-            context.stop_shunning();
-        }
-        let is_asked =
-            |&peer: &OperatorId| is_long_overdue || !self.proving || !context.shuns(peer);
-        for peer in context.peers().filter(is_asked) {
+        for peer in context.peers() {
             self.ask(context, peer, true);
         }
     }

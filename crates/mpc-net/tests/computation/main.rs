@@ -10,7 +10,6 @@ mod folded;
 mod limits;
 mod masks;
 mod queues;
-mod shunned;
 mod stock;
 
 use bulkhead_mpc_net::wire::{Message, Part};
