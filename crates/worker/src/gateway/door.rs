@@ -15,7 +15,7 @@
 
 use super::{Account, Gateway, Room, bidder};
 use bulkhead_host::{LinkSet, Member, Receiver, Sender};
-use bulkhead_primitives::{DeploymentId, Instant, Party, Shard, Time};
+use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -83,12 +83,6 @@ pub struct BeatWish<'a> {
 
 /// A link ends with its task, even while the door has its receiver.
 struct CloseOnDrop<'a>(Option<&'a Sender>);
-
-/// How long it is to the next multiple of `interval`.
-pub fn until_beat(clock: Time, interval: Duration) -> Duration {
-    let past_micros = clock.since(Time::default()).as_micros() % interval.as_micros().max(1);
-    interval - Duration::from_micros(past_micros as u64)
-}
 
 impl Door {
     pub fn wish(&self, interval: Duration) -> BeatWish<'_> {
@@ -224,7 +218,7 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
         let is_watched = {
             let mut tray = door.tray.lock();
             match tray.interval(now) {
-                Some(interval) => beat = beat.min(now + until_beat(host.wall_clock(), interval)),
+                Some(interval) => beat = beat.min(now + host.wall_clock().until_beat(interval)),
                 None => tray.is_watched = true,
             }
             if tray.is_full() || (tray.is_watched && !tray.is_empty()) {

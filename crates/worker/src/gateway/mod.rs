@@ -18,7 +18,7 @@ mod watches;
 
 pub use account::{Account, Room, TokenBucket};
 pub use delivery::Subscriber;
-pub use door::{Door, Submission, until_beat};
+pub use door::{Door, Submission};
 pub use watches::INTERESTS_MAX;
 
 use crate::{

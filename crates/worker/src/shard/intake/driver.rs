@@ -11,7 +11,7 @@
 
 use crate::{
     Error,
-    gateway::{Account, Room, Submission, until_beat},
+    gateway::{Account, Room, Submission},
     shard::{
         intake::backlog::Backlog,
         window::{Event, WindowTask},
@@ -164,7 +164,7 @@ struct Tick {
 
 impl Tick {
     fn next(host: &Host, pace: CommitInterval) -> Self {
-        let mut wait = until_beat(host.wall_clock(), pace.tick());
+        let mut wait = host.wall_clock().until_beat(pace.tick());
         // The intake counts ticks to measure time, so a late one must not be followed closely.
         if wait < pace.tick() / 2 {
             wait += pace.tick();
