@@ -53,3 +53,16 @@ A mark that was split between two reads passed for an oversized frame, until a t
 
 **Counting losses.** The first rule moved a link at any retransmission. On a starved relay that lost nothing, all 126 links moved. Segments that the peer
 reports as duplicates are now subtracted. The price of the design is that each link of a lossy path suffers its first losses on TCP.
+
+## All together
+Each pair ran side by side, once, with two lying. The new build also has the new path for sheets and shallower circuits. A fifth to a third of the relay's packets were late.
+
+| rounds 0, 1 and 2 | CPU-seconds | results, p99 in s | receipts, p99 in s |
+| --- | --- | --- | --- |
+| `no-loss`, 5a4d5fe7 | –, 274, 204 | 2.2, 2.0, 2.2 | 0.5, 1.5, 0.4 |
+| `no-loss`, now | –, 185, 91 | 2.6, 2.1, 2.3 | 1.0, 0.5, 0.4 |
+| `loss-1`, 5a4d5fe7 | –, 308, 206 | 2.9, 3.0, 2.1 | 0.6, 1.0, 0.5 |
+| `loss-1`, now | –, 235, 155 | 2.6, 3.1, 2.1 | 0.9, 1.0, 0.9 |
+
+Round 1 [fills the stock](846-what-a-proved-triple-costs.md). These runs cannot show that the waits are no longer.
+After them we found that a bidder's link which had moved for a loss on TCP got no parity until it lost another. That is mended, and not measured.
