@@ -41,6 +41,11 @@ Figures are exact counts by the `cost` example, for 2,000 auctions at 60 ms and 
   it adds, and the stage after early heats pays half as much again for an exchange. Each batch still plans its own tournaments.
 - A dearer exchange gave *more* exchanges, since the work on finalists was priced in a hurried form that it does not take, and then refused.
 
+## Timed
+**No real run has shown the gain yet.** With two dead, on a machine with two to five times more work than cores, rounds took 1.51 to 1.86 s, and those of 5a4d5fe7 took 1.51 and 1.57 under less load.
+Most exchanges took 32 to 41 ms, and the first five up to 53. On a quiet machine with two lying, one run of a version with 26 exchanges took 1.45 s, as before. Fewer layers leave less waiting to hide the
+same bytes behind, and there are 14% more of those. We did not find out whether that is the cause.
+
 ## Not built
 - Early heats across late rows would need each row's place in its key, and a comparison of 39 bits does not fit three cheap layers.
 - Blanking absent rows after `smallest` only moves that layer to the end.
