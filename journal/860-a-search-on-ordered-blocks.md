@@ -47,6 +47,8 @@ bits arrive: in `market`'s trace it ends two layers after the search. So the fla
 Real processes on a very busy machine, `capacity` with two dead: 7.7 s in a first round and 6.8 in the second, and all 4,000 results agreed with the oracle. 5a4d5fe7 took 9.5 and 8.7 s, in shorter windows
 and under less load. On a quiet machine with two lying, one run of a version with 138 exchanges took 6.0 s.
 
+In a traced round of `market` (7.7 s, all results right), most exchanges took 31 to 50 ms. The six that compare the blocks' keys took 113 to 220, and the three that compare every price with the result 93 to 149.
+
 ## What is left
 72 of `capacity`'s exchanges are the search, and 60 follow it: 5 for the margin and its comparisons, 22 for running totals and what is taken from them, 11 for each offer's share, 17 for the minimum, and the outputs.
 

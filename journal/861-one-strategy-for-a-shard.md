@@ -33,3 +33,6 @@ A dry run also rehearses the strategy for a quarter more bids, if that is anothe
 That was not enough for a first round. In a real one, 2.2 billion products were made ahead for a need of 1.5, and yet 0.5 billion were made after the close. Half of the bids came in the last
 three seconds, and until then the pool had prepared for five-bit digits. So five-bit digits are now kept for batches of up to 8,192 rows. And in a first window the pool of a rule with a search
 makes spare for twice the bids so far, until the rush begins. Later windows start from what the last one took.
+
+**That spare has not shown a gain.** Without it, a first round of `capacity` made 424 million products after the close. With it, one of `market` made 431, on a machine with three times more work than
+cores. No layer of the stream that we traced took over 220 ms, so some of those may be margin that nothing waited for. If a quiet machine agrees, `Engine::usage_after_rush` should go.
