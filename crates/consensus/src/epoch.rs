@@ -1,8 +1,9 @@
 //! Consensus epochs: where one ends, and what follows from that. No I/O.
 
-use crate::{Block, Final, View, engine::Rules};
+use crate::{Block, BlockRef, Final, View, engine::Rules};
 use bulkhead_primitives::Roster;
-use bulkhead_protocol::ledger::EpochBoundary;
+use bulkhead_protocol::ledger::{EpochBoundary, EpochEnds, Ledger};
+use bulkhead_protocol::snapshot::Summary;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,12 +20,43 @@ impl ConsensusEpoch {
     pub const FIRST: Self = Self { follows: 0 };
 }
 
+/// A point between two lots, with all that it takes to check the log from there on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub(crate) tip: BlockRef,
+    pub(crate) epoch: ConsensusEpoch,
+    pub(crate) ends: EpochEnds,
+}
+
+impl Position {
+    pub fn genesis(roster: &Roster) -> Self {
+        Self {
+            tip: BlockRef::genesis(roster),
+            epoch: ConsensusEpoch::FIRST,
+            ends: EpochBoundary::new(roster).ends().clone(),
+        }
+    }
+
+    /// After the block of a checkpoint. `ledger` is the one that the summary names.
+    pub fn of_snapshot(summary: &Summary, ledger: &Ledger) -> Self {
+        Self {
+            tip: BlockRef { view: summary.view, digest: summary.block },
+            epoch: ConsensusEpoch { follows: summary.view },
+            ends: ledger.epoch_ends(),
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.tip.view
+    }
+}
+
 impl Final {
     /// Makes a lot of blocks that a certificate proves, which are the next in the log after
     /// `boundary`.
     ///
     /// Operators see different certificates, so the end of an epoch must not depend on which block
-    /// has one. It is the first block that *holds* an announcement. Any later ones are kept only to
+    /// has one. It is the first block that *holds* an entry that ends it. Any later ones are kept only to
     /// prove it.
     pub fn cut(mut blocks: Vec<Block>, certificate: Bytes, boundary: &EpochBoundary) -> Self {
         let ends_epoch = |block: &Block| boundary.ends_epoch(&block.entries);
@@ -47,11 +79,16 @@ pub(crate) struct Current {
 }
 
 impl Current {
-    pub fn first(roster: &Roster) -> Self {
+    pub fn at(roster: &Roster, position: &Position) -> Self {
         Self {
-            rules: Rules::new(roster),
-            boundary: EpochBoundary::new(roster),
+            rules: Rules::new(roster).in_epoch(position.epoch),
+            boundary: EpochBoundary::after(roster, position.ends.clone()),
         }
+    }
+
+    /// `tip` is the last block that has been followed.
+    pub fn position(&self, tip: BlockRef) -> Position {
+        Position { tip, epoch: self.rules.epoch(), ends: self.boundary.ends().clone() }
     }
 
     /// Takes the next lot of the log, which was [cut](Final::cut). Returns whether it ended the

@@ -2,6 +2,7 @@
 
 use crate::{Block, Final};
 use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::ledger::Ledger;
 
 /// What an entry does, which decides who pays for its room in the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +31,9 @@ pub enum Bulk {
 pub trait Judge: Send {
     /// Moves on by the next final blocks.
     fn follow(&mut self, next: &Final);
+
+    /// Moves on to a snapshot. A judge that keeps no ledger has nothing to do.
+fn skip_to(&mut self, _ledger: Ledger) {}
 
     /// What this entry would do if it came next.
     fn effect(&self, entry: &[u8]) -> Effect;

@@ -2,8 +2,9 @@
 //!
 //! With at most t operators faulty:
 //!
-//! - Every operator delivers the same blocks in the same order, from genesis, whatever its disk
-//!   held.
+//! - Every operator delivers the same blocks in the same order, whatever its disk held. It leaves
+//!   out only those before a snapshot that its caller [starts from](Config::start) or
+//!   [skips to](Log::skip_to), and its archive gets those too (`backfill`).
 //! - An entry that is submitted is delivered **at least once**, provided that its submitter stays
 //!   up, a quorum can talk for long enough, and the [`Judge`] does not find it void meanwhile. A
 //!   cheater can add any entry, so whoever applies the log must ignore entries that are invalid or
@@ -25,7 +26,7 @@
 //!
 //! 1. A new process announces itself in the log. The first block that holds a valid announcement is
 //!    the last of its epoch, and the genesis of the next. The ledger's [`EpochBoundary`] says which
-//!    are valid.
+//!    are valid. A checkpoint ends an epoch in the same way.
 //! 2. That block may become final only through later blocks of its epoch. They are kept as its
 //!    proof ([`Final::descendants`]). Their entries do not count, and wait for another block.
 //! 3. Each epoch has an engine and a journal of its own. Views count on from one epoch to the next.
@@ -48,6 +49,7 @@
 
 mod allowance;
 mod archive;
+mod backfill;
 mod block;
 mod chain;
 mod engine;
@@ -63,19 +65,20 @@ mod wary;
 
 pub use allowance::{CHEATERS_BURST_BYTES_MAX, CHEATERS_BYTES_PER_DAY_MAX};
 pub use block::{
-    BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, PartialLot, Unproven, Verifier, View,
+    BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, Offered, PartialLot, Unproven, Verifier, View,
     leader,
 };
-pub use epoch::ConsensusEpoch;
+pub use epoch::{ConsensusEpoch, Position};
 #[cfg(feature = "credulous")]
 pub use judge::Credulous;
 pub use judge::{Bulk, Effect, Judge, Trial};
-pub use message::{Channel, Heartbeat, LIMITS, Message};
+pub use message::{Channel, Heartbeat, LIMITS, Message, Past};
 pub use wary::{LastVote, Vote, Wariness};
 
 use archive::{Query, Wanted};
 use bulkhead_host::{DiskError, Host, Inbox, Mesh, Task};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Time};
+use bulkhead_protocol::{ledger::Ledger, snapshot::Summary};
 use bytes::Bytes;
 use node::{Command, Node};
 use serde::{Deserialize, Serialize};
@@ -87,7 +90,10 @@ pub struct Config {
     pub me: OperatorId,
     pub key: SecretKey,
     pub timing: Timing,
-    /// As things stand at genesis.
+    /// The genesis, or a snapshot. Unless a quorum has certified that, the archive must have
+/// [synced](History::synced) its block.
+pub start: Position,
+/// As things stand there.
     pub judge: Box<dyn Judge>,
 }
 
@@ -132,6 +138,8 @@ pub struct Status {
     pub epoch: ConsensusEpoch,
     /// Whether we vote in that epoch.
     pub voting: bool,
+    /// Whether the archive still lacks blocks that were skipped.
+    pub has_gaps: bool,
     pub pending_entries: usize,
     /// A peer has shown a vote of ours that our disk does not have.
     pub forgot_votes: bool,
@@ -159,12 +167,13 @@ pub struct Log {
     commands: mpsc::UnboundedSender<Command>,
     finals: mpsc::Receiver<Final>,
     status: watch::Receiver<Status>,
+archived: watch::Receiver<View>,
     task: Task<Result<Infallible, Error>>,
 }
 
 impl Log {
-    /// Hands all that the disk holds to `replay`, then starts to follow. The mesh is for the log
-    /// alone, and has its [`LIMITS`].
+    /// Hands all that the disk holds after the start to `replay`, then follows. The mesh is for the
+    /// log alone, and has its [`LIMITS`].
     pub async fn open(
         host: &Host,
         config: Config,
@@ -178,7 +187,7 @@ impl Log {
         Ok(Self {
             commands,
             finals,
-            status,
+status, archived: node.watch_archived(),
             task: host.spawn(node.run(links.1, orders)),
         })
     }
@@ -220,6 +229,13 @@ impl Log {
         self.commands.send(Command::Abstain(epoch)).ok();
     }
 
+    /// Goes on from a certified snapshot, unless the log is there already. Earlier blocks that are on
+    /// their way are still delivered. The snapshot must be on the disk, for the next start.
+    pub fn skip_to(&self, summary: &Summary, ledger: Ledger) {
+        let position = Position::of_snapshot(summary, &ledger);
+        self.commands.send(Command::SkipTo(position, Box::new(ledger))).ok();
+    }
+
     /// The next final blocks, which may not be on our own disk yet. Cancelling this loses nothing.
     /// After an error the log is dead.
     pub async fn next(&mut self) -> Result<Final, Error> {
@@ -236,16 +252,23 @@ impl Log {
 
     /// Reads the log's past, for whoever wants the public record.
     pub fn history(&self) -> History {
-        History(self.commands.clone())
+        History { commands: self.commands.clone(), archived: self.archived.clone() }
     }
 }
 
 #[derive(Clone)]
-pub struct History(mpsc::UnboundedSender<Command>);
+pub struct History { commands: mpsc::UnboundedSender<Command>, archived: watch::Receiver<View> }
 
 impl History {
+    /// Waits until the block of this view is on the disk. It never ends if the log dies first.
+    pub async fn synced(&mut self, view: View) {
+        if self.archived.wait_for(|it| *it >= view).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// The next megabyte or so of what became final after `view`. Empty if there is none. Of a lot
-    /// that is longer than a frame it gives only the head: see [`Verifier::gather`].
+    /// that is longer than a frame it gives only the head: see [`Verifier::offer`].
     pub async fn after(&self, view: View) -> Vec<Final> {
         let (answer, finals) = oneshot::channel();
         self.read(view, Wanted::Lots(Box::new(|lots| _ = answer.send(lots))));
@@ -267,6 +290,6 @@ impl History {
             wanted,
             took: oneshot::channel().0,
         };
-        self.0.send(Command::Read(query)).ok();
+        self.commands.send(Command::Read(query)).ok();
     }
 }

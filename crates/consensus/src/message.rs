@@ -52,6 +52,17 @@ pub enum Message {
         nonce: [u8; 16],
         vote: LastVote,
     },
+    /// For a gap in my archive: the lots after this view, or else this block of one and its
+    /// ancestors.
+    WantPast { after: View, top: Option<BlockRef> },
+    Past(Past),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Past {
+    Lots(Vec<Final>),
+    /// Newest first.
+    Ancestors(Vec<Block>),
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -67,6 +78,7 @@ impl Message {
             Self::Entry { .. } => ("entries", 4096),
             Self::Block(_) | Self::Finals(_) | Self::Ancestors(_) => ("blocks", 512),
             Self::Want { .. } | Self::WantAncestors { .. } | Self::Since(_) => ("questions", 16),
+Self::WantPast { .. } | Self::Past(_) => ("past", 16),
             Self::Heartbeat(_) | Self::Echo(_) => ("pulses", 256),
             Self::WantLastVote { .. } | Self::LastVote { .. } => ("last votes", 256),
         }

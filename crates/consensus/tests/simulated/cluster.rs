@@ -3,7 +3,7 @@
 
 use crate::filter::{self, Filter};
 use bulkhead_consensus::{
-    Block, Bulk, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Status,
+    Block, Bulk, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Position, Status,
     Timing, Trial, Verifier,
 };
 use bulkhead_host::{Host, Mesh, Tasks};
@@ -279,8 +279,8 @@ async fn operate(
         seat: seat.clone(),
         agreed,
     };
-    let config = Config {
-        roster,
+    let config = Config { start: Position::genesis(&roster),
+ roster,
         me,
         key: key(index),
         timing: Timing::default(),

@@ -101,6 +101,8 @@ impl Judge for Wrapped {
         self.honest.follow(next);
     }
 
+fn skip_to(&mut self, ledger: bulkhead_protocol::ledger::Ledger) { self.honest.skip_to(ledger); }
+
     fn effect(&self, entry: &[u8]) -> Effect {
         let degree = self.degree();
         if degree == Degree::Reckless {
