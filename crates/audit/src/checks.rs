@@ -99,7 +99,7 @@ impl PublicRecord {
         Auditor::check_program(deployment, engine)?;
         let shards = self.shards.iter().map(Record::shard);
         ensure!(
-            shards.eq(crate::agreed_shards(deployment)),
+            shards.eq(replay.agreed_shards(deployment)),
             "the results are not those of the agreed windows"
         );
         let mut auditor = Auditor::default();
@@ -144,6 +144,11 @@ impl Auditor {
         let head = &window[0].publication.head.statement;
         let deployment = ledger.deployment(window[0].shard().window.deployment);
         let deployment = deployment.context("the log has no such deployment")?;
+        // What came before a snapshot rests on the signatures of this window's head.
+        if self.counted.windows == 0 && head.window != Window::first(deployment.id) {
+            self.previous = head.previous;
+            self.state_keys = crate::state::keys(window, engine)?;
+        }
         ensure!(
             head.previous == self.previous,
             "{} does not follow from the window before it",

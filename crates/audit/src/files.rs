@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! record.json                       the genesis, the deployment, and where the log ends
+//! snapshot.jsonl                    the ledger that the genesis starts from, if it names one
 //! log.jsonl                         one line for each lot of final blocks
 //! d0-r0-s0-0/certificate.json       one shard's head, seals, books, struck sheets, and who bid where
 //! d0-r0-s0-0/sheets.jsonl           its agreed set
@@ -11,7 +12,7 @@
 //! In each line, `encoded` is the thing itself, and the rest is for people. A record has one
 //! spelling only: a folder is checked by writing out again what was read from it, and comparing.
 
-use crate::{PublicRecord, agreed_shards, log::Replay};
+use crate::{PublicRecord, log::Replay};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_consensus::Final;
 use bulkhead_engine::Engine;
@@ -21,6 +22,7 @@ use bulkhead_protocol::{
     record::Record,
     results::AuctionResult,
     sheet::Sheet,
+    snapshot::Image,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value as Json, json};
@@ -90,7 +92,14 @@ impl PublicRecord {
             format == FORMAT,
             "this record is in another format ({format}) than this release reads. Audit it with the release that wrote it"
         );
+        let starting = match genesis.statement.start() {
+            Some(_) => read_lines(&folder.join("snapshot.jsonl"))?
+                .pop()
+                .map(Image::new),
+            None => None,
+        };
         Ok(Self {
+            starting,
             genesis,
             deployment,
             log: read_lines(&folder.join("log.jsonl"))?,
@@ -102,8 +111,9 @@ impl PublicRecord {
     pub(crate) fn read(folder: &Path) -> Result<(Self, Replay)> {
         let mut record = Self::read_log(folder)?;
         let replay = record.replay()?;
-        let shards =
-            agreed_shards(record.deployed(&replay.ledger)?).map(|shard| read_shard(folder, shard));
+        let shards = replay
+            .agreed_shards(record.deployed(&replay.ledger)?)
+            .map(|shard| read_shard(folder, shard));
         record.shards = shards.collect::<Result<_>>()?;
         Ok((record, replay))
     }
@@ -138,6 +148,12 @@ impl PublicRecord {
             "record.json".into(),
             serde_json::to_string_pretty(&cover)? + "\n",
         )?;
+        if let Some(image) = &self.starting {
+            file(
+                "snapshot.jsonl".into(),
+                line(json!({"image": image.id().digest}), image.bytes()),
+            )?;
+        }
         let log_line = |it: &Final| {
             line(
                 json!({"view": it.view(), "entries": it.entries().count()}),

@@ -11,6 +11,7 @@ mod files;
 mod live;
 mod log;
 mod postings;
+mod snapshot;
 mod state;
 
 pub use checks::{Findings, ThinlyHeld, Unvouched};
@@ -22,23 +23,26 @@ use anyhow::{Context, Result};
 use bulkhead_client::{Admin, Client};
 use bulkhead_consensus::{Final, Verifier};
 use bulkhead_host::Host;
-use bulkhead_primitives::{DeploymentId, Shard};
+use bulkhead_primitives::DeploymentId;
 use bulkhead_protocol::{
     genesis::{Genesis, Unanimous},
     ledger::{Deployment, Ledger},
     record::Record,
     sheet::SheetId,
+    snapshot::Image,
     voucher::Voucher,
 };
 use futures::{StreamExt, stream};
 use log::Replay;
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 const SHARDS_AT_ONCE: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PublicRecord {
     pub genesis: Unanimous<Genesis>,
+    /// The image that the genesis names, if the cluster has a predecessor.
+    pub starting: Option<Image>,
     pub deployment: DeploymentId,
     pub log: Vec<Final>,
     /// Every shard of every window that this much of the log has agreed, in order.
@@ -48,11 +52,13 @@ pub struct PublicRecord {
 /// Fetches the record of the client's deployment, trusting no operator.
 pub async fn fetch(host: &Host, admin: &Admin, client: &Client) -> Result<PublicRecord> {
     let record = PublicRecord::fetch_log(admin, client.welcome().deployment).await?;
-    let (record, ledger) = host
-        .compute(move || record.ledger().map(|ledger| (record, Arc::new(ledger))))
+    let (record, replay) = host
+        .compute(move || record.replay().map(|replay| (record, replay)))
         .await?;
-    let shards: Vec<_> = agreed_shards(record.deployed(&ledger)?).collect();
-    let fetching = stream::iter(shards).map(|shard| client.record(shard, &ledger));
+    let shards: Vec<_> = replay
+        .agreed_shards(record.deployed(&replay.ledger)?)
+        .collect();
+    let fetching = stream::iter(shards).map(|shard| client.record(shard, &replay.ledger));
     Ok(PublicRecord {
         shards: fetching.buffered(SHARDS_AT_ONCE).collect().await,
         ..record
@@ -73,6 +79,7 @@ impl PublicRecord {
         })
         .await;
         Ok(Self {
+            starting: snapshot::starting(admin, &genesis.statement).await,
             genesis,
             deployment,
             log,
@@ -86,7 +93,7 @@ impl PublicRecord {
     }
 
     fn replay(&self) -> Result<Replay> {
-        let mut replay = Replay::new(&self.genesis)?;
+        let mut replay = Replay::new(&self.genesis, self.starting.as_ref())?;
         let mut verifier = Verifier::new(replay.ledger.roster());
         for next in &self.log {
             verifier.extend(next)?;
@@ -115,11 +122,4 @@ impl PublicRecord {
             .deployment(self.deployment)
             .with_context(|| format!("the log has no deployment {}", self.deployment))
     }
-}
-
-fn agreed_shards(deployment: &Deployment) -> impl Iterator<Item = Shard> {
-    let windows = deployment
-        .windows()
-        .take_while(|window| *window < deployment.first_open());
-    windows.flat_map(|window| (0..deployment.program.shards).map(move |index| window.shard(index)))
 }

@@ -6,6 +6,7 @@ use crate::{
     Findings, PublicRecord, SHARDS_AT_ONCE,
     checks::Auditor,
     log::{self, Replay},
+    snapshot,
 };
 use anyhow::{Context, Result, bail};
 use bulkhead_client::{Client, LogSource};
@@ -111,15 +112,21 @@ impl LiveAudit {
             .flatten()
             .context("no operator has shown the signed genesis in time")?;
         let deployment = client.welcome().deployment;
+        let starting = host
+            .timeout(patience, snapshot::starting(&client, &genesis.statement))
+            .await;
+        let starting = starting.context("no operator has shown the starting snapshot in time")?;
+        let replay = Replay::new(&genesis, starting.as_ref())?;
         let mut audit = Self {
             patience,
             verifier: Verifier::new(client.roster()),
-            replay: Replay::new(&genesis)?,
             auditor: Auditor::default(),
-            next: Window::first(deployment),
+            next: replay.first_window(deployment),
+            replay,
             keep,
             record: PublicRecord {
                 genesis,
+                starting,
                 deployment,
                 log: Vec::new(),
                 shards: Vec::new(),

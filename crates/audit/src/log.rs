@@ -1,14 +1,16 @@
 //! Reads the log from the operators, trusting none of them.
 
+use crate::snapshot;
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, LogSource};
-use bulkhead_consensus::{BlockRef, Final, PartialLot, Verifier, View};
-use bulkhead_primitives::{Digest, OperatorId, Roster, Shard, Window, codec};
+use bulkhead_consensus::{BlockRef, Final, Offered, PartialLot, Position, Verifier, View};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Roster, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::REPLY_LIST_BYTES_MAX,
     genesis::{Genesis, Unanimous},
-    ledger::{Entry, Ledger},
+    ledger::{Deployment, Entry, Ledger},
     log::{Answer, Question},
+    snapshot::Image,
     timing,
     voucher::Voucher,
 };
@@ -17,13 +19,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// The ledger at the end of the log. Unlike [`PublicRecord::fetch_log`](crate::PublicRecord), it
-/// keeps no block.
+/// The ledger at the end of the log. It reads the latest snapshot, and only the blocks after that.
 pub async fn fetch_ledger(admin: &Admin) -> Result<Ledger> {
     let genesis = admin.genesis().await;
-    let mut replay = Replay::new(&genesis)?;
+    let (mut replay, mut verifier) = Replay::latest(admin, &genesis).await?;
     let roster = replay.ledger.roster().clone();
-    let mut verifier = Verifier::new(&roster);
     read(admin, &roster, &mut verifier, |next| replay.apply(&next)).await;
     Ok(replay.into_ledger())
 }
@@ -33,17 +33,59 @@ pub(crate) struct Replay {
     pub ledger: Arc<Ledger>,
     /// The digest of each voucher that the ledger took. The ledger itself keeps none.
     vouchers: BTreeMap<Shard, Digest>,
+    /// For each deployment of the image that it began with, the first window that was not agreed.
+    first_windows: Vec<Window>,
 }
 
 impl Replay {
-    pub fn new(genesis: &Unanimous<Genesis>) -> Result<Self> {
-        let ledger =
-            Ledger::new(genesis.statement.clone()).context("the genesis has no committee")?;
+    /// At the genesis. `starting` is the image that it names.
+    pub fn new(genesis: &Unanimous<Genesis>, starting: Option<&Image>) -> Result<Self> {
+        ensure!(
+            starting.map(Image::id) == genesis.statement.start(),
+            "the starting snapshot is not the one that the genesis names"
+        );
+        Self::of_image(genesis, starting)
+    }
+
+    /// At the latest snapshot, or else at the genesis. The verifier is for the log from there on.
+    pub async fn latest(
+        source: &impl LogSource,
+        genesis: &Unanimous<Genesis>,
+    ) -> Result<(Self, Verifier)> {
+        let roster = genesis
+            .statement
+            .roster()
+            .context("the genesis has no committee")?;
+        let Some((summary, image)) = snapshot::latest(source, &roster).await else {
+            let starting = snapshot::starting(source, &genesis.statement).await;
+            return Ok((
+                Self::new(genesis, starting.as_ref())?,
+                Verifier::new(&roster),
+            ));
+        };
+        let replay = Self::of_image(genesis, Some(&image))?;
+        let position = Position::of_snapshot(&summary, &replay.ledger);
+        Ok((replay, Verifier::at(&roster, position)))
+    }
+
+    fn of_image(genesis: &Unanimous<Genesis>, image: Option<&Image>) -> Result<Self> {
+        let statement = genesis.statement.clone();
+        let ledger = match image {
+            Some(image) => {
+                Ledger::from_image(statement, image).context("the snapshot is no ledger")?
+            }
+            None => Ledger::new(statement).context("the genesis has no committee")?,
+        };
         ensure!(
             genesis.verify(ledger.roster()),
             "the genesis is not signed by every operator"
         );
         Ok(Self {
+            first_windows: ledger
+                .deployments()
+                .iter()
+                .map(Deployment::first_open)
+                .collect(),
             ledger: Arc::new(ledger),
             vouchers: BTreeMap::new(),
         })
@@ -61,6 +103,25 @@ impl Replay {
                 self.vouchers.insert(voucher.cleared.shard, digest(voucher));
             }
         }
+    }
+
+    /// The first window that is agreed in the part of the log that this replays.
+    pub fn first_window(&self, deployment: DeploymentId) -> Window {
+        let in_image = self.first_windows.get(deployment as usize).copied();
+        in_image.unwrap_or(Window::first(deployment))
+    }
+
+    /// Every shard of every window that is agreed in that part.
+    pub fn agreed_shards<'a>(
+        &self,
+        deployment: &'a Deployment,
+    ) -> impl Iterator<Item = Shard> + use<'a> {
+        let first = self.first_window(deployment.id);
+        let windows = deployment
+            .windows()
+            .filter(move |window| (first..deployment.first_open()).contains(window));
+        windows
+            .flat_map(|window| (0..deployment.program.shards).map(move |index| window.shard(index)))
     }
 
     pub fn has_voucher(&self, voucher: &Voucher) -> bool {
@@ -89,6 +150,14 @@ fn digest(voucher: &Voucher) -> Digest {
     Digest::of("logged voucher", voucher)
 }
 
+/// A quorum, or all who can be asked if those are fewer.
+pub(crate) fn enough(source: &impl LogSource, roster: &Roster) -> usize {
+    roster
+        .committee()
+        .quorum()
+        .min(source.log_operators().len())
+}
+
 /// Hands over each lot after the verifier's tip, checked, until it has all that a quorum had when they first
 /// answered. If fewer can be asked, it takes all of those.
 ///
@@ -106,7 +175,7 @@ pub(crate) async fn read(
     let start = verifier.tip().view;
     let mut reader = Reader { verifier, take };
     let operators = source.log_operators();
-    let quorum = roster.committee().quorum().min(operators.len());
+    let quorum = enough(source, roster);
     let nonce = source.host().rng().random();
     let ask = |operator, after, partial, pause| ask(source, nonce, operator, after, partial, pause);
     let mut questions: FuturesUnordered<_> = operators
@@ -200,28 +269,22 @@ impl<Take: FnMut(Final)> Reader<'_, Take> {
     /// Takes lots up to the first that is false, or that is only a head.
     fn take_lots(&mut self, lots: &[Bytes]) -> Option<Partial> {
         for bytes in lots {
-            let mut next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
-            // Another operator may have been quicker, and may group blocks differently.
-            let tip = self.verifier.tip().view;
-            next.blocks.retain(|block| block.view > tip);
-            if next.blocks.is_empty() {
-                continue;
+            let next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
+            match self.verifier.offer(next) {
+                Offered::Known => {}
+                Offered::Next(next) => (self.take)(next),
+                Offered::Lacks(lot, top) => return Some((lot, top)),
+                Offered::False => return None,
             }
-            if self.verifier.extend(&next).is_err() {
-                return self.complete(self.verifier.gather(&next)?);
-            }
-            (self.take)(next);
         }
         None
     }
 
     fn complete(&mut self, lot: PartialLot) -> Option<Partial> {
-        if let Some(top) = self.verifier.lacks(&lot) {
-            return Some((lot, top));
-        }
-        let next = self.verifier.finish(lot);
-        if self.verifier.extend(&next).is_ok() {
-            (self.take)(next);
+        match self.verifier.complete(lot) {
+            Offered::Next(next) => (self.take)(next),
+            Offered::Lacks(lot, top) => return Some((lot, top)),
+            Offered::Known | Offered::False => {}
         }
         None
     }

@@ -41,3 +41,14 @@ pub(crate) fn check(
     );
     Ok(())
 }
+
+/// The keys whose state the shards of one window hand on.
+pub(crate) fn keys(shards: &[Record], engine: &Engine) -> Result<BTreeSet<StateKey>> {
+    let mut keys = BTreeSet::new();
+    if engine.has_state() {
+        for carry in shards.iter().flat_map(|record| &record.carry.0) {
+            keys.insert(engine.key_of_carry(carry)?);
+        }
+    }
+    Ok(keys)
+}

@@ -97,7 +97,12 @@ impl Backfill {
 
     /// Takes one answer's lots, up to the first that is false. The gap ends with a consensus epoch,
     /// so no lot reaches across `to`.
-    async fn take_from(&mut self, peer: OperatorId, verifier: &mut Verifier, to: View) -> Option<()> {
+    async fn take_from(
+        &mut self,
+        peer: OperatorId,
+        verifier: &mut Verifier,
+        to: View,
+    ) -> Option<()> {
         let Past::Lots(lots) = self.ask(peer, verifier.tip().view, None).await? else {
             return None;
         };
@@ -125,7 +130,12 @@ impl Backfill {
         Some(())
     }
 
-    async fn ancestors(&mut self, peer: OperatorId, after: View, top: BlockRef) -> Option<Vec<Block>> {
+    async fn ancestors(
+        &mut self,
+        peer: OperatorId,
+        after: View,
+        top: BlockRef,
+    ) -> Option<Vec<Block>> {
         match self.ask(peer, after, Some(top)).await? {
             Past::Ancestors(blocks) => Some(blocks),
             Past::Lots(_) => None,

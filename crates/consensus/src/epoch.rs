@@ -40,8 +40,13 @@ impl Position {
     /// After the block of a checkpoint. `ledger` is the one that the summary names.
     pub fn of_snapshot(summary: &Summary, ledger: &Ledger) -> Self {
         Self {
-            tip: BlockRef { view: summary.view, digest: summary.block },
-            epoch: ConsensusEpoch { follows: summary.view },
+            tip: BlockRef {
+                view: summary.view,
+                digest: summary.block,
+            },
+            epoch: ConsensusEpoch {
+                follows: summary.view,
+            },
             ends: ledger.epoch_ends(),
         }
     }
@@ -88,7 +93,11 @@ impl Current {
 
     /// `tip` is the last block that has been followed.
     pub fn position(&self, tip: BlockRef) -> Position {
-        Position { tip, epoch: self.rules.epoch(), ends: self.boundary.ends().clone() }
+        Position {
+            tip,
+            epoch: self.rules.epoch(),
+            ends: self.boundary.ends().clone(),
+        }
     }
 
     /// Takes the next lot of the log, which was [cut](Final::cut). Returns whether it ended the

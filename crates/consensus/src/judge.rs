@@ -33,7 +33,7 @@ pub trait Judge: Send {
     fn follow(&mut self, next: &Final);
 
     /// Moves on to a snapshot. A judge that keeps no ledger has nothing to do.
-fn skip_to(&mut self, _ledger: Ledger) {}
+    fn skip_to(&mut self, _ledger: Ledger) {}
 
     /// What this entry would do if it came next.
     fn effect(&self, entry: &[u8]) -> Effect;

@@ -65,8 +65,8 @@ mod wary;
 
 pub use allowance::{CHEATERS_BURST_BYTES_MAX, CHEATERS_BYTES_PER_DAY_MAX};
 pub use block::{
-    BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, Offered, PartialLot, Unproven, Verifier, View,
-    leader,
+    BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, Offered, PartialLot, Unproven,
+    Verifier, View, leader,
 };
 pub use epoch::{ConsensusEpoch, Position};
 #[cfg(feature = "credulous")]
@@ -91,9 +91,9 @@ pub struct Config {
     pub key: SecretKey,
     pub timing: Timing,
     /// The genesis, or a snapshot. Unless a quorum has certified that, the archive must have
-/// [synced](History::synced) its block.
-pub start: Position,
-/// As things stand there.
+    /// [synced](History::synced) its block.
+    pub start: Position,
+    /// As things stand there.
     pub judge: Box<dyn Judge>,
 }
 
@@ -167,7 +167,7 @@ pub struct Log {
     commands: mpsc::UnboundedSender<Command>,
     finals: mpsc::Receiver<Final>,
     status: watch::Receiver<Status>,
-archived: watch::Receiver<View>,
+    archived: watch::Receiver<View>,
     task: Task<Result<Infallible, Error>>,
 }
 
@@ -187,7 +187,8 @@ impl Log {
         Ok(Self {
             commands,
             finals,
-status, archived: node.watch_archived(),
+            status,
+            archived: node.watch_archived(),
             task: host.spawn(node.run(links.1, orders)),
         })
     }
@@ -233,7 +234,9 @@ status, archived: node.watch_archived(),
     /// their way are still delivered. The snapshot must be on the disk, for the next start.
     pub fn skip_to(&self, summary: &Summary, ledger: Ledger) {
         let position = Position::of_snapshot(summary, &ledger);
-        self.commands.send(Command::SkipTo(position, Box::new(ledger))).ok();
+        self.commands
+            .send(Command::SkipTo(position, Box::new(ledger)))
+            .ok();
     }
 
     /// The next final blocks, which may not be on our own disk yet. Cancelling this loses nothing.
@@ -252,12 +255,18 @@ status, archived: node.watch_archived(),
 
     /// Reads the log's past, for whoever wants the public record.
     pub fn history(&self) -> History {
-        History { commands: self.commands.clone(), archived: self.archived.clone() }
+        History {
+            commands: self.commands.clone(),
+            archived: self.archived.clone(),
+        }
     }
 }
 
 #[derive(Clone)]
-pub struct History { commands: mpsc::UnboundedSender<Command>, archived: watch::Receiver<View> }
+pub struct History {
+    commands: mpsc::UnboundedSender<Command>,
+    archived: watch::Receiver<View>,
+}
 
 impl History {
     /// Waits until the block of this view is on the disk. It never ends if the log dies first.

@@ -54,7 +54,10 @@ pub enum Message {
     },
     /// For a gap in my archive: the lots after this view, or else this block of one and its
     /// ancestors.
-    WantPast { after: View, top: Option<BlockRef> },
+    WantPast {
+        after: View,
+        top: Option<BlockRef>,
+    },
     Past(Past),
 }
 
@@ -78,7 +81,7 @@ impl Message {
             Self::Entry { .. } => ("entries", 4096),
             Self::Block(_) | Self::Finals(_) | Self::Ancestors(_) => ("blocks", 512),
             Self::Want { .. } | Self::WantAncestors { .. } | Self::Since(_) => ("questions", 16),
-Self::WantPast { .. } | Self::Past(_) => ("past", 16),
+            Self::WantPast { .. } | Self::Past(_) => ("past", 16),
             Self::Heartbeat(_) | Self::Echo(_) => ("pulses", 256),
             Self::WantLastVote { .. } | Self::LastVote { .. } => ("last votes", 256),
         }

@@ -84,11 +84,8 @@ pub(crate) struct LedgerJudge {
 }
 
 impl LedgerJudge {
-    pub fn new(genesis: Ledger, checked: CheckedEntries) -> Self {
-        Self {
-            ledger: genesis,
-            checked,
-        }
+    pub fn new(ledger: Ledger, checked: CheckedEntries) -> Self {
+        Self { ledger, checked }
     }
 
     fn copy(&self) -> Self {
@@ -167,6 +164,10 @@ impl Judge for LedgerJudge {
         if checked.lots >= CHECKED_LOTS {
             checked.age();
         }
+    }
+
+    fn skip_to(&mut self, ledger: Ledger) {
+        self.ledger = ledger;
     }
 
     fn effect(&self, bytes: &[u8]) -> Effect {

@@ -7,6 +7,7 @@
 //! | does | in |
 //! | --- | --- |
 //! | comes back after a restart, whatever the disk holds | `node::rejoining` |
+//! | certifies snapshots, and starts from them | `node::checkpoints`, `snapshot_store`, `snapshot_fetch` |
 //! | renews, recovers and erases seeds | `node::renewal`, `node::epochs` |
 //! | gathers approvals for its administrator's motions | `node::motions` |
 //! | lets only the folder that holds a worker's seat be fed | `node::seats` |
@@ -27,7 +28,11 @@ mod node;
 mod placement;
 mod result_store;
 mod room;
+mod snapshot_fetch;
+mod snapshot_store;
 mod vault;
+
+pub use snapshot_store::store_snapshot;
 
 use bulkhead_consensus::Judge;
 use bulkhead_folder::{OwnFolder, Owner};

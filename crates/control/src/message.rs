@@ -9,6 +9,7 @@ use bulkhead_protocol::{
     incarnation::Incarnation,
     motion::Approval,
     results::{Head, ShardResult},
+    snapshot::{Checkpoint, Piece, Summary},
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -67,6 +68,16 @@ pub enum Message {
         nonce: u64,
         height: u64,
     },
+    /// I call for this checkpoint.
+    Checkpoint(Signed<Checkpoint>),
+    SnapshotVote(Signed<Summary>),
+    /// My latest, for a peer that seems to lack it.
+    Snapshot(Certificate<Summary>),
+    WantPiece {
+        image: Digest,
+        number: u32,
+    },
+    Piece(Piece),
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -89,6 +100,8 @@ impl Message {
             Self::WantPublished(_) => ("questions", 8),
             Self::Standing(..) => ("standing", 16),
             Self::WantHeight { .. } | Self::Height { .. } => ("heights", 32),
+            Self::Checkpoint(_) | Self::SnapshotVote(_) | Self::Snapshot(_) => ("checkpoints", 8),
+            Self::WantPiece { .. } | Self::Piece(_) => ("pieces", 4),
         }
     }
 }

@@ -3,11 +3,12 @@
 //!
 //! They are kept in order, in volumes of a fixed number of windows. Only the last is in memory.
 //!
-//! An old volume is seldom asked for, so its copies could rot one by one unnoticed. All are read at
-//! the start, and then in turn. They prove themselves, so a damaged one is fetched from the peers.
+//! An old volume is seldom asked for, so its copies could rot one by one unnoticed. All are read
+//! soon after the start, and then in turn. They prove themselves, so a damaged one is fetched from
+//! the peers. So are those that a node which was far behind has skipped.
 
 use crate::{Error, message::Published};
-use bulkhead_host::{Host, Journal};
+use bulkhead_host::{Condition, Host, Journal};
 use bulkhead_primitives::{DeploymentId, Digest, codec, merkle};
 use bulkhead_protocol::results::{Head, Publication, ShardResult};
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use std::collections::BTreeMap;
 
 const PREFIX: &str = "published-";
 const VOLUME_WINDOWS: u64 = 64;
+/// A start waits for the check of so many old volumes, the latest.
+const VOLUMES_CHECKED_AT_START: u64 = 4;
 
 pub(crate) struct ResultStore {
     host: Host,
@@ -23,12 +26,23 @@ pub(crate) struct ResultStore {
     last: Option<(u64, Journal, Vec<Published>)>,
     /// The old volumes that are damaged, each with the windows that peers have given of it so far.
     damaged: BTreeMap<u64, Vec<Published>>,
-    /// The volume that was last checked.
+    /// The volume that was last checked. They take turns backwards.
     scrubbed: u64,
+    /// How many have not been checked since the start.
+    unchecked: u64,
+    /// The volume that the next window goes into, if the last is full or skipped.
+    next_volume: u64,
+    /// Whether the disk has the [mark](gap_name) of a skip.
+    has_skipped: bool,
 }
 
 fn name(deployment: DeploymentId, volume: u64) -> String {
     format!("{PREFIX}{deployment}-{volume:012}")
+}
+
+/// While this journal exists, any old volume may be absent or short.
+fn gap_name(deployment: DeploymentId) -> String {
+    format!("{PREFIX}{deployment}-gap")
 }
 
 fn decode(records: &[Bytes]) -> Result<Vec<Published>, Error> {
@@ -54,6 +68,9 @@ impl ResultStore {
             last: None,
             damaged: BTreeMap::new(),
             scrubbed: 0,
+            unchecked: 0,
+            next_volume: 0,
+            has_skipped: false,
         }
     }
 
@@ -63,13 +80,8 @@ impl ResultStore {
             let (deployment, volume) = name.strip_prefix(PREFIX)?.split_once('-')?;
             Some((deployment.parse().ok()?, volume.parse().ok()?))
         };
-        let volumes: Vec<(DeploymentId, u64)> = host
-            .journals()
-            .await?
-            .iter()
-            .rev()
-            .filter_map(parse)
-            .collect();
+        let names = host.journals().await?;
+        let volumes: Vec<(DeploymentId, u64)> = names.iter().rev().filter_map(parse).collect();
         let mut all = BTreeMap::new();
         for (deployment, volume) in volumes {
             let result_store = all
@@ -79,13 +91,22 @@ impl ResultStore {
                 let (journal, windows) = open_volume(host, deployment, volume).await?;
                 if !windows.is_empty() {
                     result_store.last = Some((volume, journal, windows));
+                    result_store.next_volume = volume + 1;
+                    result_store.scrubbed = volume;
+                    result_store.unchecked = volume;
                 }
             }
         }
         for result_store in all.values_mut() {
-            for volume in 0..result_store.old_volumes() {
-                result_store.read_old(volume).await?;
+            result_store.has_skipped = names.contains(&gap_name(result_store.deployment));
+            let mut at_once = result_store.unchecked;
+            if !result_store.has_skipped {
+                at_once = at_once.min(VOLUMES_CHECKED_AT_START);
             }
+            for _ in 0..at_once {
+                result_store.scrub().await?;
+            }
+            result_store.unmark_if_whole().await?;
         }
         Ok(all)
     }
@@ -103,8 +124,9 @@ impl ResultStore {
     pub async fn append(&mut self, published: Published) -> Result<(), Error> {
         let (volume, mut journal, mut windows) = match self.last.take() {
             Some(last) if (last.2.len() as u64) < VOLUME_WINDOWS => last,
-            full => {
-                let volume = full.map_or(0, |(volume, ..)| volume + 1);
+            _ => {
+                let volume = self.next_volume;
+                self.next_volume += 1;
                 (
                     volume,
                     open_volume(&self.host, self.deployment, volume).await?.0,
@@ -116,6 +138,43 @@ impl ResultStore {
         journal.sync().await?;
         windows.push(published);
         self.last = Some((volume, journal, windows));
+        Ok(())
+    }
+
+    /// The start of the volume of the window that has `skipped` before it, if going straight there
+    /// would leave out a whole volume.
+    pub fn shortcut_to(&self, skipped: u64) -> Option<u64> {
+        let volume = skipped / VOLUME_WINDOWS;
+        (volume > self.next_volume).then_some(volume * VOLUME_WINDOWS)
+    }
+
+    /// Takes a [shortcut](Self::shortcut_to). Its window must be appended next, and those that are
+    /// left out are [wanted](Self::wanted).
+    pub async fn skip_to(&mut self, skipped: u64) -> Result<(), Error> {
+        // The mark comes first, or after a crash this disk would seem to have them.
+        let (mut mark, _) = self.host.open_journal(&gap_name(self.deployment)).await?;
+        mark.append(Bytes::from_static(b"gap"));
+        mark.sync().await?;
+        self.has_skipped = true;
+        if let Some((volume, _, windows)) = self.last.take()
+            && (windows.len() as u64) < VOLUME_WINDOWS
+        {
+            self.damaged.insert(volume, windows);
+        }
+        let next_volume = skipped / VOLUME_WINDOWS;
+        self.damaged
+            .extend((self.next_volume..next_volume).map(|volume| (volume, Vec::new())));
+        self.next_volume = next_volume;
+        Ok(())
+    }
+
+    async fn unmark_if_whole(&mut self) -> Result<(), Error> {
+        if self.has_skipped && self.damaged.is_empty() {
+            self.host
+                .destroy_journal(&gap_name(self.deployment))
+                .await?;
+            self.has_skipped = false;
+        }
         Ok(())
     }
 
@@ -136,10 +195,10 @@ impl ResultStore {
         self.last.as_ref().map_or(0, |(volume, ..)| *volume)
     }
 
-    /// Gives nothing of a volume that is damaged, and notes that.
+    /// Notes a volume that is damaged, and gives only what has been fetched of it.
     async fn read_old(&mut self, volume: u64) -> Result<Vec<Published>, Error> {
-        if self.damaged.contains_key(&volume) {
-            return Ok(Vec::new());
+        if let Some(fetched) = self.damaged.get(&volume) {
+            return Ok(fetched.clone());
         }
         let name = name(self.deployment, volume);
         let windows = match self.host.read_finished_journal(&name).await {
@@ -160,9 +219,18 @@ impl ResultStore {
         Ok(Vec::new())
     }
 
+    pub fn has_unchecked(&self) -> bool {
+        self.unchecked > 0
+    }
+
     /// Checks the old volume whose turn it is.
     pub async fn scrub(&mut self) -> Result<(), Error> {
-        if let Some(volume) = (self.scrubbed + 1).checked_rem(self.old_volumes()) {
+        if let Some(volume) = self
+            .scrubbed
+            .checked_sub(1)
+            .or(self.old_volumes().checked_sub(1))
+        {
+            self.unchecked = self.unchecked.saturating_sub(1);
             self.scrubbed = volume;
             self.read_old(volume).await?;
         }
@@ -186,14 +254,17 @@ impl ResultStore {
             return Ok(());
         }
         let name = name(self.deployment, volume);
-        self.host.set_journal_aside(&name).await?;
+        match self.host.check_journal(&name).await? {
+            Condition::Damaged => self.host.set_journal_aside(&name).await?,
+            Condition::Whole | Condition::Absent => self.host.destroy_journal(&name).await?,
+        }
         let (mut journal, _) = self.host.open_journal(&name).await?;
         for published in fetched {
             journal.append(codec::encode(published));
         }
         journal.sync().await?;
         self.damaged.remove(&volume);
-        Ok(())
+        self.unmark_if_whole().await
     }
 }
 

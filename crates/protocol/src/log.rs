@@ -4,14 +4,15 @@
 //! on to its control node on a link of its own: one [`Question`], and one [`Answer`].
 
 use crate::genesis::{Genesis, Unanimous};
-use bulkhead_primitives::Digest;
+use crate::snapshot::{Piece, Summary};
+use bulkhead_primitives::{Certificate, Digest};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     Genesis,
-    /// The next megabyte or so of the log after this view. Start with 0.
+    /// The next megabyte or so of the log after this view. Start with 0, or a snapshot's.
     Lots {
         after: u64,
         /// Drawn anew for each reading of the log, so that no late answer to an earlier one counts.
@@ -23,6 +24,12 @@ pub enum Question {
         after: u64,
         view: u64,
         top: Digest,
+    },
+    /// The latest that is certified.
+    Snapshot,
+    SnapshotPiece {
+        image: Digest,
+        number: u32,
     },
 }
 
@@ -37,4 +44,7 @@ pub enum Answer {
     },
     /// An encoded list of `bulkhead_consensus::Block`s, newest first.
     Piece(Bytes),
+    Snapshot(Option<Certificate<Summary>>),
+    /// `None` if the operator does not have that image, or no longer.
+    SnapshotPiece(Option<Piece>),
 }

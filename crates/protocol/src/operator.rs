@@ -5,6 +5,7 @@
 use bulkhead_primitives::PublicKey;
 use serde::{Deserialize, Serialize};
 use std::{
+    num::NonZeroU64,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -69,6 +70,8 @@ pub struct Policy {
     pub epoch_s: u64,
     /// How long old seeds outlive their last use.
     pub old_seeds_s: u64,
+    /// After how many rounds, of all deployments together, this operator calls for a checkpoint.
+    pub checkpoint_rounds: NonZeroU64,
     /// The memory that a worker has. The operator approves no capacity that needs more.
     pub memory_mib: u64,
     /// The disk that a worker has for unfinished rounds, besides the records that it keeps for good.
@@ -89,6 +92,7 @@ impl Default for Policy {
             worker_lost_ms: 10_000,
             epoch_s: 24 * 60 * 60,
             old_seeds_s: 60 * 60,
+            checkpoint_rounds: const { NonZeroU64::new(32).unwrap() },
             memory_mib: 8 << 10,
             disk_mib: 4 << 20,
             check_disk: true,

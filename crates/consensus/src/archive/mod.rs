@@ -24,7 +24,10 @@ use bulkhead_primitives::Roster;
 use bytes::Bytes;
 use rand::RngExt;
 use reading::Read;
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 use volume::{Files, Writer, load_volume, whole};
 
@@ -72,7 +75,12 @@ impl Archive {
                 gaps.insert(to, files.resume_before(to, roster).await?);
             }
         }
-        let mut archive = Self { files, last, gaps, first_gap: watch::Sender::default() };
+        let mut archive = Self {
+            files,
+            last,
+            gaps,
+            first_gap: watch::Sender::default(),
+        };
         archive.close_gaps().await?;
         if archive.last.end.tip.view < start.tip.view {
             archive.skip_to(start.clone()).await?;
@@ -86,7 +94,11 @@ impl Archive {
         start: View,
         mut replay: impl FnMut(&Final) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let Files { host, volumes, pieces } = &self.files;
+        let Files {
+            host,
+            volumes,
+            pieces,
+        } = &self.files;
         for &volume in volumes.range(self.files.volume_after(start)..) {
             let lots = match self.in_memory(volume) {
                 Some(lots) => lots,
@@ -99,7 +111,11 @@ impl Archive {
                     replay(&whole(host, pieces, follows, stored).await?)?;
                 }
             }
-            if volumes.range(volume + 1..).next().is_some_and(|next| *next != tip) {
+            if volumes
+                .range(volume + 1..)
+                .next()
+                .is_some_and(|next| *next != tip)
+            {
                 return Err(Error::Damaged(format!("a gap after view {tip}")));
             }
         }
@@ -120,8 +136,8 @@ impl Archive {
     ) -> Result<(), Error> {
         let mut batch = Vec::new();
         let host = self.files.host.clone();
-// A start reads no old volume, so a node that often restarts must not always begin with the same.
-let mut scrubbed = host.rng().random::<u32>() as usize;
+        // A start reads no old volume, so a node that often restarts must not always begin with the same.
+        let mut scrubbed = host.rng().random::<u32>() as usize;
         let mut next_scrub = host.now() + SCRUB_PERIOD;
         loop {
             tokio::select! {
@@ -138,12 +154,12 @@ let mut scrubbed = host.rng().random::<u32>() as usize;
             for job in batch.drain(..) {
                 match job {
                     Job::Append(next, end) => self.append(next, end).await?,
-Job::SkipTo(start) => self.skip_to(start).await?,
+                    Job::SkipTo(start) => self.skip_to(start).await?,
                     Job::Read(query) => _ = reads.send(self.prepare(query)),
                 }
             }
             let tip = self.last.end.tip.view;
-if *durable.borrow() < tip {
+            if *durable.borrow() < tip {
                 self.last.sync().await?;
                 durable.send_replace(tip);
             }
@@ -177,7 +193,8 @@ if *durable.borrow() < tip {
         mark.sync().await?;
         let mut next = self.files.begin(start).await?;
         next.sync().await?;
-        self.gaps.insert(to, std::mem::replace(&mut self.last, next));
+        self.gaps
+            .insert(to, std::mem::replace(&mut self.last, next));
         self.close_gaps().await
     }
 
@@ -190,10 +207,17 @@ if *durable.borrow() < tip {
             // Once the mark is gone, this disk counts as having those blocks.
             writer.sync().await?;
             self.files.host.destroy_journal(&gap_name(to)).await?;
-            tracing::info!(path = "log-backfilled", to, "has the blocks that it skipped");
+            tracing::info!(
+                path = "log-backfilled",
+                to,
+                "has the blocks that it skipped"
+            );
         }
         let first = self.gaps.first_key_value();
-        self.first_gap.send_replace(first.map(|(&to, writer)| Gap { from: writer.end.clone(), to }));
+        self.first_gap.send_replace(first.map(|(&to, writer)| Gap {
+            from: writer.end.clone(),
+            to,
+        }));
         Ok(())
     }
 
@@ -218,9 +242,9 @@ if *durable.borrow() < tip {
 #[cfg(test)]
 mod tests {
     use super::{reading::ancestors, volume::name, *};
-use crate::{Block, BlockRef, block::FRAMEFUL_BYTES};
-use bulkhead_protocol::fixtures;
+    use crate::{Block, BlockRef, block::FRAMEFUL_BYTES};
     use bulkhead_primitives::Digest;
+    use bulkhead_protocol::fixtures;
     use bulkhead_simulator::Simulation;
 
     /// A lot whose blocks each have one entry of this length, or none.
@@ -273,7 +297,7 @@ use bulkhead_protocol::fixtures;
             Ok(())
         };
         let archive = Archive::open(host, &roster(), &position(view), replay).await;
-(archive.unwrap(), replayed)
+        (archive.unwrap(), replayed)
     }
 
     #[test]
@@ -349,7 +373,11 @@ use bulkhead_protocol::fixtures;
     fn pieces_whose_head_was_lost_are_not_taken_for_those_of_the_next_lot() {
         Simulation::new(0).run(async |world| {
             let (mut archive, _) = reopen(&world.machine("a").boot()).await;
-            archive.files.write_pieces(0, &lot(1..=5, 1 << 20)).await.unwrap();
+            archive
+                .files
+                .write_pieces(0, &lot(1..=5, 1 << 20))
+                .await
+                .unwrap();
             let (mut archive, _) = reopen(&world.machine("a").boot()).await;
             append(&mut archive, lot(1..=1, 9)).await;
             archive.last.sync().await.unwrap();
@@ -398,7 +426,10 @@ use bulkhead_protocol::fixtures;
                 }
                 assert_eq!(gaps, BTreeSet::from([10, 20]));
                 let (_, replayed) = reopen(&machine.boot()).await;
-                assert!(replayed.iter().map(Final::view).eq(1..=21), "blocks are lost");
+                assert!(
+                    replayed.iter().map(Final::view).eq(1..=21),
+                    "blocks are lost"
+                );
             });
         }
     }

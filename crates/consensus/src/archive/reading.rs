@@ -90,4 +90,3 @@ pub(super) async fn ancestors(
     }
     Ok(Vec::new())
 }
-

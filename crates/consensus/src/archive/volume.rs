@@ -1,6 +1,9 @@
 //! The archive's files, and the writing of one volume after another.
 
-use crate::{Block, Error, Final, Position, Verifier, View, block::{FRAMEFUL_BYTES, frameful}};
+use crate::{
+    Block, Error, Final, Position, Verifier, View,
+    block::{FRAMEFUL_BYTES, frameful},
+};
 use bulkhead_host::{Host, Journal};
 use bulkhead_primitives::{Roster, codec};
 use bytes::Bytes;
@@ -112,7 +115,13 @@ impl Files {
         let mut journal = self.host.open_journal(&name(follows)).await?.0;
         journal.append(codec::encode(&start));
         self.volumes.insert(follows);
-        Ok(Writer { follows, lots: Vec::new(), end: start, journal, bytes: 0 })
+        Ok(Writer {
+            follows,
+            lots: Vec::new(),
+            end: start,
+            journal,
+            bytes: 0,
+        })
     }
 
     /// Opens the last volume before a view, and removes what a crash has left between the two.
@@ -134,7 +143,13 @@ impl Files {
                 reader.follow(lot);
             }
             let bytes = records.iter().map(Bytes::len).sum();
-            break Writer { follows, lots, end: reader.position(), journal, bytes };
+            break Writer {
+                follows,
+                lots,
+                end: reader.position(),
+                journal,
+                bytes,
+            };
         };
         // A crash came before their head was synced, and the same blocks may come back in other
         // lots.
@@ -159,12 +174,16 @@ impl Files {
         }
         Ok(())
     }
-
 }
 
 impl Writer {
     /// `end` is where the log stands after the lot.
-    pub async fn append(&mut self, files: &mut Files, mut next: Final, end: Position) -> Result<(), Error> {
+    pub async fn append(
+        &mut self,
+        files: &mut Files,
+        mut next: Final,
+        end: Position,
+    ) -> Result<(), Error> {
         if self.bytes >= VOLUME_BYTES {
             // A volume is whole on the disk before the next exists, so a crash leaves no gap.
             self.sync().await?;

@@ -3,8 +3,8 @@
 
 use crate::filter::{self, Filter};
 use bulkhead_consensus::{
-    Block, Bulk, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Position, Status,
-    Timing, Trial, Verifier,
+    Block, Bulk, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Position,
+    Status, Timing, Trial, Verifier,
 };
 use bulkhead_host::{Host, Mesh, Tasks};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, codec};
@@ -279,8 +279,9 @@ async fn operate(
         seat: seat.clone(),
         agreed,
     };
-    let config = Config { start: Position::genesis(&roster),
- roster,
+    let config = Config {
+        start: Position::genesis(&roster),
+        roster,
         me,
         key: key(index),
         timing: Timing::default(),

@@ -61,9 +61,16 @@ impl Node {
         let genesis = self.genesis.clone();
         let tip = self.rejoin.applied_view();
         let history = self.log.history();
+        let snapshot = self.checkpoints.latest().cloned();
+        let piece = match question {
+            Question::SnapshotPiece { image, number } => self.checkpoints.piece(image, number),
+            _ => None,
+        };
         Some(async move {
             match question {
                 Question::Genesis => Answer::Genesis(genesis),
+                Question::Snapshot => Answer::Snapshot(snapshot),
+                Question::SnapshotPiece { .. } => Answer::SnapshotPiece(piece),
                 Question::Lots { after, .. } => {
                     let stored = history.after(after).await;
                     let lots = stored.iter().map(codec::encode).collect();

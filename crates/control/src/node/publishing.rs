@@ -69,7 +69,11 @@ impl Series {
     }
 
     pub fn trim(&self, ledger: &mut Ledger) {
-        if let Some(window) = self.published() {
+        if let Some(published) = self.published()
+            && let Some(deployment) = ledger.deployment(published.deployment)
+        {
+            // A ledger that is being replayed is behind the results, and must keep what its image needs.
+            let window = published.min(deployment.first_open());
             ledger.forget_before(Window {
                 round: window.round.saturating_sub(REMEMBERED_ROUNDS),
                 stage: 0,
@@ -132,6 +136,16 @@ fn windows_before(deployment: &Deployment, window: Window) -> u64 {
     earlier_rounds.saturating_add(window.stage.into())
 }
 
+/// The inverse of [`windows_before`].
+fn window_after(deployment: &Deployment, skipped: u64) -> Window {
+    let stages = u64::from(deployment.program.form.stages);
+    Window {
+        deployment: deployment.id,
+        round: skipped / stages,
+        stage: (skipped % stages) as u8,
+    }
+}
+
 impl Node {
     pub(super) fn open_series(&mut self) {
         for Deployment { id, .. } in self.ledger.deployments() {
@@ -147,6 +161,17 @@ impl Node {
         published.map_or(Window::first(deployment.id), |window| {
             deployment.after(window)
         })
+    }
+
+    /// The first unpublished window, unless we are far behind. Then the latest results come first,
+    /// since our workers wait for those.
+    pub(super) fn next_to_fetch(&self, deployment: &Deployment) -> Window {
+        let recent = windows_before(deployment, deployment.first_to_remember());
+        let series = self.series.get(&deployment.id);
+        match series.and_then(|it| it.result_store.shortcut_to(recent)) {
+            Some(skipped) => window_after(deployment, skipped),
+            None => self.unpublished(deployment),
+        }
     }
 
     /// The series in which this shard is soon to be published.
@@ -379,24 +404,21 @@ impl Node {
     pub(super) fn damaged_results(&self) -> Vec<Window> {
         let mut windows = Vec::new();
         for deployment in self.ledger.deployments() {
-            let stages = u64::from(deployment.program.form.stages);
             let series = self.series.get(&deployment.id).into_iter();
-            for skipped in series.flat_map(|series| series.result_store.wanted()) {
-                windows.push(Window {
-                    deployment: deployment.id,
-                    round: skipped / stages,
-                    stage: (skipped % stages) as u8,
-                });
-            }
+            let wanted = series.flat_map(|series| series.result_store.wanted());
+            windows.extend(wanted.map(|skipped| window_after(deployment, skipped)));
         }
         windows
     }
 
     pub(super) async fn keep_up_results(&mut self) -> Result<(), Error> {
         let now = self.context.host.now();
-        if now >= self.upkeep.next_scrub {
+        let is_scrub_due = now >= self.upkeep.next_scrub;
+        if is_scrub_due {
             self.upkeep.next_scrub = now + SCRUB_PERIOD;
-            for series in self.series.values_mut() {
+        }
+        for series in self.series.values_mut() {
+            if is_scrub_due || series.result_store.has_unchecked() {
                 series.result_store.scrub().await?;
             }
         }
@@ -468,20 +490,22 @@ impl Node {
     ) -> Result<(), Error> {
         let offered = windows.len();
         let mut adopted = None;
+        let mut next_repair = None;
         for published in windows.into_iter().take(WINDOWS_AT_ONCE_MAX) {
             let Head { window, shards, .. } = published.head.statement;
-            let is_next = self
-                .due(window.deployment)
-                .is_some_and(|(_, due)| due == window);
             let Some(deployment) = self.ledger.deployment(window.deployment) else {
                 continue;
             };
+            let is_next =
+                window == self.unpublished(deployment) && window < deployment.first_open();
             let Some(series) = self.series.get_mut(&window.deployment) else {
                 continue;
             };
             let skipped = windows_before(deployment, window);
             let is_repair = series.result_store.wanted().any(|it| it == skipped);
-            if !(is_next || is_repair)
+            let is_shortcut = window <= deployment.first_to_remember()
+                && series.result_store.shortcut_to(skipped) == Some(skipped);
+            if !(is_next || is_repair || is_shortcut)
                 || published.shards.len() != usize::from(deployment.program.shards)
                 || series.forgers.contains(&from)
             {
@@ -498,10 +522,20 @@ impl Node {
             }
             if is_repair {
                 series.result_store.repair(skipped, published).await?;
+                let mut wanted = series.result_store.wanted();
+                next_repair = wanted
+                    .find(|next| *next > skipped)
+                    .map(|next| window_after(deployment, next));
                 continue;
+            }
+            if is_shortcut {
+                series.result_store.skip_to(skipped).await?;
             }
             self.record(published).await?;
             adopted = Some(window.deployment);
+        }
+        if let Some(window) = next_repair {
+            self.endpoint.send(from, &Message::WantPublished(window));
         }
         let Some(deployment) = adopted.and_then(|id| self.ledger.deployment(id)) else {
             return Ok(());

@@ -35,6 +35,8 @@ impl Node {
         self.awaits_approvals()
             || self.awaits_head_votes()
             || self.awaits_seeds()
+            || self.checkpoints.is_fetching()
+            || !self.damaged_results().is_empty()
             || !self.workers.waiting.is_empty()
     }
 

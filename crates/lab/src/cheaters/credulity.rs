@@ -6,7 +6,7 @@ use crate::intercept::Meddler;
 use bulkhead_consensus::{Block, Credulous, Effect, Final, Judge, Trial};
 use bulkhead_control::WrapJudge;
 use bulkhead_primitives::{Digest, codec};
-use bulkhead_protocol::ledger::{Entry, price_bytes};
+use bulkhead_protocol::ledger::{Entry, Ledger, price_bytes};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -101,7 +101,9 @@ impl Judge for Wrapped {
         self.honest.follow(next);
     }
 
-fn skip_to(&mut self, ledger: bulkhead_protocol::ledger::Ledger) { self.honest.skip_to(ledger); }
+    fn skip_to(&mut self, ledger: Ledger) {
+        self.honest.skip_to(ledger);
+    }
 
     fn effect(&self, entry: &[u8]) -> Effect {
         let degree = self.degree();
