@@ -286,3 +286,63 @@ impl Published {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::{Certificate, Window};
+    use bulkhead_simulator::Simulation;
+
+    fn published(round: u64) -> Published {
+        let statement = Head {
+            window: Window {
+                round,
+                ..Window::first(0)
+            },
+            previous: Digest::ZERO,
+            auctions: 0,
+            shards: Digest::ZERO,
+        };
+        Published {
+            head: Certificate {
+                statement,
+                signatures: Vec::new(),
+            },
+            shards: Vec::new(),
+        }
+    }
+
+    async fn reopen(host: &Host) -> ResultStore {
+        ResultStore::open_all(host)
+            .await
+            .unwrap()
+            .remove(&0)
+            .unwrap()
+    }
+
+    #[test]
+    fn skipped_windows_are_wanted_across_power_cuts_until_all_are_here() {
+        Simulation::new(0).run(async |world| {
+            let machine = world.machine("a");
+            let mut store = ResultStore::empty(&machine.boot(), 0);
+            for round in 0..70 {
+                store.append(published(round)).await.unwrap();
+            }
+            assert_eq!(store.shortcut_to(191), None);
+            assert_eq!(store.shortcut_to(650), Some(640));
+            store.skip_to(640).await.unwrap();
+            store.append(published(640)).await.unwrap();
+            // The latest first, which a start would check anyway.
+            while let Some(round) = store.wanted().last() {
+                store.repair(round, published(round)).await.unwrap();
+                if (round + 1) % VOLUME_WINDOWS == 0 {
+                    store = reopen(&machine.boot()).await;
+                }
+            }
+            for round in 0..=640 {
+                assert_eq!(store.read(round, 1).await.unwrap(), [published(round)]);
+            }
+            assert_eq!(store.unchecked, 10 - VOLUMES_CHECKED_AT_START);
+        });
+    }
+}

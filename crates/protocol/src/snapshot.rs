@@ -46,6 +46,13 @@ pub struct SnapshotId {
     pub bytes: u64,
 }
 
+impl crate::genesis::Genesis {
+    /// The image that the cluster starts from. One that is founded afresh has none.
+    pub fn start(&self) -> Option<SnapshotId> {
+        None
+    }
+}
+
 impl SnapshotId {
     fn pieces(&self) -> u64 {
         self.bytes.div_ceil(PIECE_BYTES as u64)

@@ -26,6 +26,7 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Message>("message");
     vectors.encodings::<Block>("pending block");
     vectors.encodings::<Final>("final blocks");
+    vectors.encodings::<crate::Position>("start of a volume");
     vectors.encodings::<Change>("record in the store of votes");
 
     let keys = Committee::Seven

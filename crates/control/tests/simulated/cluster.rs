@@ -1,6 +1,9 @@
 //! Seven control nodes in the simulator, each with stand-ins for its workers.
 
-use crate::stand_in::{self, Told};
+use crate::{
+    losses::{self, IsLost},
+    stand_in::{self, Told},
+};
 use bulkhead_control::{Config, Error};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Limits, LinkKind};
@@ -49,6 +52,8 @@ pub struct Cluster {
     pub own_policies: Mutex<BTreeMap<u8, Policy>>,
     /// How many workers each operator's file names, from its next boot on.
     pub configured_workers: Mutex<u8>,
+    /// Which of the log's messages are lost, from each node's next boot on.
+    pub losses: Option<IsLost>,
     statuses: Mutex<BTreeMap<u8, watch::Receiver<Status>>>,
     told: Mutex<BTreeMap<String, Arc<Mutex<Told>>>>,
     pub failures: Arc<Mutex<Vec<Error>>>,
@@ -94,6 +99,7 @@ impl Cluster {
             policy,
             own_policies: Mutex::default(),
             configured_workers: Mutex::new(1),
+            losses: None,
             statuses,
             told,
             failures,
@@ -177,6 +183,10 @@ impl Cluster {
             watch::channel(Status::default()),
             self.failures.clone(),
         );
+        let host = match &self.losses {
+            Some(is_lost) => losses::inflict(&host, is_lost),
+            None => host,
+        };
         self.statuses.lock().insert(operator, status);
         let node = bulkhead_control::run_watched(
             host.clone(),

@@ -95,6 +95,8 @@ impl Scenario {
                 cold: random.random_bool(0.3),
                 worker_lost_ms: pick(&[3_000, 10_000], random),
                 epoch_s: pick(&[4, 10, 86_400], random),
+                // It follows from the seed without a draw, for the same reason.
+                checkpoint_rounds: [1, 1, 2, 32][(seed % 4) as usize].try_into()?,
                 ..Policy::default()
             },
             cheats: draw_cheats(committee, seed, random),
