@@ -1,4 +1,4 @@
-//! Fetching the blocks that a log has [skipped](crate::Log::skip_to): rule C5.
+//! Fetching the blocks that a log has [skipped](crate::Log::skip_to): rule E5.
 //!
 //! Nothing that the node does needs them. But auditors do, and if no new disk ever fetched them,
 //! the log's past would be lost with the last old one. This has a task of its own, so that no vote

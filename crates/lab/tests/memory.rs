@@ -40,7 +40,7 @@ async fn cached_bytes(host: Host) -> i64 {
         let (records, mut volume) = (host.open_journal(name).await.unwrap().1, Vec::new());
         let keep = |record: &Bytes| volume.push(codec::decode::<Final>(record).unwrap());
         last_volume_bytes =
-            allocation_counter::measure(|| records.iter().for_each(keep)).bytes_current;
+            allocation_counter::measure(|| records[1..].iter().for_each(keep)).bytes_current;
         entries += volume.iter().flat_map(Final::entries).count() as i64;
     }
     last_volume_bytes + entries * REMEMBERED_ENTRY_BYTES

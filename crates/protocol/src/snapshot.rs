@@ -1,5 +1,5 @@
 //! Checkpoints, and the snapshots from which anybody starts without reading the log before them:
-//! rules C1 to C5.
+//! rules E1 to E5.
 //!
 //! A [`Checkpoint`] is an entry of the log. The ledger after its block has one [`Image`], which five
 //! operators certify in a [`Summary`]. An image travels in [`Piece`]s. Each proves itself, so any

@@ -1,4 +1,4 @@
-//! Calling for checkpoints, certifying their snapshots, and skipping to one: rules C1 to C4.
+//! Calling for checkpoints, certifying their snapshots, and skipping to one: rules E1 to E4.
 //!
 //! An image follows from the log alone, so signing its summary needs no memory: a node that has
 //! lost everything signs the same again.

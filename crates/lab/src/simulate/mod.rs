@@ -258,7 +258,13 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
 async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
     let host = cluster.world.host();
     let contact = &cluster.contacts.operators[witness.index()];
-    let ledger = bulkhead_audit::fetch_ledger(&cluster.admin).await?;
+    let from_snapshot = bulkhead_audit::fetch_ledger(&cluster.admin).await?;
+    let whole_log = bulkhead_audit::PublicRecord::fetch_log(&cluster.admin, 0).await?;
+    let ledger = whole_log.ledger()?;
+    anyhow::ensure!(
+        from_snapshot.height() != ledger.height() || from_snapshot.image() == ledger.image(),
+        "a snapshot leads to another ledger than the whole log"
+    );
     for exchange in &cluster.scenario.exchanges {
         let records = inspection::records(&host, contact, exchange, &ledger).await?;
         let facts = &cluster.history.facts();
