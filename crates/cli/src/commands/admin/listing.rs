@@ -44,6 +44,10 @@ impl AdminSession {
 /// be filled.
 fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
     for listings in auctions.chunk_by(|one, next| one.round == next.round) {
+        // It is over, and a snapshot no longer says what it listed.
+        if listings[0].round < deployment.first_remembered().round {
+            continue;
+        }
         let mut next = deployment.auctions(listings[0].round).len() as u32;
         for Listing { round, auction, .. } in listings {
             ensure!(
