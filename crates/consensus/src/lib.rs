@@ -167,7 +167,6 @@ pub struct Log {
     commands: mpsc::UnboundedSender<Command>,
     finals: mpsc::Receiver<Final>,
     status: watch::Receiver<Status>,
-    archived: watch::Receiver<View>,
     task: Task<Result<Infallible, Error>>,
 }
 
@@ -188,7 +187,6 @@ impl Log {
             commands,
             finals,
             status,
-            archived: node.watch_archived(),
             task: host.spawn(node.run(links.1, orders)),
         })
     }
@@ -255,23 +253,19 @@ impl Log {
 
     /// Reads the log's past, for whoever wants the public record.
     pub fn history(&self) -> History {
-        History {
-            commands: self.commands.clone(),
-            archived: self.archived.clone(),
-        }
+        History(self.commands.clone())
     }
 }
 
 #[derive(Clone)]
-pub struct History {
-    commands: mpsc::UnboundedSender<Command>,
-    archived: watch::Receiver<View>,
-}
+pub struct History(mpsc::UnboundedSender<Command>);
 
 impl History {
-    /// Waits until the block of this view is on the disk. It never ends if the log dies first.
-    pub async fn synced(&mut self, view: View) {
-        if self.archived.wait_for(|it| *it >= view).await.is_err() {
+    /// Waits until all that has been delivered is on the disk. It never ends if the log dies first.
+    pub async fn synced(&self) {
+        let (done, synced) = oneshot::channel();
+        self.0.send(Command::Sync(done)).ok();
+        if synced.await.is_err() {
             std::future::pending().await
         }
     }
@@ -299,6 +293,6 @@ impl History {
             wanted,
             took: oneshot::channel().0,
         };
-        self.commands.send(Command::Read(query)).ok();
+        self.0.send(Command::Read(query)).ok();
     }
 }

@@ -39,6 +39,8 @@ pub(crate) enum Job {
     /// The next lot of the log or of a gap, and where the log stands after it.
     Append(Final, Position),
     SkipTo(Position),
+    /// Is told once all before it is on the disk.
+    Sync(oneshot::Sender<()>),
     Read(Query),
 }
 
@@ -151,10 +153,12 @@ impl Archive {
                     return Ok(());
                 },
             }
+            let mut waiting = Vec::new();
             for job in batch.drain(..) {
                 match job {
                     Job::Append(next, end) => self.append(next, end).await?,
                     Job::SkipTo(start) => self.skip_to(start).await?,
+                    Job::Sync(done) => waiting.push(done),
                     Job::Read(query) => _ = reads.send(self.prepare(query)),
                 }
             }
@@ -162,6 +166,9 @@ impl Archive {
             if *durable.borrow() < tip {
                 self.last.sync().await?;
                 durable.send_replace(tip);
+            }
+            for done in waiting {
+                done.send(()).ok();
             }
         }
     }
