@@ -370,8 +370,9 @@ impl Intake {
     /// Says that many sheets from bidders still wait to be checked. Whatever the peers' books have
     /// and we lack is most likely among those, so it gets another tick to turn up. Fetching it from
     /// six peers as well would keep us behind for as long as the rush lasts. From the close on this
-    /// changes nothing.
+    /// changes nothing. We also wait longer before we first ask for a sheet's sightings.
     pub fn note_backlog(&mut self) {
+        self.sightings.has_backlog = true;
         for copy in self.copies.books.values_mut() {
             copy.overdue = 0;
             copy.due = 0;

@@ -12,7 +12,11 @@ use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey
 use commonware_parallel::Sequential;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 use zeroize::Zeroizing;
 
 const NAMESPACE: &[u8] = b"bulkhead";
@@ -21,6 +25,10 @@ const SMALLEST_WIDE_BATCH: usize = 6;
 /// A batch that fails is checked again in runs of so many, and only a run that fails is checked singly.
 /// Halving would find one forgery as fast, but many would then cost several times all the single checks.
 const SEARCH_RUN: usize = 32;
+/// With so many signatures and keys together, the library takes Pippenger's bucket method.
+const BUCKET_TERMS_MIN: usize = 384;
+/// With fewer it takes Straus's, whose tables for more signatures than this outgrow the cache.
+const CACHED_RUN_MAX: usize = 40;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("not an Ed25519 public key, or one of small order, for which anybody can sign")]
@@ -206,11 +214,20 @@ pub fn verify_together(claims: &[SignatureToCheck], random: &mut impl CryptoRng)
 
 /// `false` also if they are too few for a batch.
 fn batch_shows_all_hold(claims: &[SignatureToCheck], random: &mut impl CryptoRng) -> bool {
-    if has_wide_multiplier() {
-        claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random)
-    } else {
-        claims.len() > 1 && narrow_batch_holds(claims, random)
+    if !has_wide_multiplier() {
+        return claims.len() > 1 && narrow_batch_holds(claims, random);
     }
+    if claims.len() < SMALLEST_WIDE_BATCH {
+        return false;
+    }
+    let keys: BTreeSet<_> = claims.iter().map(|(key, ..)| Arc::as_ptr(&key.0)).collect();
+    if claims.len() + keys.len() >= BUCKET_TERMS_MIN {
+        return wide_batch_holds(claims, random);
+    }
+    let run_length = claims.len().div_ceil(claims.len().div_ceil(CACHED_RUN_MAX));
+    claims
+        .chunks(run_length)
+        .all(|run| wide_batch_holds(run, random))
 }
 
 /// Without one, the library that we use for all else checks a batch at half the speed of the older
@@ -384,6 +401,7 @@ mod tests {
             (20, usize::MAX),
             (100, 40),
             (97, 96),
+            (400, 399),
         ] {
             let claim = |index| {
                 let digest = Digest::of("message", &index);
