@@ -15,8 +15,6 @@ use bulkhead_protocol::sheet::SheetId;
 use hashbrown::HashTable;
 use std::hash::BuildHasher;
 
-const LATEST_SLOTS: usize = 4096;
-
 pub(crate) struct Store {
     /// How many of the deployment's shards clear auctions.
     pub shards: u16,
@@ -27,8 +25,6 @@ pub(crate) struct Store {
     /// Each sheet's index and its [short hash](Self::short_hash), so that the table can grow without
     /// reading any id.
     indexes: HashTable<(u32, u32)>,
-    /// Some of the latest of those, by their hash. Most that peers name are here, on a few pages of memory.
-    latest: Vec<(u32, u32)>,
     hasher: KeyedHash,
     by_party: KeyedMap<Party, Vec<u32>>,
 }
@@ -58,7 +54,6 @@ impl Store {
             cards: Vec::new(),
             evidence_log: EvidenceLog::default(),
             indexes: HashTable::new(),
-            latest: Vec::new(),
             hasher: KeyedHash::default(),
             by_party: KeyedMap::default(),
         }
@@ -87,12 +82,8 @@ impl Store {
     pub fn index(&self, id: &SheetId) -> Option<u32> {
         work::charge(Work::Lookup, 1);
         let hash = self.short_hash(id);
-        let is_it = |&(index, its_hash): &(u32, u32)| its_hash == hash && self.id(index) == *id;
-        let latest = self
-            .latest
-            .get(hash as usize % LATEST_SLOTS)
-            .filter(|it| is_it(it));
-        let (index, _) = latest.or_else(|| self.indexes.find(widen(hash), is_it))?;
+        let is_it = |&(index, its_hash): &_| its_hash == hash && self.id(index) == *id;
+        let (index, _) = self.indexes.find(widen(hash), is_it)?;
         Some(*index)
     }
 
@@ -146,10 +137,6 @@ impl Store {
         let hash = self.short_hash(&sheet.id());
         self.indexes
             .insert_unique(widen(hash), (index, hash), |(_, hash)| widen(*hash));
-        if index as usize >= LATEST_SLOTS {
-            self.latest.resize(LATEST_SLOTS, (index, hash));
-            self.latest[hash as usize % LATEST_SLOTS] = (index, hash);
-        }
         self.by_party.entry(sheet.party()).or_default().push(index);
         self.cards.push(IndexCard {
             id: sheet.id(),
