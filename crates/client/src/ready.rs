@@ -66,7 +66,7 @@ impl Client {
         } else {
             DELAY_MAX.min(calendar.schedule.period / 3)
         };
-        self.0.host.rng().random_range(longest * 2 / 3..=longest)
+        self.0.host.rng().random_range(longest / 3..=longest)
     }
 
     /// The next round takes bids already, so the bidder is ready for it before this one closes.

@@ -285,6 +285,7 @@ impl GrantPage {
 }
 
 /// What one incarnation of a worker has granted in one shard.
+#[derive(Clone)]
 pub struct Grants {
     scope: Scope,
     operator: OperatorId,
@@ -570,13 +571,25 @@ impl Reserving {
         if self.asked.range(number..).next().is_some() {
             return None;
         }
+        Some(self.ask(number))
+    }
+
+    /// What to ask for before any answer, if this process has had a range with this floor. Most often
+    /// nothing has changed since. If something has, the answers show that as they would under
+    /// [`Self::ask_anew`].
+    pub fn ask_above(&mut self, floor: u64) -> Reservation {
+        self.taken = self.taken.max(floor >> RANGE_BITS);
+        self.ask(self.taken.saturating_add(1))
+    }
+
+    fn ask(&mut self, number: u64) -> Reservation {
         let wanted = self.sign(number);
         let asked = Asked {
             draw: wanted.draw,
             grants: BTreeMap::new(),
         };
         self.asked.insert(number, asked);
-        Some(wanted)
+        wanted
     }
 
     /// Whether some honest worker has answered. Until then there is nobody to appeal to.

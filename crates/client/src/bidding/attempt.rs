@@ -51,6 +51,7 @@ impl Attempt {
     pub fn begin(
         window: Window,
         expense: Option<(Expense, Margin)>,
+        means: Means,
         ranges: &mut Ranges,
         context: &mut Context,
     ) -> Self {
@@ -62,12 +63,16 @@ impl Attempt {
         if let Some(rival) = ranges.highest_rival(me) {
             reserving.outbid(rival);
         }
+        // A draw depends on what others have drawn, so for one we first ask how things stand.
+        let may_guess = means == Means::Any && expense.is_none();
+        let last = ranges.highest_floor().filter(|_| may_guess);
+        let wanted = last.map(|floor| reserving.ask_above(floor));
         Self {
             window,
             reserving,
             expense,
             drawn_by_others: Rows::default(),
-            question: question(window, None, context),
+            question: question(window, wanted, context),
             appeal_due: Instant::NEVER,
             appeal: None,
             won: None,

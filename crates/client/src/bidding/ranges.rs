@@ -24,6 +24,8 @@ pub(super) struct Ranges {
     mark: Mark,
     /// The floor of the last range that we have reserved for each round.
     floors: BTreeMap<u64, u64>,
+    /// The highest of those, even if its round is forgotten.
+    highest_floor: Option<u64>,
     /// The windows for which we have reserved, and have not given that up.
     windows: BTreeSet<Window>,
     drawn: BTreeMap<Window, Drawn>,
@@ -67,6 +69,10 @@ impl Ranges {
         self.floor(0)
     }
 
+    pub fn highest_floor(&self) -> Option<u64> {
+        self.highest_floor
+    }
+
     pub fn reserved(&self) -> &BTreeSet<Window> {
         &self.windows
     }
@@ -82,6 +88,7 @@ impl Ranges {
         }
         let last = self.floors.entry(window.round).or_default();
         *last = floor.max(*last);
+        self.highest_floor = self.highest_floor.max(Some(floor));
         self.windows.insert(window);
     }
 

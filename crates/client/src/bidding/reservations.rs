@@ -169,7 +169,7 @@ impl Place {
             return None;
         }
         loop {
-            let begin = || Attempt::begin(self.window, self.expense, ranges, context);
+            let begin = || Attempt::begin(self.window, self.expense, means, ranges, context);
             let attempt = self.attempt.get_or_insert_with(begin);
             if let Ending::Granted { floor, draw } = attempt.advance(means, ranges, context)? {
                 ranges.note_reserved(self.window, floor, draw);
