@@ -13,7 +13,7 @@
 //! send only the table of contents. It comes from the others, or in pages: see [`Delivery`].
 
 use crate::{
-    Error, Opened,
+    Client, Error, Opened,
     download::{Download, HEDGE},
     opener::Opener,
     quorum_rpc::{Inquiry, UnreadRoom},
@@ -28,6 +28,7 @@ use bulkhead_protocol::{
     timing,
 };
 use futures::{FutureExt, future::select_all};
+use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
@@ -88,7 +89,11 @@ async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Ve
         also: also.clone(),
     };
     let watch = client.0.rpc.ask_all(&request, is_answer);
-    let watch = watch.pausing(WATCH_PAUSES).due_after(window);
+    let mut watch = watch.pausing(WATCH_PAUSES).due_after(window);
+    if let Some(moment) = shortly_before_rush(&client, window) {
+        // A worker that was behind may have dropped the question, but has no use for it before then.
+        watch = watch.quiet_until(moment);
+    }
     let mut unsettled = Vec::new();
     for index in 0..shards {
         unsettled.push(ShardState::new(window.shard(index)));
@@ -111,6 +116,24 @@ async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Ve
         results: Vec::new(),
     };
     gathering.run().await
+}
+
+/// A random moment at which the close is near, and the rush has not begun. `None` unless the close is still far.
+fn shortly_before_rush(client: &Client, window: Window) -> Option<Instant> {
+    let host = &client.0.host;
+    let now = host.wall_clock();
+    if !client
+        .0
+        .subscription
+        .stays_open_until(window, now + timing::NEAR_CLOSE)
+    {
+        return None;
+    }
+    let close = client.known_calendar()?.close_of(window, client.program());
+    let lead = host
+        .rng()
+        .random_range(timing::LEAST_TIME_MAX..timing::NEAR_CLOSE);
+    Some(host.now() + close.since(now + lead))
 }
 
 struct Gathering {

@@ -5,7 +5,7 @@
 //! operator can crowd out another.
 
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
-use bulkhead_primitives::{Committee, OperatorId, Window, codec};
+use bulkhead_primitives::{Committee, Instant, OperatorId, Window, codec};
 use bulkhead_protocol::timing;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -316,6 +316,7 @@ impl<Reply> QuorumRpc<Reply> {
             answered,
             pauses: pause..=self.resend_max() / 2,
             pause,
+            quiet_until: Instant::LONG_AGO,
             reminder,
         }
     }
@@ -349,6 +350,7 @@ pub(crate) struct Inquiry<Reply> {
     answered: Arc<Notify>,
     pauses: RangeInclusive<Duration>,
     pause: Duration,
+    quiet_until: Instant,
     reminder: Sleep,
 }
 
@@ -358,7 +360,7 @@ impl<Reply> Inquiry<Reply> {
     pub async fn next(&mut self) -> (OperatorId, Arc<Reply>) {
         loop {
             let (answer, has_reconnected) = self.take_news();
-            if has_reconnected {
+            if has_reconnected && self.rpc.host.now() >= self.quiet_until {
                 // An operator that has just come back may not be able to answer yet.
                 self.hurry();
             }
@@ -392,6 +394,15 @@ impl<Reply> Inquiry<Reply> {
         self
     }
 
+    /// Until then the question is put only once on each link. It is repeated at that moment, and then at the
+    /// longest interval.
+    pub fn quiet_until(mut self, moment: Instant) -> Self {
+        self.quiet_until = moment;
+        self.pause = *self.pauses.end();
+        self.reminder = self.rpc.host.sleep_until(moment);
+        self
+    }
+
     /// Makes room for an answer that comes in so many frames.
     pub fn keeping_unread(self, room: UnreadRoom<Reply>) -> Self {
         if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
@@ -402,6 +413,7 @@ impl<Reply> Inquiry<Reply> {
 
     /// Goes back to the shortest interval.
     pub fn hurry(&mut self) {
+        self.quiet_until = Instant::LONG_AGO;
         if self.pause > *self.pauses.start() {
             self.remind_in(Duration::ZERO);
         }
