@@ -16,4 +16,4 @@ The repeat waits for the first one's terms, and signs the first one's postings. 
 
 **Tests.** Two in the client's `names` fail under the planted bug `repeat-signs-its-terms-again`. On real processes the case above now ends with six saved postings.
 
-**Open.** After a crash between terms and posting, a repeat still signs the terms once more. Nothing saved is lost, and a refusal is told. `nor_does_a_repeat_after_a_crash_between_terms_and_posting_sign_more` shows it, and is expected to fail. The third option would mend it.
+**Open.** After a crash between terms and posting, a repeat still signs the terms once more. Nothing saved is lost, and a refusal is told. `nor_does_a_repeat_after_a_crash_between_terms_and_posting_sign_more` shows it, and is expected to fail. The third option would mend it. It has been [mended since](831-bidding-as-one-state-machine.md#a-repeat-after-a-crash-between-terms-and-posting), by the second option with a fixed salt.

@@ -30,6 +30,8 @@ mod register;
 mod resends;
 mod reservations;
 mod rivals;
+#[cfg(test)]
+mod search;
 mod signing;
 mod spending;
 mod submission;
