@@ -39,6 +39,8 @@ struct State<Reply> {
     /// Those that have been sent something again on their present links, since that was last asked.
     reminded: BTreeSet<OperatorId>,
     round_trips: timing::RoundTrips,
+    /// It follows from those, and every step of bidding asks for it.
+    to_quorum: Duration,
     /// The longest pause before a sheet is sent again. A question is small, and waits half as long.
     resend_max: Duration,
     random: Rng,
@@ -96,6 +98,7 @@ impl<Reply> QuorumRpc<Reply> {
             awaits_receipts: false,
             reminded: BTreeSet::new(),
             round_trips: Default::default(),
+            to_quorum: Duration::ZERO,
             resend_max: timing::RESEND_MAX,
             random: host.rng(),
         };
@@ -149,15 +152,18 @@ impl<Reply> QuorumRpc<Reply> {
     }
 
     pub fn note_round_trip(&self, operator: OperatorId, round_trip: Duration) {
-        self.state.lock().round_trips.add(operator, round_trip);
+        self.change_round_trips(|trips| trips.add(operator, round_trip));
     }
 
     /// As [`Self::note_round_trip`], for an exchange on a new link.
     pub fn note_handshake(&self, operator: OperatorId, round_trip: Duration) {
-        self.state
-            .lock()
-            .round_trips
-            .add_fresh(operator, round_trip);
+        self.change_round_trips(|trips| trips.add_fresh(operator, round_trip));
+    }
+
+    fn change_round_trips(&self, change: impl FnOnce(&mut timing::RoundTrips)) {
+        let mut state = self.state.lock();
+        change(&mut state.round_trips);
+        state.to_quorum = state.round_trips.to_nearest(self.committee.quorum());
     }
 
     pub fn round_trip_to(&self, operator: OperatorId) -> Duration {
@@ -174,10 +180,7 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// How long it takes to hear from a quorum.
     pub fn round_trip(&self) -> Duration {
-        self.state
-            .lock()
-            .round_trips
-            .to_nearest(self.committee.quorum())
+        self.state.lock().to_quorum
     }
 
     /// Lengthens a pause, so that no question is repeated before its answer can be back.

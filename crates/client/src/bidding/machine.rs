@@ -75,6 +75,7 @@ pub(crate) struct Bidding {
     reported: BTreeSet<SheetId>,
     /// The first window that is not known to be agreed.
     open: Option<Window>,
+    calendar: Option<Calendar>,
     moved_closes: BTreeMap<Window, Time>,
     /// Earlier rounds are forgotten, unless they have been recalled since.
     first_kept_round: u64,
@@ -192,6 +193,7 @@ impl Bidding {
 
     fn take_calendar(&mut self, calendar: &Calendar, context: &mut Context) {
         let me = context.me.clone();
+        self.calendar = Some(calendar.clone());
         self.fates
             .resends
             .set_pause_max(timing::resend_max(calendar.schedule.least_time()));
@@ -215,7 +217,9 @@ impl Bidding {
 
     /// Follows the sheets that have just been signed or taken back, and lets go those whose turn it is.
     fn release(&mut self, context: &mut Context) {
-        let late = self.outgoing.advance(self.open, context);
+        let late = self
+            .outgoing
+            .advance(self.open, self.calendar.as_ref(), context);
         for sheet in self.outgoing.take_new() {
             // Its wait for a receipt has begun, though it is not even durable.
             if self.fates.track(&sheet) && !self.outgoing.is_on_its_way(&sheet) {

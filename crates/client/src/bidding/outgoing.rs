@@ -14,12 +14,15 @@ use super::{
 };
 use crate::sheet::SheetWithValues;
 use bulkhead_primitives::{Instant, OperatorId, Window};
-use bulkhead_protocol::{sheet::SheetId, timing};
+use bulkhead_protocol::{bidder::Calendar, sheet::SheetId, timing};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
 };
+
+/// How many sheets each operator last allowed, and when.
+type Allowances = BTreeMap<OperatorId, (u32, Instant)>;
 
 #[derive(Default, Clone)]
 pub(super) struct Outgoing {
@@ -28,8 +31,7 @@ pub(super) struct Outgoing {
     queues: BTreeMap<Window, Queue>,
     /// For the few sheets whose rivals are not to be asked for.
     rivalries: BTreeMap<SheetId, Rivalry>,
-    /// How many sheets each operator last allowed, and when.
-    allowances: BTreeMap<OperatorId, (u32, Instant)>,
+    allowances: Allowances,
     /// When to see whether the limit has risen, if any sheet is held.
     next_look: Option<Instant>,
 }
@@ -41,6 +43,8 @@ struct Queue {
     held: VecDeque<Arc<SheetWithValues>>,
     /// So many of the first that are held are in the journal.
     journaled: usize,
+    /// When we found that the window's close had passed, unless it has moved since.
+    closed_at: Option<Instant>,
 }
 
 impl Outgoing {
@@ -78,36 +82,33 @@ impl Outgoing {
         }
     }
 
-    /// How many sheets of one window may be on their way.
-    fn limit(&self, context: &Context) -> usize {
-        let mut limits = Vec::new();
-        for (sheets, said) in self.allowances.values() {
-            let doublings = context.now.since(*said).as_secs().min(31) as u32;
-            limits.push((*sheets).max(1).saturating_mul(1 << doublings) as usize);
-        }
-        limits.sort_unstable();
-        // The t lowest could be those of cheaters, who would then make our bids late.
-        let honest = limits.get(context.me.roster.committee().one_honest() - 1);
-        honest.copied().unwrap_or(usize::MAX)
-    }
-
     /// Syncs the sheets whose turn it is, and gives those that are late. `open` is the first window that is
     /// not agreed.
     pub fn advance(
         &mut self,
         open: Option<Window>,
+        calendar: Option<&Calendar>,
         context: &mut Context,
     ) -> Vec<Arc<SheetWithValues>> {
-        let limit = self.limit(context);
         let mut released = Vec::new();
         let mut late = Vec::new();
         for (window, queue) in &mut self.queues {
-            let room = limit.saturating_sub(queue.on_their_way.len());
-            let turns = room.min(queue.held.len());
-            if Some(*window) < open {
+            let is_agreed = Some(*window) < open;
+            let close = |calendar: &Calendar| calendar.close_of(*window, &context.me.program);
+            let has_closed =
+                is_agreed || calendar.is_some_and(|it| close(it) <= context.wall_clock);
+            queue.closed_at = has_closed.then(|| queue.closed_at.unwrap_or(context.now));
+            // After the close, silence does not show that the operators have time.
+            let mut turns = queue.turns(limit(
+                &self.allowances,
+                queue.closed_at.unwrap_or(context.now),
+                context,
+            ));
+            if is_agreed {
                 // Only the operators can tell what became of those in the journal.
                 let kept = turns.max(queue.journaled);
                 late.extend(queue.held.drain(kept..));
+                turns = queue.turns(limit(&self.allowances, context.now, context));
             }
             queue.journal_first(turns, &self.rivalries, context);
             queue.journaled -= turns;
@@ -144,7 +145,26 @@ impl Outgoing {
     }
 }
 
+/// How many sheets of one window may be on their way at this moment.
+fn limit(allowances: &Allowances, moment: Instant, context: &Context) -> usize {
+    let mut limits = Vec::new();
+    for (sheets, said) in allowances.values() {
+        let doublings = moment.since(*said).as_secs().min(31) as u32;
+        limits.push((*sheets).max(1).saturating_mul(1 << doublings) as usize);
+    }
+    limits.sort_unstable();
+    // The t lowest could be those of cheaters, who would then make our bids late.
+    let honest = limits.get(context.me.roster.committee().one_honest() - 1);
+    honest.copied().unwrap_or(usize::MAX)
+}
+
 impl Queue {
+    /// How many of the held sheets may go under this limit.
+    fn turns(&self, limit: usize) -> usize {
+        let room = limit.saturating_sub(self.on_their_way.len());
+        room.min(self.held.len())
+    }
+
     fn journal_first(
         &mut self,
         count: usize,
