@@ -5,7 +5,7 @@ mod sliced;
 
 pub use sliced::SlicedMarket;
 
-use crate::{Listing, Row, Workload};
+use crate::{Listing, Row, Workload, load_board};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Party};
 use rand::{
@@ -16,7 +16,7 @@ use rand::{
 };
 use std::{collections::BTreeMap, f64::consts::TAU};
 
-const WINDOW_MS: u64 = 600_000;
+pub(crate) const WINDOW_MS: u64 = 600_000;
 const SLOTS: usize = 256;
 
 /// The default is one normal round: 2,000 auctions and 400,000 bids.
@@ -52,7 +52,7 @@ impl Default for Tidewater {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` does not take the bids of lane, capacity, market or tender")]
+#[error("`{0}` does not take the bids of lane, capacity, market, tender or freight")]
 pub struct UnknownRule(String);
 
 /// What a bid is, by its input's fields.
@@ -78,9 +78,13 @@ impl Kind {
 }
 
 impl Tidewater {
-    /// `interface` is that of one of the four rules. The same seed gives the same workload.
+    /// `interface` is that of one of the four rules, or of `freight`. The same seed gives the same
+    /// workload.
     pub fn generate(&self, interface: &Interface) -> Result<Workload, UnknownRule> {
         let unknown = || UnknownRule(interface.name.clone());
+        if interface.name == "freight" {
+            return load_board::market(self, interface).ok_or_else(unknown);
+        }
         let kinds = Kind::of_inputs(interface).ok_or_else(unknown)?;
         if kinds.len() != interface.inputs.len() {
             return Err(unknown());
@@ -129,14 +133,14 @@ impl Tidewater {
 }
 
 /// A family of parties, a few of them far busier than the rest.
-struct Family {
+pub(crate) struct Family {
     /// The busiest first, each with the moments at which it may send.
-    members: Vec<(Party, Vec<u64>)>,
+    pub members: Vec<(Party, Vec<u64>)>,
     busyness: WeightedIndex<f64>,
 }
 
 impl Family {
-    fn new(rng: &mut StdRng, role: u8, size: u32, sheets: u32) -> Self {
+    pub fn new(rng: &mut StdRng, role: u8, size: u32, sheets: u32) -> Self {
         // Half of all sheets are sent in the last 30 seconds.
         let mut rush = || {
             let start = if rng.random_bool(0.5) {
@@ -160,7 +164,7 @@ impl Family {
         }
     }
 
-    fn draw(&self, rng: &mut StdRng) -> usize {
+    pub fn draw(&self, rng: &mut StdRng) -> usize {
         self.busyness.sample(rng)
     }
 }

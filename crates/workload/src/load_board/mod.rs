@@ -1,5 +1,9 @@
 //! Loads between real cities, and offers for them, for `examples/freight.bh`. The companies are made
-//! up. It is for showing the page, and no benchmark uses it.
+//! up. A small board is for showing the page, and a whole market for benchmarks.
+
+mod market;
+
+pub(crate) use market::market;
 
 use crate::{Listing, Row, Workload};
 use bulkhead_language::{date, interface::Interface};
@@ -59,7 +63,7 @@ const DETOUR: f64 = 1.18;
 pub struct LoadBoard<'a> {
     interface: &'a Interface,
     /// Posts nothing that is made up, so that its list holds only its own loads.
-    user: Party,
+    user: Option<Party>,
     today: u64,
     /// The chance that one carrier makes an offer for one load.
     eagerness: f64,
@@ -81,7 +85,7 @@ impl<'a> LoadBoard<'a> {
     ) -> Option<Self> {
         let mut board = Self {
             interface,
-            user,
+            user: Some(user),
             today,
             eagerness: (f64::from(bids) / f64::from(Self::MEMBERS)).min(1.0),
             rng: StdRng::seed_from_u64(seed),
@@ -112,23 +116,10 @@ impl<'a> LoadBoard<'a> {
             rows: Vec::new(),
         };
         let mut shippers = self.members("shipper")?;
-        shippers.retain(|shipper| *shipper != self.user);
+        shippers.retain(|shipper| Some(*shipper) != self.user);
         for auction in 0..loads {
             let shipper = *shippers.choose(&mut self.rng)?;
-            let [origin, destination] = CITIES.sample_array(&mut self.rng)?;
-            let miles = road_miles(origin, destination);
-            let load = json!({
-                "shipper": interface.party_name(shipper),
-                "origin": origin.0,
-                "destination": destination.0,
-                "distance": miles,
-                "pickup": date::show(self.today + self.rng.random_range(1..=7)),
-                "equipment": EQUIPMENT.choose(&mut self.rng)?,
-                "weight": 500 * self.rng.random_range(16..=88),
-            });
-            let parameters = interface
-                .from_json(&interface.parameter_shape(), &load)
-                .ok()?;
+            let parameters = self.draw_load(shipper)?;
             workload.rows.push(self.terms(auction, &parameters)?);
             workload.rows.extend(self.offers(auction, &parameters)?);
             workload.auctions.push(Listing {
@@ -138,6 +129,25 @@ impl<'a> LoadBoard<'a> {
             });
         }
         Some(workload)
+    }
+
+    /// The parameters of a new load.
+    fn draw_load(&mut self, shipper: Party) -> Option<Vec<u64>> {
+        let interface = self.interface;
+        let [origin, destination] = CITIES.sample_array(&mut self.rng)?;
+        let miles = road_miles(origin, destination);
+        let load = json!({
+            "shipper": interface.party_name(shipper),
+            "origin": origin.0,
+            "destination": destination.0,
+            "distance": miles,
+            "pickup": date::show(self.today + self.rng.random_range(1..=7)),
+            "equipment": EQUIPMENT.choose(&mut self.rng)?,
+            "weight": 500 * self.rng.random_range(16..=88),
+        });
+        interface
+            .from_json(&interface.parameter_shape(), &load)
+            .ok()
     }
 
     /// Its shipper's terms for any load.
