@@ -1,7 +1,7 @@
 //! The kinds of gate, and how those that need no message are computed.
 
 use crate::{
-    Route,
+    Route, Wire,
     kernels::{self, fill, words},
     route::Method,
     wire::{Moment, Node},
@@ -32,6 +32,21 @@ impl WideCall {
         output + 2 == operands
             && operands <= Template::FAN_IN_MAX
             && self.template == Template::symmetric(operands)
+    }
+
+    /// The products of operands whose XOR an output is, if it is an AND or the end of a comparison.
+    pub fn monomials(&self, output: usize) -> Option<Vec<Vec<Wire>>> {
+        let operands: Vec<_> = self.operands.iter().cloned().map(Wire::signed).collect();
+        if self.is_product(output) {
+            return Some(vec![operands]);
+        }
+        let (passes, changes) = operands.split_at(operands.len() / 2);
+        let stretches = passes.len() + 1;
+        if stretches > Template::FAN_IN_MAX || self.template != Template::carry(stretches) {
+            return None;
+        }
+        let monomial = |place: usize| [&passes[..=place], &changes[place..=place]].concat();
+        Some((0..passes.len()).map(monomial).collect())
     }
 }
 

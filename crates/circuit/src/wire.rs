@@ -42,6 +42,12 @@ impl Wire {
         self.node.as_ref().is_some_and(|node| node.shared)
     }
 
+    /// Whether the two are one wire. Others may hold equal bits too.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let id = |wire: &Self| wire.node.as_ref().map(|node| node.id);
+        id(self) == id(other) && self.inverted == other.inverted
+    }
+
     pub(crate) fn of(node: Arc<Node>) -> Self {
         Self {
             node: Some(node),

@@ -4,7 +4,7 @@ mod early;
 
 pub use early::Early;
 
-use crate::Error;
+use crate::{Error, lineage::Lineage};
 use bulkhead_circuit::{Circuit, Number, Route, Wire};
 use bulkhead_language::scalar::Scalar;
 use std::{
@@ -20,6 +20,17 @@ pub struct Column {
     pub lanes: usize,
     cells: Cells,
     early: Option<Arc<Early>>,
+    origin: Option<Arc<Origin>>,
+}
+
+/// How a column came about. It is noted only where a repeated merge will ask.
+pub enum Origin {
+    Traced(Lineage),
+    /// It is `value` where `flag` holds, and zero elsewhere.
+    Blanked {
+        flag: Column,
+        value: Column,
+    },
 }
 
 #[derive(Clone)]
@@ -43,6 +54,7 @@ impl Column {
             lanes,
             early: None,
             cells: Cells::Uniform(word),
+            origin: None,
         }
     }
 
@@ -60,6 +72,7 @@ impl Column {
                 words,
                 wires: OnceLock::new(),
             })),
+            origin: None,
         }
     }
 
@@ -77,6 +90,23 @@ impl Column {
             lanes,
             early: None,
             cells,
+            origin: None,
+        }
+    }
+
+    pub fn origin(&self) -> Option<&Origin> {
+        self.origin.as_deref()
+    }
+
+    pub fn set_origin(&mut self, origin: Origin) {
+        self.origin = Some(Arc::new(origin));
+    }
+
+    pub fn lineage(&self) -> Option<Lineage> {
+        match (self.as_uniform(), self.origin()) {
+            (Some(word), _) => Some(Lineage::constant(self.scalar, word)),
+            (None, Some(Origin::Traced(lineage))) => Some(lineage.clone()),
+            (None, _) => None,
         }
     }
 
@@ -190,14 +220,18 @@ impl Column {
     }
 
     fn take_cells(&self, circuit: &mut Circuit, route: &Route) -> Self {
-        match &self.cells {
-            Cells::Uniform(word) => Self::uniform(self.scalar, route.lanes(), *word),
-            _ if route.is_identity() => self.clone(),
+        let mut taken = match &self.cells {
+            Cells::Uniform(word) => return Self::uniform(self.scalar, route.lanes(), *word),
+            _ if route.is_identity() => return self.clone(),
             Cells::Clear(clear) => Self::plaintext(self.scalar, route.apply(&clear.words)),
             Cells::Wires(_) => self.rewire(circuit, route.lanes(), |circuit, wire| {
                 circuit.take(wire, route)
             }),
+        };
+        if let Some(Origin::Traced(lineage)) = self.origin() {
+            taken.set_origin(Origin::Traced(lineage.take(route)));
         }
+        taken
     }
 
     /// Runs a strictly rising route backwards. The lanes that it skips are zero.

@@ -114,6 +114,14 @@ impl Segments {
         (Self::new(groups_of_lanes), Self::new(sizes))
     }
 
+    /// As [`Self::cut`], but only a run's last group has fewer than `size` rows.
+    pub fn cut_from_the_front(&self, size: u32) -> (Segments, Segments) {
+        let groups = Self::new(self.lengths().map(|length| length.div_ceil(size)));
+        let starts = self.runs().flat_map(|run| run.step_by(size as usize));
+        let offsets = starts.chain([self.rows() as u32]).collect();
+        (groups, Self::from_offsets(offsets))
+    }
+
     /// From the lanes to the rows: each row's lane.
     pub fn owners(&self) -> &Route {
         self.owners.get_or_init(|| {

@@ -12,6 +12,7 @@ mod conjunction;
 mod counter;
 mod digits;
 mod divide;
+mod flags;
 mod multiply;
 mod select;
 mod shift;

@@ -101,7 +101,7 @@ impl Circuit {
 
     fn keep_wide(&mut self, condition: &Wire, number: &[Wire]) -> Number {
         if let [bit] = number {
-            return vec![self.all(&[condition.clone(), bit.clone()])];
+            return vec![self.both(condition, bit)];
         }
         let shape = self.shape;
         let gates = condition.lanes() * ROW_BITS / Template::KEEP_BITS;

@@ -161,8 +161,8 @@ fn arithmetic(
             circuit.keep(&defined, &quotient)
         }
         Binary::Remainder => circuit.divide(x, y, signed).1,
-        Binary::And if x.len() == 1 => vec![circuit.all(&[x, y].concat())],
-        Binary::Or if x.len() == 1 => vec![circuit.any(&[x, y].concat())],
+        Binary::And if x.len() == 1 => vec![circuit.both(&x[0], &y[0])],
+        Binary::Or if x.len() == 1 => vec![!circuit.both(&!&x[0], &!&y[0])],
         Binary::And => circuit.bitwise(x, y, Circuit::and),
         Binary::Or => circuit.bitwise(x, y, Circuit::or),
         Binary::Xor => circuit.bitwise(x, y, Circuit::xor),

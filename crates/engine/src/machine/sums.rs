@@ -1,6 +1,9 @@
 //! Reductions and scans that only add.
 
-use super::counters::{Chains, Counters};
+use super::{
+    counters::{Chains, Counters},
+    counts::{Counting, count_bits},
+};
 use crate::{column::Column, segments::Segments};
 use bulkhead_circuit::{Circuit, Cost, CostModel, Number, Route, Wire, resize, significant_bits};
 use bulkhead_language::{
@@ -49,6 +52,18 @@ pub async fn totals(
     let row_bits = numbers.iter().map(|rows| significant_bits(rows)).sum();
     let lengths = others.clone().map(|run| run.end - run.start);
     let counting = Counters::cheapest(shape, lengths, row_bits);
+    let with_adder = counting + shape.addition(count_bits(lists) as usize, lists.lanes());
+    if let ([column], [rows], 1) = (columns, &numbers[..], row_bits)
+        && let Some(plan) = Counting::cheapest(circuit.shape(), lists)
+        && shape.total(plan.cost) < shape.total(with_adder)
+    {
+        let total = resize(&plan.totals(circuit, lists, &rows[0]), rows.len(), false);
+        return Some(vec![Column::from_wires(
+            column.scalar,
+            lists.lanes(),
+            total,
+        )]);
+    }
     if !counters_pay(shape, counting, lists, &numbers) {
         return None;
     }
@@ -127,27 +142,51 @@ pub async fn running_totals(
         return None;
     }
 
-    let chains = Chains::new(lists);
     let mut totals = Vec::new();
     for column in columns {
         circuit.relieve(mpc).await;
         let rows = column.wires(circuit);
-        let mut total = Vec::new();
-        let mut carry = Wire::ZERO;
-        for bit in &rows[..total_bits(lists, &rows)] {
-            let differ = circuit.xor(bit, &carry);
-            let before = chains.parities_before(circuit, &Wire::ZERO, &differ);
-            total.push(circuit.xor(&before, &differ));
-            carry = circuit.pick(&differ, &before, bit);
-        }
+        let total = match leaps_that_pay(circuit.shape(), lists, &rows) {
+            Some(plan) => plan.running(circuit, lists, &rows[0]),
+            None => rippled(circuit, lists, &rows),
+        };
         let total = resize(&total, rows.len(), false);
         totals.push(Column::from_wires(column.scalar, column.lanes, total));
     }
     Some(totals)
 }
 
+/// How to count, if the rows are flags and that costs less than rippling.
+fn leaps_that_pay(shape: CostModel, lists: &Segments, rows: &[Wire]) -> Option<Counting> {
+    if significant_bits(rows) != 1 {
+        return None;
+    }
+    let plan = Counting::cheapest(shape, lists)?;
+    // The lowest bit is free, and after the leaps one layer takes the counts to the rows.
+    let layers = total_bits(lists, rows).saturating_sub(2);
+    let rippling = Cost {
+        layers: layers as u32,
+        work: 0,
+    };
+    (shape.total(plan.cost) < shape.total(rippling)).then_some(plan)
+}
+
+fn rippled(circuit: &mut Circuit, lists: &Segments, rows: &[Wire]) -> Number {
+    let chains = Chains::new(lists);
+    let mut total = Vec::new();
+    let mut carry = Wire::ZERO;
+    for bit in &rows[..total_bits(lists, rows)] {
+        let differ = circuit.xor(bit, &carry);
+        let before = chains.parities_before(circuit, &Wire::ZERO, &differ);
+        total.push(circuit.xor(&before, &differ));
+        carry = circuit.pick(&differ, &before, bit);
+    }
+    total
+}
+
 /// Above these, the bits of a total are zero or wrap away.
 fn total_bits(lists: &Segments, rows: &[Wire]) -> usize {
+    let largest = ((1u128 << significant_bits(rows)) - 1) * u128::from(lists.longest().max(1));
     rows.len()
-        .min(significant_bits(rows) + lists.levels() as usize)
+        .min((u128::BITS - largest.leading_zeros()) as usize)
 }

@@ -17,9 +17,10 @@ use std::sync::Arc;
 
 impl<J: MpcBackend> Machine<'_, J> {
     /// A list of n rows takes exactly n - 1 lanes of the body, however uneven the lists are, unless
-    /// some levels are played as [heats](super::tournament).
+    /// some levels are played as [heats](super::tournament). `result` is the statement's first.
     pub(super) async fn reduce(
         &mut self,
+        result: Var,
         lists: &[Var],
         body: Body<'_>,
         frame: &Arc<Frame>,
@@ -45,8 +46,14 @@ impl<J: MpcBackend> Machine<'_, J> {
             }
         }
         if fits_at_once && let Some(merge) = self.secret_merge(body, &segments, &rows) {
+            let mut filled = 1;
+            if let Some(left) = self.play_ranked(result, &merge, &segments, &mut rows) {
+                segments = left;
+                filled = merge.places;
+                self.end_step().await;
+            }
             segments = self
-                .play_tournament(&merge, body, segments, 1, &mut rows, frame)
+                .play_tournament(&merge, body, segments, filled, &mut rows, frame)
                 .await?;
         }
         while segments.longest() > 1 {

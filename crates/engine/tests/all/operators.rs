@@ -282,3 +282,24 @@ fn no_mask_of_a_search_covers_two_things() {
     let masked_groups = usage.opened_bits() / GROUP_BITS as u64;
     assert!(findings[&Purpose::GateInput].first >= PRESENT as u64 * masked_groups);
 }
+
+#[test]
+fn passes_put_no_mask_on_two_values() {
+    use crate::passes::{COUNTS, chain, passes, program, workload};
+    use bulkhead_mpc_core::mask_ledger::{Purpose, record};
+
+    let ranked = (0..3).map(|seed| passes(seed, &["rows"])[0].clone());
+    for source in ranked.chain([program(COUNTS), chain(0, 12)]) {
+        let engine = crate::examples::engine(&source, false);
+        let engine = engine.with_shape(bulkhead_engine::CostModel::WIDEST);
+        let workload = workload(&engine, 0, (3, 12, 3));
+        let (lines, findings) = record(|| {
+            Simulation::new(0)
+                .run(async |world| Operators::new(world.host()).play(&engine, &workload).await)
+        });
+        let central = bulkhead_language::lower(&source).unwrap();
+        assert_eq!(compare(&evaluate(&central, &workload, 0), &lines), []);
+        assert!(findings[&Purpose::GateInput].first > 0);
+        assert!(findings.values().all(|uses| uses.conflicting == 0));
+    }
+}

@@ -127,6 +127,30 @@ impl Merge {
         circuit: &mut Circuit,
         bids: usize,
     ) -> Stage {
+        self.cheapest(segments, rows, standing, circuit, bids).0
+    }
+
+    /// What the whole of that way costs.
+    pub fn cost(
+        &self,
+        segments: &Segments,
+        rows: &[Column],
+        filled: usize,
+        circuit: &mut Circuit,
+        bids: usize,
+    ) -> Cost {
+        self.cheapest(segments, rows, Standing::with_places(filled), circuit, bids)
+            .1
+    }
+
+    fn cheapest(
+        &self,
+        segments: &Segments,
+        rows: &[Column],
+        standing: Standing,
+        circuit: &mut Circuit,
+        bids: usize,
+    ) -> (Stage, Cost) {
         let Standing {
             filled,
             lone_percent,
@@ -167,15 +191,14 @@ impl Merge {
             .flat_map(|key| rows[key[0]].wires(circuit))
             .collect();
         let lead = circuit.lead(&key);
-        let (stage, _) = prices.cheapest(
+        prices.cheapest(
             &lengths,
             Entry {
                 filled,
                 lead,
                 lone_percent,
             },
-        );
-        stage
+        )
     }
 }
 
