@@ -63,6 +63,8 @@ def all_cases():
     for fault, options in FAULTS.items():
         cases[f"60ms-fleet-{fault}"] = Case("fleet", f"{APART} {options}")
         cases[f"fleet-{fault}"] = Case("fleet", f"{WINDOW} {options}")
+        cases[f"60ms-freight-{fault}"] = Case("freight", f"{APART} {options}")
+    cases["60ms-freight-200-carriers-dead"] = Case("freight", f"{APART} {FAULTS['dead']}", "--members 200")
     cases["60ms-sheet"] = Case("lane", APART, sheet_bids=45_000)
     cases["60ms-chosen-lying"] = Case("lane", f"{APART} {FAULTS['lying']} --choose-versions")
     # 10,000 parties, 5,000 auctions and a million bids.

@@ -53,6 +53,25 @@ def acceptance(script, *arguments):
     execute([sys.executable, "-B", ROOT / "verify/oracle" / script, *arguments], script)
 
 
+def on_freight(command, *arguments):
+    """What a command of this checkout prints for `freight`, which the oracle's scripts do not know."""
+    words = [ROOT / "target/release/bulkhead", command, ROOT / "examples/freight.bh", *arguments]
+    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def draw_load_board(folder, seed, arguments):
+    sizes = {"--rounds": "1", "--auctions": "2000", "--bids": "200", "--members": "40"}
+    sizes |= zip(arguments[::2], arguments[1::2])
+    on_freight("generate", "--out", folder, "--seed", str(seed), *(f"{name}={size}" for name, size in sizes.items()))
+
+
+def check_load_board(out):
+    expected = on_freight("eval", out / "agreed").splitlines()
+    found = (out / "results.jsonl").read_text().splitlines()
+    if list(map(json.loads, expected)) != list(map(json.loads, found)):
+        raise Refused("the results differ from those of `eval`")
+
+
 def make_workload(case, seed, scratch, extra_traffic):
     """Cases with the same traffic share one."""
     rule = "lane" if case.rule == "business/score" else case.rule
@@ -62,6 +81,8 @@ def make_workload(case, seed, scratch, extra_traffic):
     if not folder.exists():
         if case.is_national:
             acceptance("nation.py", folder, "--seed", str(seed), *arguments)
+        elif rule == "freight":
+            draw_load_board(folder, seed, arguments)
         else:
             if is_real_time:
                 arguments += ["--margin-ms", "100"]
@@ -163,7 +184,10 @@ def measure(system, case, seed, scratch, extra_traffic=""):
 
 def check(case, options, workload, out, report):
     oracle = "score_oracle.py" if case.rule == "business/score" else "oracle.py"
-    acceptance(oracle, out / "agreed", out / "results.jsonl")
+    if case.rule == "freight":
+        check_load_board(out)
+    else:
+        acceptance(oracle, out / "agreed", out / "results.jsonl")
     lost = count_lost(case, workload, out / "agreed")
     if lost:
         raise Refused(f"{lost} bids that were due {case.margin_ms} ms before the close were not saved")
