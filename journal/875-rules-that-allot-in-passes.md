@@ -15,16 +15,16 @@ prices again, rippled through all eleven bits of each carrier's count, and spent
 
 ## Counted
 
-2,000 auctions and about 400,000 bids. Each cell has exchanges, and millions of products and of opened bits. These counts are from before the tournaments were
-rebuilt, and before `none_or_one` replaced groups of seven. They have not been taken again.
+2,000 auctions and about 400,000 bids. Each cell has exchanges, and millions of products and of opened bits. The last column also has the rebuilt tournaments and
+prices, and `none_or_one` in place of groups of seven.
 
-| | before | the first three changes | all four |
-| --- | --- | --- | --- |
-| `fleet`, 40 carriers | 165, 320, 210 | 127, 436, 182 | 121, 436, 182 |
-| `freight`, 40 carriers | 175, 833, 459 | 115, 821, 429 | 109, 801, 430 |
-| `freight`, 200 carriers | 221, 1,780, 1,326 | 188, 1,300, 833 | 182, 1,300, 833 |
+| | before | the first three changes | all four | in the end |
+| --- | --- | --- | --- | --- |
+| `fleet`, 40 carriers | 165, 320, 210 | 127, 436, 182 | 121, 436, 182 | 126, 363, 185 |
+| `freight`, 40 carriers | 175, 833, 459 | 115, 821, 429 | 109, 801, 430 | 110, 655, 416 |
+| `freight`, 200 carriers | 221, 1,780, 1,326 | 188, 1,300, 833 | 182, 1,300, 833 | 189, 1,146, 839 |
 
-The first three were not counted apart. In that column, all three workloads gave the interpreter's results in a rehearsal.
+The first three were not counted apart. In that column and the last, all three workloads gave the interpreter's results in a rehearsal.
 
 ## Measured
 
@@ -45,4 +45,4 @@ The remainder was sending and computing on shares, most of it in the first 21 ex
 - The prices make `fleet` take two stages in each pass and not one heat, since they count a product as one and a half opened bits. That costs it about 3 exchanges a pass.
 - The pool's last forecast before the close was too low in that run.
 - A round with groups still computes on one thread, and merges in a loop that is not unrolled share nothing.
-- Forecasts for groups scale up from eight auctions, and are too high: 308 exchanges for `freight`, and 380 before these changes.
+- Forecasts for groups scale up from eight auctions, and are too high: 325 exchanges for `freight`, and 380 before these changes.

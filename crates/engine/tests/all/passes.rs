@@ -120,21 +120,26 @@ fn assert_agrees(source: &str, engine: &Engine, workload: &Workload) {
 
 #[test]
 fn passes_on_the_same_keys_share_their_comparisons() {
-    let mut sooner = 0;
+    let mut ranked = 0;
     for seed in 0..48 {
         let [source, apart] = passes(seed, &HARMLESS_STEPS);
         let sharing = engine(&source, false);
         let sizes = [(30, 4, 2), (6, 12, 3), (2, 40, 5)][seed as usize % 3];
         let workload = workload(&sharing, seed, sizes);
         assert_agrees(&source, &sharing, &workload);
-        let [shared, apart] = [sharing, engine(&apart, false)].map(|it| exchanges(&it, &workload));
-        sooner += u64::from(shared < apart);
+        let [shared, apart] = [sharing, engine(&apart, false)].map(|engine| {
+            let rehearsal = rehearse(&engine.with_shape(CostModel::WIDEST), &workload);
+            rehearsal.unwrap().joints.remove(0)
+        });
+        assert!(shared.exchanges <= apart.exchanges, "{source}");
+        // But for a ranking, the two programs build the same gates.
+        ranked += u64::from(shared.ands != apart.ands);
         if seed % 8 == 1 {
             assert_agrees(&source, &engine(&source, true), &workload);
         }
     }
-    // In the others, short lists or the later places of an array take as long either way.
-    assert!(sooner >= 32, "{sooner}");
+    // In the others, tournaments cost less.
+    assert!(ranked >= 32, "{ranked}");
 }
 
 #[test]
