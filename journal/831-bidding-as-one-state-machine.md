@@ -11,13 +11,13 @@ from two such tasks that overlapped, and only a lucky schedule in the simulator 
 | --- | --- | --- |
 | Who repeats a question? | The machine lists *jobs*, and the driver keeps an inquiry for each | Timers in the machine would copy `quorum_rpc`. Effects that start and stop a question can forget to stop it |
 | Who pages through the party's sheets? | A job, since that shares no state | |
-| Where is a large request signed? | The driver takes the whole machine to the heavy pool, so receipts wait meanwhile | Lending out the register brings back the gap between steps |
+| Where is a large request signed? | The caller takes the whole machine to the heavy pool, so receipts wait meanwhile | Lending out the register brings back the gap between steps |
 | A reading shows a version above our range while we are reserving | The attempts begin anew | They used to be waited for, even [one that could not end](563-a-reservation-for-another-window.md) |
-| A task, or a lock around the machine? | A task | A lock would save a hand-off for each receipt, but could not be held while a large request is signed |
 
 The client's 220 tests were the acceptance test, and 218 passed at the first run. One was the expected failure below. The other assumed that a process ends before a refusal reaches it, and now drops that refusal.
 
-A call now returns through a channel. If its caller gives up in the very step that signs it, the sheet goes all the same, and `sheets` shows it. Before, that could happen only to requests of over 256 orders.
+**At first the task signed too.** A caller could then give up after the signing and before its tickets came, and the agent would have said that nothing was sent. The caller now borrows the driver for that one step.
+As before, a request of over 256 orders goes on once its signing has begun.
 
 ## The search
 `bidding::search` runs the real machine against the workers' real `Grants`, with four operators of which one cheats. Processes on two folders amend one posting, crash, lose their folders, overhear grants,

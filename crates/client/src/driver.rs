@@ -1,9 +1,12 @@
 //! The one task that drives [`Bidding`]: it brings the inputs, does the effects and keeps the jobs going.
+//!
+//! Only the step that signs is taken by the caller, which borrows the driver for it. It then has its tickets
+//! without waiting again, so one that gives up knows that nothing was sent.
 
 use crate::{
     Error,
     bidding::{
-        Bidding, Call, CallId, Context, Effect, Effort, Identity, Input, Job, JobId, OrdersBySheet,
+        Bidding, Call, CallId, Context, Effect, Identity, Input, Job, JobId, OrdersBySheet,
         Outcome, Rejection, SentTerms, Status, Work,
     },
     journal::JournalHandle,
@@ -28,11 +31,11 @@ use std::{
     mem,
     pin::pin,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex as AsyncMutex, Notify, mpsc, oneshot};
 
 /// One sheet on its way. The client goes on with it whether or not the ticket is kept.
 pub struct Ticket {
@@ -59,7 +62,10 @@ pub(crate) struct Returned {
     pub sent_terms: Option<Arc<SentTerms>>,
 }
 
-type Caller = oneshot::Sender<Result<Returned, Error>>;
+struct Caller {
+    returned: oneshot::Sender<Result<Returned, Error>>,
+    may_sign: Arc<Notify>,
+}
 
 enum Command {
     Input(Input),
@@ -71,6 +77,7 @@ enum Command {
 /// The way to the [`Driver`], which does what it is told in order.
 pub(crate) struct DriverHandle {
     commands: mpsc::UnboundedSender<Command>,
+    driver: Weak<AsyncMutex<Driver>>,
     last_call: AtomicU64,
     reserved: Arc<Mutex<BTreeSet<Window>>>,
 }
@@ -91,12 +98,52 @@ impl DriverHandle {
 
     pub async fn call(&self, call: Call) -> Result<Returned, Error> {
         let id = self.last_call.fetch_add(1, Relaxed);
-        let (caller, returned) = oneshot::channel();
+        let is_heavy = matches!(&call, Call::Submit(submission) if submission.is_heavy());
+        let (sender, mut returned) = oneshot::channel();
+        let may_sign = Arc::new(Notify::new());
+        let caller = Caller {
+            returned: sender,
+            may_sign: may_sign.clone(),
+        };
         self.commands.send(Command::Call(id, call, caller)).ok();
         let cancel = CancelOnDrop(self, id);
-        let returned = returned.await.map_err(|_| Error::Stopped)?;
+        let returned = loop {
+            tokio::select! {
+                biased;
+                returned = &mut returned => break returned.map_err(|_| Error::Stopped)?,
+                () = may_sign.notified() => self.sign(id, is_heavy).await?,
+            }
+            // To await it might yield, and the caller could then give up on sheets that are on their way.
+            match returned.try_recv() {
+                Ok(returned) => break returned,
+                Err(oneshot::error::TryRecvError::Closed) => return Err(Error::Stopped),
+                Err(oneshot::error::TryRecvError::Empty) => {}
+            }
+        };
         mem::forget(cancel);
         returned
+    }
+
+    /// The call may turn out to need more first. Heavy signing goes on even if the caller gives up.
+    async fn sign(&self, id: CallId, is_heavy: bool) -> Result<(), Error> {
+        let driver = self.driver.upgrade().ok_or(Error::Stopped)?;
+        let mut driver = driver.lock_owned().await;
+        let host = driver.ports.host.clone();
+        let mut step = move || {
+            let due = driver.bidding.next_due();
+            driver.set_times();
+            driver.advance(Some(id));
+            // The task must set its alarm anew.
+            if driver.bidding.next_due() < due {
+                driver.to_self.send(Command::Run(Box::new(|_| {}))).ok();
+            }
+        };
+        if is_heavy {
+            host.compute(step).await;
+        } else {
+            step();
+        }
+        Ok(())
     }
 
     async fn run<T: Send + 'static>(
@@ -132,6 +179,7 @@ impl DriverHandle {
 }
 
 /// The parts of the client through which the driver reaches the world.
+#[derive(Clone)]
 pub(crate) struct Ports {
     pub host: Host,
     pub rpc: Arc<QuorumRpc<Reply>>,
@@ -145,7 +193,6 @@ pub(crate) struct Driver {
     bidding: Bidding,
     context: Context,
     ports: Ports,
-    commands: mpsc::UnboundedReceiver<Command>,
     to_self: mpsc::UnboundedSender<Command>,
     callers: BTreeMap<CallId, Caller>,
     waiters: BTreeMap<SheetId, Vec<oneshot::Sender<Verdict>>>,
@@ -155,14 +202,15 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(me: Identity, ports: Ports) -> (Box<Self>, DriverHandle) {
+    /// Gives the task's work. `news` is from the operators.
+    pub fn prepare(
+        me: Identity,
+        ports: Ports,
+        news: mpsc::Receiver<Input>,
+    ) -> (impl Future<Output = ()>, DriverHandle) {
         let host = &ports.host;
         let (to_self, commands) = mpsc::unbounded_channel();
-        let handle = DriverHandle {
-            commands: to_self.clone(),
-            last_call: AtomicU64::new(0),
-            reserved: Arc::default(),
-        };
+        let reserved = Arc::new(Mutex::default());
         let context = Context {
             me: Arc::new(me),
             now: host.now(),
@@ -175,21 +223,34 @@ impl Driver {
             bidding: Bidding::new(host.rng().random()),
             context,
             ports,
-            commands,
-            to_self,
+            to_self: to_self.clone(),
             callers: BTreeMap::new(),
             waiters: BTreeMap::new(),
             jobs: BTreeMap::new(),
-            reserved: handle.reserved.clone(),
+            reserved: reserved.clone(),
         };
-        (Box::new(driver), handle)
+        let driver = Arc::new(AsyncMutex::new(driver));
+        let handle = DriverHandle {
+            commands: to_self,
+            driver: Arc::downgrade(&driver),
+            last_call: AtomicU64::new(0),
+            reserved,
+        };
+        (Self::run(driver, commands, news), handle)
     }
 
-    /// `news` is from the operators.
-    pub async fn run(mut self: Box<Self>, mut news: mpsc::Receiver<Input>) {
-        let host = self.ports.host.clone();
-        let journal = self.ports.journal.clone();
-        let subscription = self.ports.subscription.clone();
+    async fn run(
+        shared: Arc<AsyncMutex<Self>>,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+        mut news: mpsc::Receiver<Input>,
+    ) {
+        let Ports {
+            host,
+            rpc,
+            journal,
+            subscription,
+            ..
+        } = shared.lock().await.ports.clone();
         let mut disk_failure = pin!(journal.failed());
         let mut has_disk_failed = false;
         let mut next_calendar = pin!(calendar_after(&subscription, None));
@@ -199,11 +260,11 @@ impl Driver {
             let first = tokio::select! {
                 biased;
                 calendar = &mut next_calendar => {
-                    self.ports.rpc.set_resend_max(timing::resend_max(calendar.schedule.least_time()));
+                    rpc.set_resend_max(timing::resend_max(calendar.schedule.least_time()));
                     next_calendar.set(calendar_after(&subscription, Some(calendar.clone())));
                     Some(Command::Input(Input::Calendar(calendar)))
                 }
-                command = self.commands.recv() => command,
+                command = commands.recv() => command,
                 Some(input) = news.recv() => Some(Command::Input(input)),
                 () = &mut alarm, if alarm_at != Instant::NEVER => {
                     alarm_at = Instant::NEVER;
@@ -214,49 +275,57 @@ impl Driver {
                     None
                 }
             };
-            self.take_all(first, &mut news);
-            self.bidding.advance(Effort::Light, &mut self.context);
-            self.do_effects();
-            if self.bidding.has_heavy_work() {
-                let sign = move || {
-                    self.bidding.advance(Effort::Heavy, &mut self.context);
-                    self
-                };
-                self = host.compute(sign).await;
-                self.do_effects();
-            }
-            self.follow_jobs();
+            let driver = &mut *shared.lock().await;
+            driver.set_times();
+            driver.take_all(first, &mut commands, &mut news);
+            driver.advance(None);
             if has_disk_failed {
-                self.callers.clear();
-                self.waiters
-                    .retain(|id, _| self.bidding.status(id) == Status::Sent);
+                driver.callers.clear();
+                driver
+                    .waiters
+                    .retain(|id, _| driver.bidding.status(id) == Status::Sent);
             }
-            if self.bidding.next_due() != alarm_at {
-                alarm_at = self.bidding.next_due();
+            if driver.bidding.next_due() != alarm_at {
+                alarm_at = driver.bidding.next_due();
                 alarm = host.sleep_until(alarm_at);
             }
         }
     }
 
+    fn set_times(&mut self) {
+        self.context.now = self.ports.host.now();
+        self.context.wall_clock = self.ports.host.wall_clock();
+        self.context.round_trip = self.ports.rpc.round_trip();
+    }
+
+    fn advance(&mut self, signing: Option<CallId>) {
+        self.bidding.advance(signing, &mut self.context);
+        self.do_effects();
+        self.follow_jobs();
+        for caller in self
+            .bidding
+            .ready_calls()
+            .filter_map(|id| self.callers.get(&id))
+        {
+            caller.may_sign.notify_one();
+        }
+    }
+
     /// All that has come by now shares one step. What comes meanwhile waits, so no flood keeps that off.
-    fn take_all(&mut self, first: Option<Command>, news: &mut mpsc::Receiver<Input>) {
-        let Ports {
-            host,
-            rpc,
-            subscription,
-            ..
-        } = &self.ports;
-        self.context.now = host.now();
-        self.context.wall_clock = host.wall_clock();
-        self.context.round_trip = rpc.round_trip();
-        if let Some(round) = subscription.first_new_round() {
+    fn take_all(
+        &mut self,
+        first: Option<Command>,
+        commands: &mut mpsc::UnboundedReceiver<Command>,
+        news: &mut mpsc::Receiver<Input>,
+    ) {
+        if let Some(round) = self.ports.subscription.first_new_round() {
             self.obey(Command::Input(Input::FirstNewRound(round)));
         }
         if let Some(command) = first {
             self.obey(command);
         }
-        for _ in 0..self.commands.len() {
-            if let Ok(command) = self.commands.try_recv() {
+        for _ in 0..commands.len() {
+            if let Ok(command) = commands.try_recv() {
                 self.obey(command);
             }
         }
@@ -365,7 +434,7 @@ impl Driver {
             Err(Rejection::Orders(complaints)) => Err(Error::Orders(complaints)),
             Err(Rejection::NameTaken) => Err(Error::NameTaken),
         };
-        caller.send(returned).ok();
+        caller.returned.send(returned).ok();
     }
 
     fn tickets(&mut self, orders_by_sheet: OrdersBySheet, is_repeat: bool) -> Vec<Ticket> {

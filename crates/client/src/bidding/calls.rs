@@ -44,14 +44,6 @@ pub(crate) enum Patience {
     Endless,
 }
 
-/// How long a step may take.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Effort {
-    Light,
-    /// Large submissions are signed too.
-    Heavy,
-}
-
 /// The parts that calls work with.
 pub(super) struct Parts<'a> {
     pub register: &'a mut Register,
@@ -59,7 +51,8 @@ pub(super) struct Parts<'a> {
     pub reservations: &'a mut Reservations,
     pub recovery: &'a mut Recovery,
     pub outgoing: &'a mut Outgoing,
-    pub effort: Effort,
+    /// The one call that may be signed in this step.
+    pub signing: Option<CallId>,
 }
 
 #[derive(Default, Clone)]
@@ -156,10 +149,13 @@ impl Calls {
         })
     }
 
-    /// Whether some call waits only for a step with [`Effort::Heavy`].
-    pub fn has_heavy_work(&self) -> bool {
-        self.first_needs()
-            .any(|need| matches!(need, Need::Signing(_)))
+    /// The calls that lack nothing but their signing.
+    pub fn ready(&self) -> impl Iterator<Item = CallId> {
+        let is_ready = |call: &Waiting| matches!(call.needs.front(), Some(Need::Signing(_)));
+        self.0
+            .iter()
+            .filter(move |(_, call)| is_ready(call))
+            .map(|(id, _)| *id)
     }
 
     pub fn next_due(&self) -> Option<Instant> {
@@ -254,7 +250,7 @@ impl Waiting {
                 Step::Met
             }
             Need::Call(Call::Submit(ref submission)) => Step::Becomes(plan(submission)),
-            Need::Signing(ref submission) => sign(submission, &self.unread, parts, context),
+            Need::Signing(ref submission) => sign(id, submission, &self.unread, parts, context),
         }
     }
 }
@@ -322,6 +318,7 @@ fn plan(submission: &Arc<Submission>) -> Vec<Need> {
 }
 
 fn sign(
+    id: CallId,
     submission: &Arc<Submission>,
     unread: &BTreeSet<Window>,
     parts: &mut Parts,
@@ -331,7 +328,7 @@ fn sign(
         register,
         ranges,
         outgoing,
-        effort,
+        signing,
         ..
     } = parts;
     // The first of its name may have been on its way here all this while.
@@ -343,7 +340,7 @@ fn sign(
     if submission.needs_range() && !ranges.reserved().contains(&submission.window) {
         return after(Need::Call(Call::Range(submission.window)));
     }
-    if submission.is_heavy() && *effort == Effort::Light {
+    if *signing != Some(id) {
         return Step::Waits;
     }
     match submission.sign_and_send(unread, register, ranges, outgoing, context) {

@@ -1,7 +1,7 @@
 //! The machine itself, which hands each input to its part, and each part's findings to the next.
 
 use super::{
-    calls::{Call, Calls, Effort, Parts},
+    calls::{Call, Calls, Parts},
     context::{CallId, Context, Durable, Effect, Job, JobId},
     fates::{Fates, Milestone, Status},
     names::{Names, SentTerms},
@@ -133,8 +133,8 @@ impl Bidding {
         }
     }
 
-    /// Does all that the inputs so far and the time call for.
-    pub fn advance(&mut self, effort: Effort, context: &mut Context) {
+    /// Does all that the inputs so far and the time call for. It signs no call but this one.
+    pub fn advance(&mut self, signing: Option<CallId>, context: &mut Context) {
         self.send_durable(context);
         self.pass_on_milestones();
         for (id, prospect) in self.rivals.advance(self.open, &mut self.ranges, context) {
@@ -149,7 +149,7 @@ impl Bidding {
             reservations: &mut self.reservations,
             recovery: &mut self.recovery,
             outgoing: &mut self.outgoing,
-            effort,
+            signing,
         };
         self.calls.advance(&mut parts, context);
         self.release(context);
@@ -394,9 +394,9 @@ impl Bidding {
             .fold(self.fates.next_due(), Instant::min)
     }
 
-    /// Whether to advance with [`Effort::Heavy`] next.
-    pub fn has_heavy_work(&self) -> bool {
-        self.calls.has_heavy_work()
+    /// The calls that wait to be signed by [`Self::advance`].
+    pub fn ready_calls(&self) -> impl Iterator<Item = CallId> {
+        self.calls.ready()
     }
 
     pub fn has_pending_sheets(&self) -> bool {

@@ -36,7 +36,7 @@ mod signing;
 mod spending;
 mod submission;
 
-pub(crate) use calls::{Call, Effort, Patience};
+pub(crate) use calls::{Call, Patience};
 pub(crate) use context::{CallId, Context, Effect, Identity, Job, JobId, Outcome, Rejection, Work};
 pub(crate) use fates::Status;
 pub(crate) use machine::{Bidding, Input};

@@ -74,7 +74,7 @@ impl Submission {
         }
     }
 
-    pub(super) fn is_heavy(&self) -> bool {
+    pub fn is_heavy(&self) -> bool {
         matches!(&self.content, Content::Bids(_, drafts) if drafts.len() > LIGHT_ORDERS)
     }
 

@@ -3,8 +3,8 @@
 use super::{WINDOW, workers::Answers};
 use crate::{
     bidding::{
-        Bidding, Call, CallId, Context, Effect, Effort, Identity, Input, Job, JobId, JournalRecord,
-        Work, context::Durable,
+        Bidding, Call, CallId, Context, Effect, Identity, Input, Job, JobId, JournalRecord, Work,
+        context::Durable,
     },
     sheet::SheetWithValues,
 };
@@ -157,7 +157,10 @@ impl Process {
         for input in inputs {
             self.bidding.take(input, &mut context);
         }
-        self.bidding.advance(Effort::Light, &mut context);
+        self.bidding.advance(None, &mut context);
+        for call in Vec::from_iter(self.bidding.ready_calls()) {
+            self.bidding.advance(Some(call), &mut context);
+        }
         for effect in context.effects {
             match &effect {
                 Effect::Append(_, record) => self.records.push(record.clone()),
