@@ -14,7 +14,8 @@ from two such tasks that overlapped, and only a lucky schedule in the simulator 
 | Where is a large request signed? | The caller takes the whole machine to the heavy pool, so receipts wait meanwhile | Lending out the register brings back the gap between steps |
 | A reading shows a version above our range while we are reserving | The attempts begin anew | They used to be waited for, even [one that could not end](563-a-reservation-for-another-window.md) |
 
-The client's 220 tests were the acceptance test, and 218 passed at the first run. One was the expected failure below. The other assumed that a process ends before a refusal reaches it, and now drops that refusal.
+The client's 220 tests were the acceptance test, and 218 passed at the first run. One was the expected failure below. We took the other for a test that relied on timing, and changed it.
+That was wrong, as two of the agent's tests showed: a flush went through the task, missed its sheet's sync, and waited 8 ms for the next. That is mended, and the test is as it was.
 
 **At first the task signed too.** A caller could then give up after the signing and before its tickets came, and the agent would have said that nothing was sent. The caller now borrows the driver for that one step.
 As before, a request of over 256 orders goes on once its signing has begun.

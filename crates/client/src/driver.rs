@@ -35,7 +35,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
-use tokio::sync::{Mutex as AsyncMutex, Notify, mpsc, oneshot};
+use tokio::sync::{Mutex as AsyncMutex, Notify, OwnedMutexGuard, mpsc, oneshot};
 
 /// One sheet on its way. The client goes on with it whether or not the ticket is kept.
 pub struct Ticket {
@@ -124,10 +124,22 @@ impl DriverHandle {
         returned
     }
 
+    async fn borrow(&self) -> Result<OwnedMutexGuard<Driver>, Error> {
+        let driver = self.driver.upgrade().ok_or(Error::Stopped)?;
+        Ok(driver.lock_owned().await)
+    }
+
+    /// This does not go through the task, so that a flush right after a signing shares that one's sync.
+    pub async fn journal_held_sheets(&self) -> Result<(), Error> {
+        let mut driver = self.borrow().await?;
+        driver.obey(Command::Input(Input::Flush));
+        driver.do_effects();
+        Ok(())
+    }
+
     /// The call may turn out to need more first. Heavy signing goes on even if the caller gives up.
     async fn sign(&self, id: CallId, is_heavy: bool) -> Result<(), Error> {
-        let driver = self.driver.upgrade().ok_or(Error::Stopped)?;
-        let mut driver = driver.lock_owned().await;
+        let mut driver = self.borrow().await?;
         let host = driver.ports.host.clone();
         let mut step = move || {
             let due = driver.bidding.next_due();

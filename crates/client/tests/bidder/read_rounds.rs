@@ -1,9 +1,8 @@
 //! Finding 175. The sheets of a round whose results are marked as read can still be asked about.
 
-use crate::{A_WHILE, exchange::*, test};
+use crate::{A_WHILE, deaf_to_receipts, exchange::*, test};
 use bulkhead_client::{Client, Fate, Focus};
-use bulkhead_protocol::{bidder::Reply, sheet::Refusal};
-use std::sync::Arc;
+use bulkhead_protocol::sheet::Refusal;
 
 async fn read_results(client: &Client) {
     let published = client.results(WINDOW, &Focus::OWN).await.unwrap();
@@ -32,9 +31,7 @@ fn a_saved_sheet_is_still_shown() {
 #[test]
 fn sheets_that_were_pending_get_their_fates_after_a_restart() {
     test(|exchange| async move {
-        let is_answer = |reply: &Reply| matches!(reply, Reply::Receipt(_) | Reply::Refused { .. });
-        let deaf: Lie = Arc::new(move |_, reply| Some(reply).filter(|it| !is_answer(it)));
-        let carrier = exchange.client_hearing(CARRIER, deaf).await;
+        let carrier = exchange.client_hearing(CARRIER, deaf_to_receipts()).await;
         carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap();
         carrier.get_ready(0, &[1]).await;
         exchange.world.sleep(A_WHILE).await;
