@@ -7,18 +7,22 @@ use crate::{
     Dial, Event, FairQueue, Host, Limits, Link, LinkKind, Sender, Task,
     dial::{Delivery, PeerInlet},
 };
-use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
+use bulkhead_primitives::{Instant, OperatorId, PublicKey, SecretKey};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 use tokio::sync::{Notify, mpsc};
 
 /// An operator has more than one link to us while an old one lingers, or while it moves a shard.
 const ADOPTED_MAX: usize = 4;
+/// So much in one go may keep a link busy, and is taken to do so for this long.
+const BULK_BYTES: usize = 128 << 10;
+const BULK_TIME: Duration = Duration::from_secs(10);
 
 /// The sending side. Clones share it, and all links end when the last one is dropped.
 #[derive(Clone)]
@@ -52,6 +56,14 @@ struct Route {
     sender: Sender,
     back: Arc<Notify>,
     _task: Task,
+    bypass: Mutex<Bypass>,
+}
+
+/// See [`Mesh::overtake`].
+#[derive(Default)]
+struct Bypass {
+    wanted_until: Instant,
+    link: Option<(Sender, Task)>,
 }
 
 /// What the other operators send. A peer can fill `queue_bytes` of it over all the links that it
@@ -117,29 +129,14 @@ impl Mesh {
 
     /// The same, on a link of another kind than the mesh's limits name.
     pub fn route_as(&self, kind: LinkKind, operator: OperatorId, address: &str, peer: &PublicKey) {
-        let Links {
-            host,
-            key,
-            limits,
-            greeting,
-            routes,
-            ..
-        } = &*self.0;
-        let mut routes = routes.write();
+        let mut routes = self.0.routes.write();
         if routes.get(&operator).is_some_and(|route| {
             route.address == address && route.peer == *peer && route.kind == kind
         }) {
             return;
         }
-        let dial = Dial {
-            address: address.into(),
-            key: key.clone(),
-            peer: peer.clone(),
-            limits: Limits { kind, ..*limits },
-            greeting: greeting.clone(),
-        };
         let back = Arc::<Notify>::default();
-        let (sender, task) = host.dial_into(dial, self.inlet(operator, Caller::We), back.clone());
+        let (sender, task) = self.dial(kind, operator, address, peer, back.clone());
         routes.insert(
             operator,
             Route {
@@ -149,8 +146,20 @@ impl Mesh {
                 sender,
                 back,
                 _task: task,
+                bypass: Mutex::default(),
             },
         );
+    }
+
+    fn dial(&self, kind: LinkKind, operator: OperatorId, address: &str, peer: &PublicKey, back: Arc<Notify>) -> (Sender, Task) {
+        let dial = Dial {
+            address: address.into(),
+            key: self.0.key.clone(),
+            peer: peer.clone(),
+            limits: Limits { kind, ..self.0.limits },
+            greeting: self.0.greeting.clone(),
+        };
+        self.0.host.dial_into(dial, self.inlet(operator, Caller::We), back)
     }
 
     /// Drops our link to an operator, until it is routed again.
@@ -186,17 +195,39 @@ impl Mesh {
 
     /// Queues a frame. Returns false if it was dropped for want of a route or of room.
     pub fn send(&self, to: OperatorId, frame: Bytes) -> bool {
-        self.0
-            .routes
-            .read()
-            .get(&to)
-            .is_some_and(|route| route.sender.send(frame))
+        let routes = self.0.routes.read();
+        let Some(route) = routes.get(&to) else {
+            return false;
+        };
+        self.note_bulk(route, frame.len());
+        route.sender.send(frame)
     }
 
     /// See [`Sender::send_now`].
-    pub fn send_now(&self, to: OperatorId, frames: impl IntoIterator<Item = Bytes>) {
+    pub fn send_now(&self, to: OperatorId, frames: Vec<Bytes>) {
         if let Some(route) = self.0.routes.read().get(&to) {
+            self.note_bulk(route, frames.iter().map(Bytes::len).sum());
             route.sender.send_now(frames);
+        }
+    }
+
+    fn note_bulk(&self, route: &Route, new_bytes: usize) {
+        if route.sender.unwritten_bytes() + new_bytes >= BULK_BYTES {
+            route.bypass.lock().wanted_until = self.0.host.now() + BULK_TIME;
+        }
+    }
+
+    /// For a small frame that is also sent in the usual way, and must not wait behind large ones. If
+    /// there have been any lately, a copy goes on a connection of its own. A place at the head of the
+    /// queue would not do, since the large ones may be in the kernel or a router by now.
+    pub fn overtake(&self, to: OperatorId, frame: &Bytes) {
+        let routes = self.0.routes.read();
+        let Some(route) = routes.get(&to) else { return };
+        let mut bypass = route.bypass.lock();
+        if self.0.host.now() < bypass.wanted_until {
+            let dial = || self.dial(LinkKind::Archive, to, &route.address, &route.peer, Arc::default());
+            let (sender, _) = bypass.link.get_or_insert_with(dial);
+            sender.send(frame.clone());
         }
     }
 

@@ -388,3 +388,25 @@ fn a_peer_gets_no_more_room_in_the_inbox_by_calling_again_or_by_moving() {
         });
     }
 }
+
+#[test]
+fn a_small_frame_overtakes_large_ones_and_is_copied_only_then() {
+    Simulation::new(0).run(|world| async move {
+        let host = world.host();
+        let peer = OperatorId(1);
+        let (mesh, _inbox) = Mesh::new(&host, &key(0), LIMITS, None);
+        let mut listener = host.listen("node-1:1", &key(1)).await.unwrap();
+        mesh.route(peer, "node-1:1", key(1).public());
+        let _never_read = listener.accept().await;
+
+        mesh.overtake(peer, &"first".into());
+        assert!(host.timeout(SECOND, listener.accept()).await.is_none());
+
+        mesh.send(peer, vec![0; 1 << 20].into());
+        mesh.overtake(peer, &"second".into());
+        let kind = LinkKind::Archive;
+        let mut bypass = listener.accept().await.admit(Limits { kind, ..LIMITS });
+        assert_eq!(bypass.receiver.recv().await.unwrap(), "second");
+        assert_eq!(bypass.receiver.recv().await, None);
+    });
+}

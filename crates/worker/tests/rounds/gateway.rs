@@ -115,7 +115,7 @@ impl<'a> Caller<'a> {
     }
 
     /// The next frame that is not the calendar, which comes unasked.
-    async fn reply(&mut self) -> Option<Reply> {
+    pub async fn reply(&mut self) -> Option<Reply> {
         let host = self.site.world.host();
         loop {
             let frame = host
@@ -126,6 +126,10 @@ impl<'a> Caller<'a> {
                 reply => return Some(reply),
             }
         }
+    }
+
+    pub fn has_lost_its_link(&self) -> bool {
+        self.link.sender.is_closed()
     }
 
     /// The withdrawal of an offer that was never made, which changes no result.

@@ -211,3 +211,94 @@ fn a_stream_of_sheets_does_not_keep_the_window_open() {
         join_all(crowd.iter_mut().flatten().map(stream)).await;
     });
 }
+
+#[test]
+fn all_operators_cut_the_same_batches() {
+    long_round().run(35, async |site| {
+        let mut crowd = crowd(site, CROWD, 7).await;
+        site.at(0, CALM_MS - 500).await;
+        trickle(site, &mut crowd, 1).await;
+        site.at(0, CALM_MS + 10).await;
+        let (signatures, _) = trickle(site, &mut crowd, 2).await;
+        assert_eq!(signatures, 7);
+    });
+}
+
+#[test]
+fn clocks_that_differ_or_are_set_back_cost_a_receipt_no_more_than_one_beat() {
+    long_round().run(36, async |site| {
+        let mut crowd = crowd(site, CROWD, 3).await;
+        site.worker(1, 0).set_skew_millis(110);
+        site.at(0, CALM_MS - 500).await;
+        trickle(site, &mut crowd, 1).await;
+        site.worker(0, 0).set_skew_millis(-3_070);
+        let (_, longest) = trickle(site, &mut crowd, 2).await;
+        assert!(longest < Duration::from_millis(350));
+    });
+}
+
+#[test]
+fn a_conversation_waits_for_one_beat_at_most() {
+    long_round().run(37, async |site| {
+        let mut crowd = crowd_at_one_operator(site, CROWD).await;
+        site.at(0, CALM_MS).await;
+        trickle(site, &mut crowd, 1).await;
+        let start = site.world.now();
+        for _ in 0..10 {
+            let reply = crowd[0][0].ask(Request::PadKeys { epoch: 0 }).await;
+            assert!(matches!(reply, Some(Reply::PadKeys { .. })));
+        }
+        assert!(site.world.now().since(start) < Duration::from_millis(350));
+    });
+}
+
+#[test]
+fn no_sheet_is_left_in_a_socket_at_the_close() {
+    long_round().run(38, async |site| {
+        let mut crowd = crowd(site, CROWD, 7).await;
+        site.at(0, -1_100).await;
+        trickle(site, &mut crowd, 1).await;
+        site.at(0, -20).await;
+        let submit = async |caller: &mut Caller| caller.submit(caller.sheet(0, 2)).await;
+        let verdicts = join_all(crowd.iter_mut().flatten().map(submit)).await;
+        assert!(verdicts.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn a_forgery_and_a_flood_cost_the_others_of_their_beat_nothing() {
+    long_round().run(39, async |site| {
+        let mut crowd = crowd_at_one_operator(site, CROWD).await;
+        site.at(0, CALM_MS - 500).await;
+        trickle(site, &mut crowd, 1).await;
+        (0..3).for_each(|operator| site.worker(operator, 0).slow_down(4));
+        site.at(0, CALM_MS + 10).await;
+        let mut forger = crowd.remove(0).remove(0);
+        let mut forged = forger.sheet(0, 2);
+        forged.signature.0[0] ^= 1;
+        forger.send(&Request::Submit(vec![forged]));
+        let mut flooder = crowd.remove(0).remove(0);
+        for version in 2..15_000 {
+            flooder.send(&Request::Submit(vec![flooder.sheet(0, version)]));
+        }
+        // Nobody else is told that the worker is busy, or this would fail.
+        let (_, longest) = trickle(site, &mut crowd, 2).await;
+        assert!(longest < Duration::from_millis(400));
+        let refusal = forger.reply().await;
+        assert!(matches!(refusal, Some(Reply::Refused { reason: Refusal::BadSignature, .. })));
+        while !matches!(flooder.reply().await.unwrap(), Reply::Busy { .. }) {}
+    });
+}
+
+#[test]
+fn a_link_that_waits_for_the_beat_is_pushed_out_like_any_other() {
+    long_round().run(40, async |site| {
+        let mut crowd = crowd_at_one_operator(site, 2).await;
+        site.at(0, CALM_MS).await;
+        trickle(site, &mut crowd, 1).await;
+        let oldest = &mut crowd[0][0];
+        let _newer = join_all((0..8).map(|_| Caller::of(site, 0, oldest.party))).await;
+        assert!(oldest.reply().await.is_none());
+        assert!(oldest.has_lost_its_link());
+    });
+}
