@@ -137,7 +137,11 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         async move {
             if self.worked_since_yield >= SLICE {
                 self.worked_since_yield = Duration::ZERO;
-                tokio::task::yield_now().await;
+                // With nothing to do it waits anyway, and to yield would wake a second thread.
+                if !self.waiting.is_empty() || !self.resting.is_empty() || !self.arrivals.is_empty()
+                {
+                    tokio::task::yield_now().await;
+                }
             }
             loop {
                 if let Some(item) = self.try_recv() {

@@ -151,15 +151,27 @@ impl Mesh {
         );
     }
 
-    fn dial(&self, kind: LinkKind, operator: OperatorId, address: &str, peer: &PublicKey, back: Arc<Notify>) -> (Sender, Task) {
+    fn dial(
+        &self,
+        kind: LinkKind,
+        operator: OperatorId,
+        address: &str,
+        peer: &PublicKey,
+        back: Arc<Notify>,
+    ) -> (Sender, Task) {
         let dial = Dial {
             address: address.into(),
             key: self.0.key.clone(),
             peer: peer.clone(),
-            limits: Limits { kind, ..self.0.limits },
+            limits: Limits {
+                kind,
+                ..self.0.limits
+            },
             greeting: self.0.greeting.clone(),
         };
-        self.0.host.dial_into(dial, self.inlet(operator, Caller::We), back)
+        self.0
+            .host
+            .dial_into(dial, self.inlet(operator, Caller::We), back)
     }
 
     /// Drops our link to an operator, until it is routed again.
@@ -225,7 +237,15 @@ impl Mesh {
         let Some(route) = routes.get(&to) else { return };
         let mut bypass = route.bypass.lock();
         if self.0.host.now() < bypass.wanted_until {
-            let dial = || self.dial(LinkKind::Archive, to, &route.address, &route.peer, Arc::default());
+            let dial = || {
+                self.dial(
+                    LinkKind::Archive,
+                    to,
+                    &route.address,
+                    &route.peer,
+                    Arc::default(),
+                )
+            };
             let (sender, _) = bypass.link.get_or_insert_with(dial);
             sender.send(frame.clone());
         }

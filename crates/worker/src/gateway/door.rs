@@ -5,7 +5,7 @@
 //! interval that any driver asks for. Beats are on the wall clock, so all operators cut the same
 //! batches, and one sighting of each peer covers a whole batch. A wrong clock costs only that saving.
 //!
-//! A link that has brought a sheet is lent to the door by its task (`bidder`). What comes on it then
+//! A link that has brought a sheet or a sign of life is lent to the door by its task (`bidder`). What comes on it then
 //! waits in the kernel until the beat. The door gives the link back with the first request that is not
 //! small and quick, or that its party must wait for. So a conversation waits for one beat at most, and
 //! a flood takes no more than [`LINK_BYTES_A_BEAT`] of the door's time.
@@ -34,7 +34,7 @@ const LINK_BYTES_A_BEAT: usize = 64 << 10;
 /// What a frame counts for in that, beyond its bytes.
 const FRAME_BYTES: usize = 256;
 /// After reading so much the door lets other tasks run. It takes about a millisecond.
-const SLICE_BYTES: usize = 128 << 10;
+const SLICE_BYTES: usize = 256 << 10;
 
 /// Some sheets of one shard, from their own party.
 pub struct Submission {
@@ -67,6 +67,8 @@ struct Tray {
     latest_sender: Option<((DeploymentId, Party), Instant)>,
     /// When some other party than that one last sent a sheet.
     other_sent: Instant,
+    /// When a link last brought anything at all.
+    last_heard: Instant,
 }
 
 struct Loan {
@@ -162,8 +164,12 @@ impl Tray {
     /// `None` while there is no beat.
     fn interval(&self, now: Instant) -> Option<Duration> {
         let shortest = *self.intervals.keys().next()?;
-        let is_alone = now.since(self.other_sent) >= ALONE_AFTER;
-        (!is_alone && !shortest.is_zero()).then_some(shortest)
+        let is_recent = |moment: Instant| now.since(moment) < ALONE_AFTER;
+        let has_company = match self.latest_sender {
+            Some((_, sent)) if is_recent(sent) => is_recent(self.other_sent),
+            _ => is_recent(self.last_heard),
+        };
+        (has_company && !shortest.is_zero()).then_some(shortest)
     }
 }
 
@@ -187,6 +193,7 @@ impl Drop for CloseOnDrop<'_> {
 pub(super) async fn run(gateway: Arc<Gateway>) {
     let worker = &gateway.worker;
     let mut links = LinkSet::default();
+    let mut slice_bytes = 0;
     loop {
         until_batch_is_due(&gateway, &mut links).await;
         let began = worker.host.now();
@@ -198,12 +205,9 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         for (receiver, loan) in lent {
             links.insert(receiver, loan);
         }
-        read_links(&gateway, &mut links).await;
-        if hand_over(&gateway) {
-            worker.host.yield_now().await;
-            if worker.door.tray.lock().interval(began).is_none() {
-                worker.host.sleep_until(began + GATHERING).await;
-            }
+        read_links(&gateway, &mut links, &mut slice_bytes).await;
+        if hand_over(&gateway) && worker.door.tray.lock().interval(began).is_none() {
+            worker.host.sleep_until(began + GATHERING).await;
         }
     }
 }
@@ -213,6 +217,9 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
     let door = &gateway.worker.door;
     // It only comes nearer, so a clock that is set back delays no batch.
     let mut beat = Instant::NEVER;
+    if door.tray.lock().is_full() {
+        host.yield_now().await;
+    }
     loop {
         let now = host.now();
         let is_watched = {
@@ -235,10 +242,13 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
     }
 }
 
-async fn read_links(gateway: &Arc<Gateway>, links: &mut LinkSet<Loan>) {
+async fn read_links(gateway: &Arc<Gateway>, links: &mut LinkSet<Loan>, slice_bytes: &mut usize) {
     let mut quick = bidder::QuickService::new(gateway);
-    let mut slice_bytes = 0;
-    for slot in links.take_ready() {
+    let ready = links.take_ready();
+    if !ready.is_empty() {
+        gateway.worker.door.tray.lock().last_heard = gateway.worker.host.now();
+    }
+    for slot in ready {
         let Some(link) = links.get(slot) else {
             continue;
         };
@@ -248,9 +258,9 @@ async fn read_links(gateway: &Arc<Gateway>, links: &mut LinkSet<Loan>) {
         {
             loan.back.send((receiver, unserved)).ok();
         }
-        slice_bytes += link_bytes;
-        if slice_bytes >= SLICE_BYTES {
-            slice_bytes = 0;
+        *slice_bytes += FRAME_BYTES + link_bytes;
+        if *slice_bytes >= SLICE_BYTES {
+            *slice_bytes = 0;
             gateway.worker.host.yield_now().await;
         }
     }

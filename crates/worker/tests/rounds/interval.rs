@@ -285,7 +285,13 @@ fn a_forgery_and_a_flood_cost_the_others_of_their_beat_nothing() {
         let (_, longest) = trickle(site, &mut crowd, 2).await;
         assert!(longest < Duration::from_millis(400));
         let refusal = forger.reply().await;
-        assert!(matches!(refusal, Some(Reply::Refused { reason: Refusal::BadSignature, .. })));
+        assert!(matches!(
+            refusal,
+            Some(Reply::Refused {
+                reason: Refusal::BadSignature,
+                ..
+            })
+        ));
         while !matches!(flooder.reply().await.unwrap(), Reply::Busy { .. }) {}
     });
 }

@@ -31,6 +31,8 @@ const CREDIT_SPAN: Duration = Duration::from_millis(500);
 const CREDIT_SHEETS_MIN: usize = 4;
 /// A party that has had no turn for so long goes first.
 const RESTED_AFTER: Duration = Duration::from_secs(1);
+const CROWD_PARTIES: usize = 64;
+const CROWDED_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -67,6 +69,11 @@ impl Backlog {
         let mut next =
             (next.into_iter().flatten()).filter_map(|it| self.queues[it].waiting.front());
         next.any(|waiting| now.since(waiting.since) >= patience)
+    }
+
+    /// Whether that is so for many parties, and not for a few that flood.
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        self.others.len() >= CROWD_PARTIES && self.is_overdue(now, CROWDED_AFTER)
     }
 
     pub fn account(&self, party: Party) -> Option<&Account> {

@@ -45,6 +45,13 @@ use tokio::sync::{mpsc, oneshot};
 const EVENTS_AT_ONCE: usize = 64;
 /// How long a tick waits for its beat's sheets.
 const TICK_SLACK: Duration = Duration::from_millis(5);
+/// The beats of a crowded backlog, and how long they outlast it. Each falls on those of the next.
+const CROWDED_INTERVALS: [Duration; 3] = [
+    Duration::from_millis(200),
+    Duration::from_millis(100),
+    Duration::from_millis(50),
+];
+const CROWDED_TIME: Duration = Duration::from_millis(500);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -184,6 +191,7 @@ struct IntakeDriver {
     backlog: Backlog,
     /// Whether an [`IntakeEvent::Batch`] waits for its turn.
     is_batch_queued: bool,
+    crowded_until: Instant,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -217,8 +225,9 @@ pub async fn run(
         };
         driver.carry_out();
         let earlier_pace = std::mem::replace(&mut pace, driver.intake.pace());
-        if pace.interval() != beat.interval {
-            beat = worker.door.wish(pace.interval());
+        let interval = driver.interval(pace);
+        if interval != beat.interval {
+            beat = worker.door.wish(interval);
         }
         if pace.tick() < earlier_pace.tick() {
             tick = Tick::next(&worker.host, pace);
@@ -301,6 +310,7 @@ impl IntakeDriver {
             random: host.rng(),
             backlog: Backlog::default(),
             is_batch_queued: false,
+            crowded_until: Instant::LONG_AGO,
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -317,6 +327,25 @@ impl IntakeDriver {
         if before.ledger.height() != self.view.ledger.height() {
             self.intake.ledger_changed(&self.view.ledger);
         }
+    }
+
+    /// A read and a write cost more than a sheet does. So a worker that can hardly keep up reads less
+    /// often, and more of each party's sheets share them.
+    fn interval(&mut self, pace: CommitInterval) -> Duration {
+        let host = &self.live.server.worker.host;
+        let now = host.now();
+        if self.backlog.is_crowded(now) {
+            self.crowded_until = now + CROWDED_TIME;
+        }
+        if now >= self.crowded_until {
+            return pace.interval();
+        }
+        let window = self.live.window;
+        let close = self.view.deployment(window.deployment).close_of(window);
+        // A sheet must not wait for a large part of the time that it has left.
+        let longest = close.since(host.wall_clock()) / 8;
+        let fitting = CROWDED_INTERVALS.into_iter().find(|it| *it <= longest);
+        pace.interval().max(fitting.unwrap_or_default())
     }
 
     fn tick(&mut self) {
@@ -478,6 +507,7 @@ impl IntakeDriver {
         for effect in self.intake.effects() {
             match effect {
                 Effect::ToPeer(peer, message) => {
+                    let is_urgent = message.lane() == Lane::Close;
                     // Most notes go to one peer after another.
                     let note = Note::Intake(window, message);
                     latest.take_if(|(previous, _)| *previous != note);
@@ -485,6 +515,9 @@ impl IntakeDriver {
                         let frame = codec::encode(&note);
                         (note, frame)
                     });
+                    if is_urgent {
+                        server.counterparts.overtake(peer, frame);
+                    }
                     notes.entry(peer).or_default().push(frame.clone());
                 }
                 Effect::ToBidder(party, reply) => replies.push((party, reply)),
