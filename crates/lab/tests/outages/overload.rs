@@ -43,8 +43,8 @@ impl Meddler for Traffic {
     }
 }
 
-/// A second process of the party amends one bid at a steady pace, each time in a sheet of its own.
-async fn amend(clock: &Clock<'_>, exchange: &Exchange, party: Party, seconds: f64, sheets: u32) {
+/// A second process of the party.
+async fn start_client(clock: &Clock<'_>, exchange: &Exchange, party: Party) -> Client {
     let cluster = clock.cluster;
     let history = cluster.history.clone();
     let committee = cluster.scenario.committee;
@@ -61,30 +61,53 @@ async fn amend(clock: &Clock<'_>, exchange: &Exchange, party: Party, seconds: f6
         .world
         .machine(&format!("load-{}", party.number))
         .boot();
-    let client = Client::start(host, config).await.unwrap();
+    Client::start(host, config).await.unwrap()
+}
+
+fn amendment(number: u32) -> Vec<Order> {
+    vec![Order {
+        auction: 0,
+        input: 0,
+        slot: 9,
+        version: Some(u64::from(number) + 1),
+        value: Some(serde_json::json!({"price": number})),
+    }]
+}
+
+/// Amends one bid at a steady pace, each time in a sheet of its own. Gives how many were saved.
+async fn amend(
+    clock: &Clock<'_>,
+    exchange: &Exchange,
+    party: Party,
+    seconds: f64,
+    sheets: u32,
+) -> u32 {
+    let client = start_client(clock, exchange, party).await;
     let mut tickets = Vec::new();
     for sheet in 0..sheets {
         let turn = f64::from(sheet) + f64::from(party.number) / f64::from(CARRIERS);
         clock
             .at(seconds * (turn / f64::from(sheets) - 1.0) - LAST_SHEET)
             .await;
-        let order = Order {
-            auction: 0,
-            input: 0,
-            slot: 9,
-            version: Some(u64::from(sheet) + 1),
-            value: Some(serde_json::json!({"price": sheet})),
-        };
-        tickets.extend(client.submit(Window::first(0), vec![order]).await.unwrap());
+        tickets.extend(
+            client
+                .submit(Window::first(0), amendment(sheet))
+                .await
+                .unwrap(),
+        );
     }
+    let mut saved = 0;
     for ticket in tickets {
-        ticket.verdict().await.unwrap();
+        saved += u32::from(ticket.verdict().await.unwrap().fate == Fate::Saved);
     }
+    saved
 }
 
 struct Outcome {
     staged: Staged,
     saved: usize,
+    /// By party.
+    saved_of_each: Vec<u32>,
     refused: usize,
     /// How long after the scheduled close the last sheet had its fate.
     last_verdict: Duration,
@@ -92,7 +115,11 @@ struct Outcome {
 }
 
 /// The load lasts so many seconds. `fault` runs beside it.
-fn overload(seconds: f64, sheets_each: u32, fault: impl AsyncFnOnce(&Clock)) -> Outcome {
+fn overload(
+    seconds: f64,
+    sheets_of: fn(&Party) -> u32,
+    fault: impl AsyncFnOnce(&Clock),
+) -> Outcome {
     let workload = Arbitrary {
         rounds: 1,
         auctions: 1,
@@ -108,6 +135,7 @@ fn overload(seconds: f64, sheets_each: u32, fault: impl AsyncFnOnce(&Clock)) -> 
     scenario
         .meddlers
         .push(Box::new(move || Box::new(listener.clone())));
+    let mut saved_of_each = Vec::new();
     let mut fates = Vec::new();
     let mut last_verdict = Duration::MAX;
     let script = async |cluster: &Cluster| {
@@ -124,8 +152,8 @@ fn overload(seconds: f64, sheets_each: u32, fault: impl AsyncFnOnce(&Clock)) -> 
         };
         let exchange = &cluster.scenario.exchanges[0];
         let parties = exchange.keys.keys();
-        let load = parties.map(|party| amend(&clock, exchange, *party, seconds, sheets_each));
-        tokio::join!(join_all(load), fault(&clock), hold_bidder);
+        let load = parties.map(|party| amend(&clock, exchange, *party, seconds, sheets_of(party)));
+        (saved_of_each, ..) = tokio::join!(join_all(load), fault(&clock), hold_bidder);
         last_verdict = cluster.world.now().since(clock.close);
         fates.extend(cluster.history.facts().fates.values().cloned());
         bidder.resume();
@@ -135,6 +163,7 @@ fn overload(seconds: f64, sheets_each: u32, fault: impl AsyncFnOnce(&Clock)) -> 
     let outcome = Outcome {
         last_verdict,
         staged,
+        saved_of_each,
         saved,
         refused: fates.len() - saved,
         counts: std::mem::take(&mut traffic.0.lock()),
@@ -153,7 +182,7 @@ fn overload(seconds: f64, sheets_each: u32, fault: impl AsyncFnOnce(&Clock)) -> 
 /// For 4 s, 4,000 sheets come in each.
 #[test]
 fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
-    let outcome = overload(4.0, 266, async |_| {});
+    let outcome = overload(4.0, |_| 266, async |_| {});
     assert_eq!(moves(&outcome.staged), []);
     assert!(outcome.refused > outcome.saved, "that was no overload");
     assert!(outcome.saved > 4 * 1_200);
@@ -165,7 +194,22 @@ fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
 
 #[test]
 fn a_real_outage_under_overload_still_moves_the_close() {
-    let outcome = overload(4.0, 150, async |clock| pause(clock, 0..3, -3.0..1.0).await);
+    let outcome = overload(
+        4.0,
+        |_| 150,
+        async |clock| pause(clock, 0..3, -3.0..1.0).await,
+    );
     assert_eq!(moves(&outcome.staged).len(), 1);
     assert_eq!(outcome.refused, 0);
+}
+
+#[test]
+fn a_small_party_loses_no_sheet_to_the_overload_of_all_others() {
+    let outcome = overload(
+        4.0,
+        |party| if party.number == 0 { 8 } else { 200 },
+        async |_| {},
+    );
+    assert!(outcome.refused > outcome.saved / 4, "that was no overload");
+    assert_eq!(outcome.saved_of_each[0], 8);
 }
