@@ -42,33 +42,35 @@ impl ShardServer {
             return;
         }
         // Held from before the ledger is read until the grant is known, for `send_grants`.
-        let mut grants = self.grants.lock();
+        let mut grants = self.intake.grants.lock();
         let Some(grants) = &mut *grants else {
             return;
         };
         let view = self.worker.view();
         let answer = self.grant_again(appeal, &view.ledger).or_else(|| {
-            self.known_grants
+            self.intake
+                .known_grants
                 .read(|known| grants.answer_appeal(appeal, known, &view.ledger, &self.worker.key))
         });
         let Some(answer) = answer else {
             return;
         };
         if let Answer::Granted(grant) = &answer {
-            self.known_grants.add(appeal.party, &appeal.wanted);
+            self.intake.known_grants.add(appeal.party, &appeal.wanted);
             keep(
-                &mut self.signed_answers.lock().grants,
+                &mut self.intake.signed_answers.lock().grants,
                 appeal.party,
                 grant.clone(),
             );
         }
-        self.known_grants
+        self.intake
+            .known_grants
             .answer_appeal_when_synced((asker, window, appeal.party), answer);
     }
 
     /// It is as if the first answer had been slow, so a rival that has come since changes nothing.
     fn grant_again(&self, appeal: &Appeal, ledger: &Ledger) -> Option<Answer> {
-        let answers = self.signed_answers.lock();
+        let answers = self.intake.signed_answers.lock();
         let grant = answers.grants.get(&appeal.party)?;
         // After anybody's restart, the old grant may stand together with no others.
         let operators = ledger.roster().committee().operators();
@@ -95,7 +97,13 @@ impl ShardServer {
             roster, me, key, ..
         } = &*self.worker;
         let calendar = Calendar::of(deployment);
-        let kept = self.signed_answers.lock().facts.get(&appeal.party).cloned();
+        let kept = self
+            .intake
+            .signed_answers
+            .lock()
+            .facts
+            .get(&appeal.party)
+            .cloned();
         let is_current = |kept: &Signed<Facts>| {
             kept.statement.appeal == appeal && kept.statement.calendar == calendar.digest()
         };
@@ -104,7 +112,7 @@ impl ShardServer {
             Signed::new(appeal.answer(&calendar, &held, roster), roster, *me, key)
         });
         keep(
-            &mut self.signed_answers.lock().facts,
+            &mut self.intake.signed_answers.lock().facts,
             appeal.party,
             facts.clone(),
         );
@@ -122,7 +130,7 @@ impl ShardServer {
 
 pub async fn send_answers(server: Arc<ShardServer>) {
     loop {
-        let answers = server.known_grants.take_synced_answers().await;
+        let answers = server.intake.known_grants.take_synced_answers().await;
         for ((asker, window, party), answer) in answers {
             let answer = Box::new(answer);
             if asker != server.worker.me {

@@ -489,7 +489,7 @@ impl IntakeDriver {
             mailbox,
         } = self.live.clone();
         if self.intake.is_suspended_by_fast_clock(&self.view.ledger) {
-            *server.suspended_by_fast_clock.lock() = server.worker.host.now();
+            *server.intake.suspended_by_fast_clock.lock() = server.worker.host.now();
         }
         if self.intake.is_closed() {
             self.hand_over_sheets();

@@ -70,14 +70,15 @@ impl ShardServer {
     ) {
         let mailbox = self.mailbox(window);
         if mailbox.is_some_and(|mailbox| !mailbox.read(Lifecycle::is_recovered)) {
-            self.grant_recovery
+            self.intake
+                .grant_recovery
                 .update(from, |peer| peer.reports.insert(window, (report, room)));
         }
     }
 
     /// Passes one peer's reports on to the intakes, until the task is dropped.
     pub(in crate::shard) async fn relay_reports(self: Arc<Self>, from: OperatorId) {
-        let recovery = &self.grant_recovery;
+        let recovery = &self.intake.grant_recovery;
         let mut relayed = BTreeMap::new();
         loop {
             recovery.until(from, |peer| !peer.reports.is_empty()).await;
@@ -120,7 +121,7 @@ impl ShardServer {
         after: Option<Party>,
     ) -> Option<GrantPage> {
         let host = &self.worker.host;
-        let recovery = &self.grant_recovery;
+        let recovery = &self.intake.grant_recovery;
         // An answer to an earlier question may be older than the report.
         let nonce = host.rng().random();
         recovery.update(from, |peer| {
@@ -146,7 +147,7 @@ impl ShardServer {
 
     /// Syncs those that their parties have signed. `None` if the shard is no longer served here.
     pub(in crate::shard) async fn adopt_grants(&self, mut page: GrantPage) -> Option<()> {
-        let known = self.known_grants.clone();
+        let known = self.intake.known_grants.clone();
         known.read(|known| {
             page.grants
                 .retain(|(party, grant)| known.is_news(*party, grant))
@@ -175,8 +176,8 @@ impl ShardServer {
             return 0;
         }
         // A grant that is being made just now may not show the asker's new incarnation.
-        let granting = self.grants.lock();
-        let page = self.known_grants.read(|known| known.page(after));
+        let granting = self.intake.grants.lock();
+        let page = self.intake.known_grants.read(|known| known.page(after));
         drop(granting);
         let frame = codec::encode(&Note::Grants { nonce, page });
         let frame_bytes = frame.len();

@@ -6,3 +6,4 @@ pub mod driver;
 pub mod grant_journal;
 pub mod grant_recovery;
 pub mod postings;
+pub mod role;
