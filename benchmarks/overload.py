@@ -81,6 +81,8 @@ class Trial:
                 if role == "worker":
                     self.workers.append(node)
         words = ["run", str(options.checkout / "examples/tender.bh"), "workload", "--out", "out", "--cluster", "site/cluster.toml"]
+        if options.choose_versions:
+            words.append("--choose-versions")
         self.load = self.launch([*words, "--window", str(options.window)], options.client_cores, "load.log")
 
     def sleep_until(self, moment: float) -> None:
@@ -161,6 +163,7 @@ def main() -> None:
     parser.add_argument("--window", type=int, default=30, help="30 or more gives the real rush of 15 s and the real timers")
     parser.add_argument("--bidders", type=int, default=640)
     parser.add_argument("--patience", type=int, default=45, help="how many seconds after the scheduled close to wait for results")
+    parser.add_argument("--choose-versions", action="store_true", help="have the clients choose their versions, as an agent does")
     parser.add_argument("--operator-cores", help="for all the nodes together, as taskset takes them")
     parser.add_argument("--client-cores")
     parser.add_argument("--checkout", type=lambda path: Path(path).resolve(), default=ROOT, help="whose release build to run")

@@ -11,7 +11,7 @@ use futures::future::join_all;
 
 const TENDER: &str = include_str!("../../../../examples/tender.bh");
 const CARRIERS: u32 = 60;
-/// A worker then takes about 1,500 sheets a second.
+/// A worker then takes about 2,000 sheets a second.
 const SLOWER_BY: u32 = 20;
 /// The load ends so long before the close.
 const LAST_SHEET: f64 = 0.5;
@@ -179,13 +179,13 @@ fn overload(
     outcome
 }
 
-/// For 4 s, 4,000 sheets come in each.
+/// For 4 s, 6,000 sheets come in each.
 #[test]
 fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
-    let outcome = overload(4.0, |_| 266, async |_| {});
+    let outcome = overload(4.0, |_| 400, async |_| {});
     assert_eq!(moves(&outcome.staged), []);
     assert!(outcome.refused > outcome.saved, "that was no overload");
-    assert!(outcome.saved > 4 * 1_200);
+    assert!(outcome.saved > 4 * 1_600);
     // Each of seven operators tells six others of a sheet once.
     let Counts { sighted, wanted } = outcome.counts;
     assert!(sighted + wanted < 2 * 7 * 6 * outcome.saved);
@@ -207,7 +207,7 @@ fn a_real_outage_under_overload_still_moves_the_close() {
 fn a_small_party_loses_no_sheet_to_the_overload_of_all_others() {
     let outcome = overload(
         4.0,
-        |party| if party.number == 0 { 8 } else { 200 },
+        |party| if party.number == 0 { 8 } else { 266 },
         async |_| {},
     );
     assert!(outcome.refused > outcome.saved / 4, "that was no overload");

@@ -218,7 +218,10 @@ fn all_operators_cut_the_same_batches() {
         let mut crowd = crowd(site, CROWD, 7).await;
         site.at(0, CALM_MS - 500).await;
         trickle(site, &mut crowd, 1).await;
-        site.at(0, CALM_MS + 10).await;
+        let past_beat_ms = site.world.now().since(Time::default()).as_millis() as u64 % 250;
+        site.world
+            .sleep(Duration::from_millis(260 - past_beat_ms))
+            .await;
         let (signatures, _) = trickle(site, &mut crowd, 2).await;
         assert_eq!(signatures, 7);
     });
@@ -278,7 +281,9 @@ fn a_forgery_and_a_flood_cost_the_others_of_their_beat_nothing() {
         forged.signature.0[0] ^= 1;
         forger.send(&Request::Submit(vec![forged]));
         let mut flooder = crowd.remove(0).remove(0);
-        for version in 2..15_000 {
+        let sheets = (2..6_000).map(|version| flooder.sheet(0, version));
+        flooder.send(&Request::Submit(sheets.collect()));
+        for version in 6_000..7_000 {
             flooder.send(&Request::Submit(vec![flooder.sheet(0, version)]));
         }
         // Nobody else is told that the worker is busy, or this would fail.
