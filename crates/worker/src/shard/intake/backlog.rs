@@ -18,8 +18,10 @@ use std::{
     vec,
 };
 
-/// A few milliseconds of work, for which heartbeats and seals may have to wait.
-const BATCH_SHEETS: usize = 256;
+/// A signature costs half as much in the largest batch as in the smallest. But heartbeats and seals
+/// wait for a batch, so between these it has what we take in a tenth of a second.
+const BATCH_SHEETS_MIN: usize = 256;
+const BATCH_SHEETS_MAX: usize = 1024;
 const BATCH_BYTES: u64 = 1 << 20;
 /// The sheets of one turn share a receipt and a packet.
 const TURN_SHEETS: usize = 8;
@@ -43,13 +45,18 @@ pub struct Backlog {
     others: VecDeque<Party>,
     /// The times and sizes of the batches of the last [`CREDIT_SPAN`].
     batches: VecDeque<(Instant, usize)>,
+    /// What a party should have on its way, as of the last batch. `None` if we were not busy.
+    credit: Option<usize>,
 }
 
 struct Queue {
     account: Arc<Account>,
     waiting: VecDeque<Waiting>,
+    sheets: usize,
     last_turn: Instant,
-    told_busy: Instant,
+    /// When it was last told that we are busy: beside a receipt, and at once.
+    reminded: Instant,
+    warned: Instant,
 }
 
 struct Waiting {
@@ -90,13 +97,26 @@ impl Backlog {
             account,
             waiting: VecDeque::new(),
             last_turn: Instant::LONG_AGO,
-            told_busy: Instant::LONG_AGO,
+            sheets: 0,
+            reminded: Instant::LONG_AGO,
+            warned: Instant::LONG_AGO,
         })
     }
 
     pub fn add(&mut self, submission: Submission, now: Instant) {
         let party = submission.account.party;
+        let credit = self.credit;
         let queue = self.queue(submission.account);
+        queue.sheets += submission.sheets.len();
+        // When a burst begins, the party's turn may be far off. After the close there are no receipts.
+        if let Some(credit) = credit
+            && queue.sheets > 2 * credit
+            && queue.is_overdue(now)
+            && now.since(queue.warned) >= 2 * CREDIT_SPAN
+        {
+            queue.warned = now;
+            queue.account.tell_now(&busy(credit));
+        }
         queue.waiting.push_back(Waiting {
             sheets: submission.sheets.into_iter(),
             since: now,
@@ -116,6 +136,7 @@ impl Backlog {
     pub fn drop_sheets_of(&mut self, party: Party) {
         if let Some(queue) = self.queues.get_mut(&party) {
             queue.waiting.clear();
+            queue.sheets = 0;
         }
         self.rested.retain(|other| *other != party);
         self.others.retain(|other| *other != party);
@@ -126,18 +147,21 @@ impl Backlog {
         let lately_taken: usize = self.batches.iter().map(|(_, sheets)| sheets).sum();
         let parties = self.rested.len() + self.others.len();
         // Sheets also wait while the process stands still, which says nothing of the load.
-        let is_busy = lately_taken >= BATCH_SHEETS;
+        let is_busy = lately_taken >= BATCH_SHEETS_MIN;
         let credit = CREDIT_SHEETS_MIN.max(lately_taken / parties.max(1));
+        self.credit = is_busy.then_some(credit);
 
+        let sheets_max = (lately_taken / 5).clamp(BATCH_SHEETS_MIN, BATCH_SHEETS_MAX);
         let mut batch = Vec::new();
         let mut weight_bytes = 0;
-        while batch.len() < BATCH_SHEETS
+        while batch.len() < sheets_max
             && weight_bytes < BATCH_BYTES
             && let Some(party) = self.rested.pop_front().or_else(|| self.others.pop_front())
             && let Some(queue) = self.queues.get_mut(&party)
         {
-            if is_busy {
-                queue.warn_if_overdue(credit, now);
+            if is_busy && queue.is_overdue(now) && now.since(queue.reminded) >= CREDIT_SPAN {
+                queue.reminded = now;
+                queue.account.tell_with_next(&busy(credit));
             }
             weight_bytes += queue.take_turn(&mut batch);
             queue.last_turn = now;
@@ -150,14 +174,17 @@ impl Backlog {
     }
 }
 
+fn busy(credit: usize) -> Reply {
+    Reply::Busy {
+        sheets: credit as u32,
+    }
+}
+
 impl Queue {
-    fn warn_if_overdue(&mut self, credit: usize, now: Instant) {
-        let waited = self.waiting.front().map(|it| now.since(it.since));
-        if waited >= Some(BUSY_AFTER) && now.since(self.told_busy) >= CREDIT_SPAN {
-            self.told_busy = now;
-            let sheets = credit as u32;
-            self.account.tell_with_next(&Reply::Busy { sheets });
-        }
+    fn is_overdue(&self, now: Instant) -> bool {
+        self.waiting
+            .front()
+            .is_some_and(|it| now.since(it.since) >= BUSY_AFTER)
     }
 
     /// Gives the weight of what it has added.
@@ -171,6 +198,7 @@ impl Queue {
             if let Some(sheet) = first.sheets.next() {
                 weight_bytes += sheet.weight_bytes();
                 batch.push(sheet);
+                self.sheets -= 1;
             }
             self.waiting.pop_front_if(|it| it.sheets.len() == 0);
         }

@@ -52,6 +52,9 @@ const CROWDED_INTERVALS: [Duration; 3] = [
     Duration::from_millis(50),
 ];
 const CROWDED_TIME: Duration = Duration::from_millis(500);
+/// After the close only so many more sheets are checked, in case a peer's book has them. A longer
+/// backlog would hold up the seals, and what is wanted of it can be fetched.
+const LATE_SHEETS_MAX: usize = 4096;
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -192,6 +195,7 @@ struct IntakeDriver {
     /// Whether an [`IntakeEvent::Batch`] waits for its turn.
     is_batch_queued: bool,
     crowded_until: Instant,
+    late_sheets: usize,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -311,6 +315,7 @@ impl IntakeDriver {
             backlog: Backlog::default(),
             is_batch_queued: false,
             crowded_until: Instant::LONG_AGO,
+            late_sheets: 0,
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -453,6 +458,15 @@ impl IntakeDriver {
         }
         for ((party, reason), sheets) in refused {
             self.tell(party, &Reply::Refused { sheets, reason });
+        }
+        if !self.intake.is_closed() {
+            self.late_sheets = 0;
+        } else if self.late_sheets < LATE_SHEETS_MAX {
+            self.late_sheets += inspected.len();
+        } else {
+            // They get their verdicts all the same.
+            self.intake.offer(inspected, ledger);
+            return;
         }
         let taken = self
             .intake
