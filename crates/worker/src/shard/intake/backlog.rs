@@ -22,6 +22,7 @@ use std::{
 /// wait for a batch, so between these it has what we take in a tenth of a second.
 const BATCH_SHEETS_MIN: usize = 256;
 const BATCH_SHEETS_MAX: usize = 1024;
+const BATCH_TURNS_MIN: usize = 8;
 const BATCH_BYTES: u64 = 1 << 20;
 /// The sheets of one turn share a receipt and a packet.
 const TURN_SHEETS: usize = 8;
@@ -30,7 +31,7 @@ const TURN_BYTES: u64 = 16 << 10;
 const BUSY_AFTER: Duration = Duration::from_millis(250);
 /// It is told once in so long at most, and may have on its way its share of what we take in that time.
 const CREDIT_SPAN: Duration = Duration::from_millis(500);
-const CREDIT_SHEETS_MIN: usize = 4;
+const CREDIT_SHEETS_MIN: usize = TURN_SHEETS;
 /// A party that has had no turn for so long goes first.
 const RESTED_AFTER: Duration = Duration::from_secs(1);
 const CROWD_PARTIES: usize = 64;
@@ -151,7 +152,9 @@ impl Backlog {
         let credit = CREDIT_SHEETS_MIN.max(lately_taken / parties.max(1));
         self.credit = is_busy.then_some(credit);
 
-        let sheets_max = (lately_taken / 5).clamp(BATCH_SHEETS_MIN, BATCH_SHEETS_MAX);
+        let by_speed = (lately_taken / 5).clamp(BATCH_SHEETS_MIN, BATCH_SHEETS_MAX);
+        // A few parties that flood must not make everybody wait for long batches.
+        let sheets_max = by_speed.min(TURN_SHEETS * parties.max(BATCH_TURNS_MIN));
         let mut batch = Vec::new();
         let mut weight_bytes = 0;
         while batch.len() < sheets_max
