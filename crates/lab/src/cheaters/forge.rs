@@ -7,7 +7,7 @@
 use super::books::{Book, Books, closing, is_about_true_book};
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use bulkhead_primitives::Shard;
-use bulkhead_protocol::sheet::Sheet;
+use bulkhead_protocol::{bidder::Request, sheet::Sheet};
 use bytes::Bytes;
 
 #[derive(Default)]
@@ -20,7 +20,16 @@ impl Meddler for Forge {
         line: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
+        let first_of_shard = match &message {
+            Message::Request(Request::Submit(sheets)) => sheets.first().map(|it| it.header.shard),
+            _ => None,
+        };
+        let first_of_shard = first_of_shard.filter(|shard| !self.0.seen.contains_key(shard));
         self.0.hear(insider, line, &message);
+        // At the close, the honest seals may fill the shard before a cheater leads the log.
+        if let Some(book) = first_of_shard.and_then(|shard| self.book(insider, shard)) {
+            book.submit(insider);
+        }
         vec![message]
     }
 
@@ -32,10 +41,7 @@ impl Meddler for Forge {
     ) -> Vec<Message> {
         if let Some((shard, peer)) = closing(line, &message) {
             if !self.0.sealed.contains_key(&shard) {
-                let book = self
-                    .forgery(insider, shard)
-                    .and_then(|sheet| self.0.with_sightings(insider, shard, sheet))
-                    .and_then(|sheet| Book::new(insider, shard, vec![sheet]));
+                let book = self.book(insider, shard);
                 if let Some(book) = &book {
                     book.submit(insider);
                 }
@@ -54,6 +60,12 @@ impl Meddler for Forge {
 }
 
 impl Forge {
+    fn book(&self, insider: &mut Insider, shard: Shard) -> Option<Book> {
+        let sheet = self.forgery(insider, shard)?;
+        let sheet = self.0.with_sightings(insider, shard, sheet)?;
+        Book::new(insider, shard, vec![sheet])
+    }
+
     fn forgery(&self, insider: &mut Insider, shard: Shard) -> Option<Sheet> {
         let mut sheet = self.0.seen.get(&shard)?.first()?.clone();
         match (shard.window.round + u64::from(insider.me.0)) % 4 {
