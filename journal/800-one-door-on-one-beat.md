@@ -37,6 +37,19 @@ The door alone, with the old intake and clients, raised the sheets saved each se
 So a worker with fewer than four cores now has one light thread. Larger ones need theirs for handshakes and results. There, the door and the fair queue no longer yield when they are about to wait anyway, since Tokio
 wakes a second thread at each yield. That change was not measured alone.
 
+## Where it ends
+
+With the new clients and intake too, and the default threads, side by side with 5a4d5fe7:
+
+| | start | 30 calm seconds | the last 30 but one | the last second | clearing | receipts, p99 | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5a4d5fe7 | 21.8 | 8.7 | 52.9 | 2.3 | 4.3 | 232 ms | 611 ms |
+| now | 17.7 | 4.7 | 29.6 | 2.3 | 6.1 | 229 ms | 662 ms |
+
+So taking bids costs 0.55 times as much, and we aimed at 0.4. Each of six peers' sightings still wakes three tasks, and Tokio spreads a beat over its threads. One thread for the door, the drivers and the counterparts' links is the next step.
+
+Under overload a saved sheet costs an operator 33 µs, where the model takes 27 to 36, on another machine. In the profile the intake has 16%, the heavy threads 13%, the kernel's sockets 12% and signatures 11%.
+
 ## What we guessed wrong
 
 - **We expected instructions, and found cache misses.** A function that reads one flag of a link cost 0.3 to 0.5 µs a sheet. At 3,000 sheets a second a sheet cost 94 µs, of which about 40 were for visiting its link.

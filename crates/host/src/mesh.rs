@@ -216,7 +216,8 @@ impl Mesh {
     }
 
     /// See [`Sender::send_now`].
-    pub fn send_now(&self, to: OperatorId, frames: Vec<Bytes>) {
+    pub fn send_now(&self, to: OperatorId, frames: impl IntoIterator<Item = Bytes>) {
+        let frames = Vec::from_iter(frames);
         if let Some(route) = self.0.routes.read().get(&to) {
             self.note_bulk(route, frames.iter().map(Bytes::len).sum());
             route.sender.send_now(frames);
