@@ -32,12 +32,14 @@ pub enum Part {
 #[derive(Clone, Copy)]
 pub struct Field {
     pub scalar: Scalar,
+    /// How many bits of a shared column are read: all, except in a [`Narrowed`](crate::Narrowed).
+    pub bits: u32,
     pub part: Part,
     /// In bytes, among the columns of its part.
     pub offset: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Layout {
     /// One for each yield of the sender's program.
     pub fields: Vec<Field>,
@@ -64,8 +66,10 @@ impl Layout {
                 Mechanism::Shared | Mechanism::Local => Part::Shared,
                 Mechanism::Commitment => Part::Committed,
             };
+            let scalar = compiled.program[column].ty.scalar;
             layout.fields.push(Field {
-                scalar: compiled.program[column].ty.scalar,
+                scalar,
+                bits: scalar.bits(),
                 part,
                 offset: layout.bytes(part),
             });

@@ -1,3 +1,5 @@
+mod bits;
+
 use crate::{
     cost::{self, FORECAST_ERROR},
     files, print, print_line,
@@ -73,6 +75,8 @@ pub fn run(
         );
     }
     explanation.cost = Some(cost);
+    let bids_per_input = cost::spread(engine.interface(), bids as usize);
+    explanation.field_costs = bits::field_costs(&engine, auctions as usize, &bids_per_input);
     match page {
         Some(page) => files::write(&page, explanation.html(&rule.text)),
         None if html => print(explanation.html(&rule.text)),
