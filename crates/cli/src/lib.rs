@@ -6,6 +6,7 @@
 //! its supervisor should not start it again.
 
 mod access;
+mod cold_store;
 pub mod commands;
 mod cost;
 mod deployment;

@@ -23,6 +23,31 @@ pub struct Operator {
     pub policy: Policy,
     pub control: Process,
     pub workers: Vec<Process>,
+    // With it a worker's disk stops growing, and a new disk fetches only the latest rounds. It is
+    // off unless a place is given, since only the operator knows of one that outlasts its disks.
+    // Turn it on in production (journal 906).
+    pub cold_store: Option<ColdStore>,
+}
+
+/// Where the operator's workers move old records to. It has either a folder or a bucket.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ColdStore {
+    /// How many rounds stay on a worker's disk, besides the last four.
+    pub keep_rounds: u64,
+    pub folder: Option<PathBuf>,
+    pub s3: Option<Bucket>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bucket {
+    /// Such as `https://s3.eu-west-1.amazonaws.com`.
+    pub endpoint: String,
+    pub region: String,
+    pub bucket: String,
+    /// A file with `access_key_id` and `secret_access_key`.
+    pub credentials: PathBuf,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,7 +157,15 @@ impl Operator {
             .iter_mut()
             .chain([&mut self.control])
             .map(|process| &mut process.folder);
-        for path in folders.chain([&mut self.key, &mut self.cluster]) {
+        let mut cold = Vec::new();
+        if let Some(store) = &mut self.cold_store {
+            cold.extend(&mut store.folder);
+            cold.extend(store.s3.as_mut().map(|it| &mut it.credentials));
+        }
+        for path in folders
+            .chain(cold)
+            .chain([&mut self.key, &mut self.cluster])
+        {
             *path = file.parent().unwrap_or(file).join(&path);
         }
         self

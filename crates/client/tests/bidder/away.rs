@@ -38,7 +38,7 @@ pub async fn renew(exchange: &Exchange, epoch: SeedEpoch) {
         .await;
 }
 
-async fn close(exchange: &Exchange, round: u64) {
+pub async fn close(exchange: &Exchange, round: u64) {
     let window = Window { round, ..WINDOW };
     exchange.admin.close(window).await;
     exchange

@@ -18,6 +18,7 @@ use bulkhead_protocol::{
     operator::Policy,
 };
 use bulkhead_simulator::{Machine, World};
+use bulkhead_worker::Retention;
 use bytes::Bytes;
 use serde_json::{Value as Json, json};
 use std::{
@@ -44,7 +45,13 @@ pub struct Exchange {
     pub world: World,
     pub admin: Admin,
     pub engine: Engine,
+    settings: Settings,
+}
+
+/// What each operator's file would say.
+struct Settings {
     policy: Policy,
+    retention: Option<Retention>,
 }
 
 /// What is deployed, and on what terms.
@@ -55,6 +62,7 @@ pub struct Setup {
     pub auctions: Vec<Vec<u64>>,
     pub quota: Quota,
     pub policy: Policy,
+    pub retention: Option<Retention>,
     pub shards: u16,
 }
 
@@ -66,6 +74,7 @@ impl Default for Setup {
             auctions,
             quota: Quota::UNLIMITED,
             policy: Policy::default(),
+            retention: None,
             shards: 1,
         }
     }
@@ -160,9 +169,11 @@ impl Exchange {
             auctions,
             quota,
             policy,
+            retention,
             shards,
         }: Setup,
     ) -> Self {
+        let settings = Settings { policy, retention };
         let contact = |operator: OperatorId| Contact {
             key: operator_key(operator).public().clone(),
             control: format!("{operator}:100"),
@@ -174,7 +185,7 @@ impl Exchange {
             operators: Committee::Seven.operators().map(contact).collect(),
         };
         for operator in Committee::Seven.operators() {
-            boot(&world, &cluster, operator, policy);
+            boot(&world, &cluster, operator, &settings);
         }
         let admin = Admin::of_all(&world.host(), &cluster, &admin_key()).unwrap();
         admin
@@ -216,7 +227,7 @@ impl Exchange {
             world,
             admin,
             engine,
-            policy,
+            settings,
         }
     }
 
@@ -224,18 +235,18 @@ impl Exchange {
     pub fn restart(&mut self) {
         let cluster = self.admin.cluster().clone();
         for operator in Committee::Seven.operators() {
-            boot(&self.world, &cluster, operator, self.policy);
+            boot(&self.world, &cluster, operator, &self.settings);
         }
         self.admin = Admin::of_all(&self.world.host(), &cluster, &admin_key()).unwrap();
     }
 
     pub fn restart_operator(&self, operator: OperatorId) {
-        boot(&self.world, self.admin.cluster(), operator, self.policy);
+        boot(&self.world, self.admin.cluster(), operator, &self.settings);
     }
 
     pub fn restart_worker(&self, operator: OperatorId, worker: &Machine) {
         let control = &self.admin.cluster().operators[operator.index()].control;
-        boot_worker(worker, control, operator, self.policy);
+        boot_worker(worker, control, operator, &self.settings);
     }
 
     /// Starts an operator again, with empty disks at its workers.
@@ -335,13 +346,14 @@ pub fn boot_lied_to(machine: &Machine, lies: Vec<Flood>) -> Host {
     Host::new(backends)
 }
 
-fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) {
+fn boot(world: &World, cluster: &Cluster, operator: OperatorId, settings: &Settings) {
+    let policy = settings.policy;
     let Contact {
         control, gateways, ..
     } = cluster.operators[operator.index()].clone();
     let key = operator_key(operator);
     for address in &gateways {
-        boot_worker(&world.machine(address), &control, operator, policy);
+        boot_worker(&world.machine(address), &control, operator, settings);
     }
     let host = world.machine(&control).boot();
     let cluster = cluster.clone();
@@ -356,7 +368,8 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
     start_on_a_folder(&host, bulkhead_control::run(host.clone(), config, key));
 }
 
-fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, policy: Policy) {
+fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, settings: &Settings) {
+    let policy = settings.policy;
     let host = machine.boot();
     let config = bulkhead_worker::Config {
         control: control.into(),
@@ -367,6 +380,7 @@ fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, policy: P
         memory_bytes: policy.memory_bytes(),
         disk_bytes: policy.disk_bytes(),
         circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
+        retention: settings.retention.clone(),
     };
     let worker = bulkhead_worker::run(host.clone(), config, operator_key(operator));
     start_on_a_folder(&host, worker);

@@ -38,7 +38,7 @@ async fn proved(exchange: &Exchange, client: &Client, window: Window, auction: A
     shown
 }
 
-async fn assert_price_is_proved(exchange: &Exchange) {
+pub async fn assert_price_is_proved(exchange: &Exchange) {
     let carrier = exchange.client(CARRIER).await;
     for auction in [0, 1] {
         let private = proved(exchange, &carrier, WINDOW, auction).await;
@@ -46,7 +46,7 @@ async fn assert_price_is_proved(exchange: &Exchange) {
     }
 }
 
-fn workers(exchange: &Exchange, operator: OperatorId) -> [Machine; 2] {
+pub fn workers(exchange: &Exchange, operator: OperatorId) -> [Machine; 2] {
     [1, 2].map(|number| exchange.node(operator.0, number))
 }
 
@@ -61,7 +61,7 @@ fn keeper(exchange: &Exchange, operator: OperatorId) -> Machine {
 }
 
 /// Waits until a worker of this operator, other than `but`, serves the only shard.
-async fn serving(exchange: &Exchange, operator: OperatorId, but: &str) {
+pub async fn serving(exchange: &Exchange, operator: OperatorId, but: &str) {
     loop {
         exchange.world.sleep(Duration::from_millis(5)).await;
         let statuses = exchange.admin.statuses(Duration::from_millis(100)).await;

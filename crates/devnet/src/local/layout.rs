@@ -73,6 +73,7 @@ impl Layout {
                 ..Process::default()
             };
             let configuration = Operator {
+                cold_store: None,
                 key: KEY.into(),
                 cluster: Path::new("..").join(CLUSTER),
                 admin: site.admin.clone(),

@@ -7,6 +7,7 @@ use super::{
 use crate::cheaters::Credulity;
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
+use bulkhead_cold_store::{ColdStore, fixtures::Memory};
 use bulkhead_deployment::CIRCUITS_HASH;
 use bulkhead_devnet::local::Node;
 use bulkhead_host::Host;
@@ -16,6 +17,7 @@ use bulkhead_protocol::{
     genesis::{Cluster as Contacts, Contact},
 };
 use bulkhead_simulator::{Machine, World};
+use bulkhead_worker::Retention;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +33,8 @@ pub struct Cluster {
     pub history: History,
     pub(super) wiretap: Wiretap,
     pub(super) replacements: Arc<Mutex<Replacements>>,
+    /// Each operator has a folder of its own in it.
+    cold_store: ColdStore,
     closes: CloseChecker,
     keys: Vec<SecretKey>,
     admin_key: SecretKey,
@@ -76,6 +80,14 @@ fn address(operator: OperatorId, worker: Option<u16>) -> String {
 }
 
 impl Cluster {
+    /// One operator goes without, so that old windows are fetched out of the others' stores.
+    fn retention(&self, operator: OperatorId) -> Option<Retention> {
+        (self.scenario.has_cold_stores && operator.0 > 0).then(|| Retention {
+            store: self.cold_store.clone(),
+            keep_rounds: 0,
+        })
+    }
+
     /// Boots every operator.
     pub fn found(world: World, scenario: Scenario) -> anyhow::Result<Self> {
         let random = &mut world.rng();
@@ -107,6 +119,7 @@ impl Cluster {
         let closes = CloseChecker::new(history.clone(), &scenario);
         let cluster = Self {
             world,
+            cold_store: ColdStore::new(Arc::new(Memory::default())),
             is_setting_clocks: Mutex::new(scenario.sets_clocks),
             scenario,
             contacts,
@@ -268,6 +281,7 @@ impl Cluster {
                 memory_bytes,
                 disk_bytes: policy.disk_bytes(),
                 circuits_hash,
+                retention: self.retention(operator),
             };
             return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });
         }

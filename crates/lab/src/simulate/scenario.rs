@@ -66,6 +66,8 @@ pub struct Scenario {
     pub troubled_founding: bool,
     /// See [`Self::under_default_policy`].
     pub has_administrators: bool,
+    /// Whether workers move windows to cold stores, as early as they may.
+    pub has_cold_stores: bool,
 }
 
 impl Scenario {
@@ -120,6 +122,7 @@ impl Scenario {
             meddlers: Vec::new(),
             may_stop: None,
             has_administrators: false,
+            has_cold_stores: seed % 2 == 1,
         };
         if seed >= Trick::FIRST_SEED && random.random() {
             scenario.rogues = draw_rogues(&scenario.exchanges, random);

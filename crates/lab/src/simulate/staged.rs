@@ -34,6 +34,7 @@ impl Scenario {
             meddlers: Vec::new(),
             may_stop: None,
             has_administrators: false,
+            has_cold_stores: false,
             weather: LinkConditions::CALM,
             flush_time_max: Duration::from_millis(1),
             charges_for_work: false,

@@ -8,7 +8,8 @@
 //! journal.
 //!
 //! A record counts as stored once the window's intake journal is gone. A removal that a crash left
-//! half done is finished when the worker starts (`disk_check`).
+//! half done is finished when the worker starts (`disk_check`). One that has gone to the
+//! operator's `cold` store still counts as stored.
 
 use crate::{
     Error,
@@ -17,6 +18,7 @@ use crate::{
     shard::{
         ShardServer,
         records::{
+            cold::ColdQuery,
             piece_reader::PieceQuery,
             query_queue::QueryQueue,
             record::EncodedRecord,
@@ -27,13 +29,14 @@ use crate::{
     },
     wire::Watch,
 };
-use bulkhead_host::Host;
+use bulkhead_host::{DiskError, Host};
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{DeploymentId, Shard, Window};
 use bulkhead_protocol::{
     page::PieceName,
     record::Record,
     results::{Attestation, Publication},
+    timing,
 };
 use parking_lot::Mutex;
 use std::{
@@ -114,16 +117,21 @@ pub struct Archive {
     state: Latest<ArchiveState>,
     pub queries: QueryQueue<Query>,
     pub piece_queries: QueryQueue<PieceQuery>,
+    pub cold_queries: QueryQueue<ColdQuery>,
+    /// A window may come from a peer and from the cold store at once.
+    storing_fetched: tokio::sync::Mutex<()>,
     /// For each record whose journal some task has open, or waits to open.
     turns: Mutex<BTreeMap<Window, Weak<tokio::sync::Mutex<()>>>>,
 }
 
-#[derive(Default)]
 struct ArchiveState {
     /// Live windows whose head we have signed, and that are not published.
     early: BTreeMap<Window, Attested>,
     recent: BTreeMap<Window, Arc<Announcement>>,
+    /// On this disk.
     stored: BTreeSet<Window>,
+    /// The cold store has the windows before this one, but for those that are missing.
+    horizon: Window,
     /// Windows too old to be live, whose records have to come from a peer.
     missing: BTreeSet<Window>,
     watchers: BTreeMap<Window, Watchers>,
@@ -139,14 +147,30 @@ impl ArchiveState {
     }
 
     fn is_published(&self, window: Window) -> bool {
-        self.recent.contains_key(&window) || self.stored.contains(&window)
+        self.recent.contains_key(&window) || self.is_stored(window)
+    }
+
+    fn is_stored(&self, window: Window) -> bool {
+        self.stored.contains(&window) || self.is_cold(window)
+    }
+
+    fn is_cold(&self, window: Window) -> bool {
+        window < self.horizon && !self.stored.contains(&window) && !self.missing.contains(&window)
     }
 }
 
 impl Archive {
     pub async fn open(host: &Host, deployment: DeploymentId, index: u16) -> Result<Self, Error> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
-        let mut state = ArchiveState::default();
+        let mut state = ArchiveState {
+            early: BTreeMap::new(),
+            recent: BTreeMap::new(),
+            stored: BTreeSet::new(),
+            horizon: Window::first(deployment),
+            missing: BTreeSet::new(),
+            watchers: BTreeMap::new(),
+            rewrites: 0,
+        };
         for journal in &journals {
             let Some(shard) = shard_named(journal, "record") else {
                 continue;
@@ -162,12 +186,55 @@ impl Archive {
             state: Latest::new(state),
             queries: QueryQueue::default(),
             piece_queries: QueryQueue::default(),
+            cold_queries: QueryQueue::default(),
+            storing_fetched: Default::default(),
             turns: Mutex::default(),
         })
     }
 
     pub fn is_stored(&self, window: Window) -> bool {
+        self.state.read(|state| state.is_stored(window))
+    }
+
+    pub fn is_on_disk(&self, window: Window) -> bool {
         self.state.read(|state| state.stored.contains(&window))
+    }
+
+    /// Whether it is in the cold store alone.
+    pub fn is_cold(&self, window: Window) -> bool {
+        self.state.read(|state| state.is_cold(window))
+    }
+
+    pub fn horizon(&self) -> Window {
+        self.state.read(|state| state.horizon)
+    }
+
+    /// Gives the one before. The windows that it passes are no longer missing.
+    pub fn set_horizon(&self, horizon: Window) -> Window {
+        self.state.update(|state| {
+            let before = std::mem::replace(&mut state.horizon, horizon);
+            let passed = before.min(horizon)..horizon;
+            state.missing.extract_if(passed, |_| true).for_each(drop);
+            before
+        })
+    }
+
+    /// The earliest, up to `count`.
+    pub fn on_disk_before(&self, window: Window, count: usize) -> Vec<Window> {
+        self.state
+            .read(|state| state.stored.range(..window).take(count).copied().collect())
+    }
+
+    /// Deletes a record that the cold store has.
+    pub async fn evict(&self, shard: Shard) -> Result<(), DiskError> {
+        let _turn = self.take_turn(shard.window).await;
+        self.state
+            .update(|state| state.stored.remove(&shard.window));
+        self.host.destroy_journal(&record_journal(shard)).await
+    }
+
+    pub fn lose_cold(&self, window: Window) {
+        self.state.update(|state| state.missing.insert(window));
     }
 
     /// Grows whenever a record may have been written in the place of another. The two may differ in
@@ -202,6 +269,10 @@ impl Archive {
 
     /// Notes that a stored record cannot be read.
     pub fn lose(&self, shard: Shard) {
+        // It was evicted while its reader waited for the turn.
+        if self.is_cold(shard.window) {
+            return;
+        }
         tracing::warn!(path = "record-damaged", %shard, "a stored record cannot be read");
         let window = shard.window;
         self.state.update(|state| {
@@ -226,9 +297,7 @@ impl Archive {
     }
 
     pub async fn stored(&self, window: Window) {
-        self.state
-            .until(|state| state.stored.contains(&window))
-            .await;
+        self.state.until(|state| state.is_stored(window)).await;
     }
 
     pub async fn published(&self, window: Window) {
@@ -253,11 +322,11 @@ impl Archive {
                 return announcement;
             }
             let (answer, answered) = oneshot::channel();
-            self.queries
-                .push(window, Query::Announcement(reader.clone(), answer));
+            self.ask(window, Query::Announcement(reader.clone(), answer));
             if let Ok(announcement) = answered.await {
                 return announcement;
             }
+            self.pause_if_cold(window).await;
         }
     }
 
@@ -271,24 +340,35 @@ impl Archive {
         loop {
             self.stored(window).await;
             let (answer, answered) = oneshot::channel();
-            self.queries
-                .push(window, Query::Sheets(reader.clone(), answer));
+            self.ask(window, Query::Sheets(reader.clone(), answer));
             if let Ok(sheets) = answered.await {
                 return sheets;
             }
+            self.pause_if_cold(window).await;
+        }
+    }
+
+    /// A question about it has just been dropped, so the cold store may be out of reach.
+    async fn pause_if_cold(&self, window: Window) {
+        if self.is_cold(window) {
+            self.host.sleep(timing::RESEND_MIN).await;
         }
     }
 
     /// Dropped if the window is not stored, or if its asker has too many waiting.
     pub fn ask(&self, window: Window, query: Query) {
-        if self.is_stored(window) {
+        if self.is_cold(window) {
+            self.cold_queries.push(window, ColdQuery::Record(query));
+        } else if self.is_stored(window) {
             self.queries.push(window, query);
         }
     }
 
     /// The same for a piece of its record.
     pub fn ask_for_piece(&self, window: Window, query: PieceQuery) {
-        if self.is_stored(window) {
+        if self.is_cold(window) {
+            self.cold_queries.push(window, ColdQuery::Piece(query));
+        } else if self.is_stored(window) {
             self.piece_queries.push(window, query);
         }
     }
@@ -359,13 +439,24 @@ impl Archive {
         }
     }
 
+    /// Stores the record of a window that is not live.
+    pub async fn store_fetched(&self, record: EncodedRecord) -> Result<(), Error> {
+        let _alone = self.storing_fetched.lock().await;
+        let (unfinished, _) = self
+            .host
+            .open_journal(&intake_journal(record.shard))
+            .await?;
+        self.store(record).await?;
+        Ok(unfinished.destroy().await?)
+    }
+
     /// The window's intake journal must exist until this returns.
     pub async fn store(&self, record: EncodedRecord) -> Result<(), Error> {
         let shard = record.shard;
         let name = record_journal(shard);
         let _turn = self.take_turn(shard.window).await;
         self.state.update(|state| {
-            if state.missing.contains(&shard.window) || state.stored.contains(&shard.window) {
+            if state.missing.contains(&shard.window) || state.is_stored(shard.window) {
                 state.rewrites += 1;
             }
         });

@@ -1,6 +1,7 @@
 //! Keeping published windows, and answering for them: results, records and vouchers.
 
 pub mod archive;
+pub mod cold;
 pub mod page_index;
 pub mod piece_reader;
 pub mod query_queue;

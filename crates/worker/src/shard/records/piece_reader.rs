@@ -57,7 +57,7 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
             PieceQuery::Party(account, number) => (&account.allowance, *number),
             PieceQuery::Peer(peer, number) => (&allowances[peer.index()], *number),
         };
-        if allowance.debt(host.now()).is_zero() && server.archive.is_stored(window) {
+        if allowance.debt(host.now()).is_zero() && server.archive.is_on_disk(window) {
             allowance.charge(OPENING_BYTES, host.now());
             if number == FIRST_PROBE {
                 // The asker will wait long for us, so we offer no record that we cannot open.

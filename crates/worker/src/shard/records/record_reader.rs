@@ -67,6 +67,22 @@ pub enum Query {
     Sheets(Option<CarryReader>, oneshot::Sender<Vec<KeptSheet>>),
 }
 
+impl Query {
+    /// Whose allowance a reading comes out of.
+    pub fn payer(&self) -> Option<&TokenBucket> {
+        match self {
+            Query::Watch(account, ..)
+            | Query::Verdicts(account, ..)
+            | Query::MySheets(account, _)
+            | Query::Voucher(account, _)
+            | Query::Page(account, _) => Some(&account.allowance),
+            Query::Announcement(reader, _) | Query::Sheets(reader, _) => {
+                reader.as_ref().map(|(_, allowance)| &**allowance)
+            }
+        }
+    }
+}
+
 impl Queued for Query {
     fn asker(&self) -> Asker {
         match self {
@@ -305,23 +321,14 @@ impl Reader {
     async fn answer(&mut self, window: Window, query: Query) -> Result<(), Error> {
         let server = &self.server;
         let host = &server.worker.host;
-        let payer = match &query {
-            Query::Watch(account, ..)
-            | Query::Verdicts(account, ..)
-            | Query::MySheets(account, _)
-            | Query::Voucher(account, _)
-            | Query::Page(account, _) => Some(&account.allowance),
-            Query::Announcement(reader, _) | Query::Sheets(reader, _) => {
-                reader.as_ref().map(|(_, allowance)| &**allowance)
-            }
-        };
+        let payer = query.payer();
         let is_dropped = match &query {
             // An operator has waited for its debt before it asked.
             Query::Announcement(_, answer) => answer.is_closed(),
             Query::Sheets(_, answer) => answer.is_closed(),
             _ => payer.is_some_and(|payer| !payer.debt(host.now()).is_zero()),
         };
-        if is_dropped || !server.archive.is_stored(window) {
+        if is_dropped || !server.archive.is_on_disk(window) {
             return Ok(());
         }
         let has_read = self.has_read(window);

@@ -8,10 +8,7 @@ use crate::{
     Error,
     shard::{
         ShardServer,
-        records::{
-            archive::{Announcement, intake_journal},
-            record::EncodedRecord,
-        },
+        records::{archive::Announcement, record::EncodedRecord},
         seat::record_handover,
     },
     wire::Note,
@@ -88,11 +85,24 @@ pub async fn adopt(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
 /// for now does not hold up the others.
 pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
     let host = &server.worker.host;
+    // This comes first, so that nothing is fetched which the cold store is known to have.
+    let _keeper = super::cold::start(&server).await?;
     let mut laps = 1;
     loop {
         let mut is_stuck = true;
-        for window in server.archive.missing().await {
-            if server.mailbox(window).is_some() {
+        let mut missing = server.archive.missing().await;
+        if server.worker.config.retention.is_some() {
+            // The cold store takes the oldest first, and the disk may not have room for all.
+            let recent = server
+                .worker
+                .view()
+                .deployment(server.deployment)
+                .first_to_remember();
+            let old = missing.partition_point(|window| *window >= recent);
+            missing[old..].reverse();
+        }
+        for window in missing {
+            if server.mailbox(window).is_some() || server.archive.is_stored(window) {
                 continue;
             }
             let mut fetched = inherit(&server, window).await;
@@ -101,9 +111,7 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
                 fetched = Fetcher::new(host, &download).run_lap(laps).await;
             }
             if let Some(record) = fetched {
-                let (unfinished, _) = host.open_journal(&intake_journal(record.shard)).await?;
-                server.archive.store(record).await?;
-                unfinished.destroy().await?;
+                server.archive.store_fetched(record).await?;
                 is_stuck = false;
             }
         }

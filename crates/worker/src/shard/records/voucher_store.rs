@@ -14,7 +14,10 @@ use crate::{
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{DeploymentId, Shard, Window, codec};
 use bulkhead_protocol::voucher::{PAGE_BYTES_MAX, VoucherPage};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 pub fn voucher_journal(shard: Shard) -> String {
     format!("voucher-{shard}")
@@ -104,6 +107,44 @@ impl VoucherStore {
                 *known = need.max(*known);
             }
         });
+    }
+
+    /// Waits until the voucher is here or a quorum lacks it, and says whether it is here.
+    pub async fn obtain(&self, window: Window) -> bool {
+        self.want(window, Need::Wanted);
+        let outcome = |state: &State| match state.missing.get(&window) {
+            Some(need) if *need > Need::Remote => None,
+            _ => Some(state.stored.contains(&window)),
+        };
+        self.state.find(outcome).await
+    }
+
+    /// The cold store has these windows.
+    pub fn forget_needs(&self, windows: Range<Window>) {
+        self.state.update(|state| {
+            state
+                .missing
+                .extract_if(windows, |_, _| true)
+                .for_each(drop)
+        });
+    }
+
+    /// The earliest, up to `count`.
+    pub fn stored_before(&self, window: Window, count: usize) -> Vec<Window> {
+        self.state
+            .read(|state| state.stored.range(..window).take(count).copied().collect())
+    }
+
+    /// Deletes a voucher that the cold store has.
+    pub async fn evict(&self, window: Window) -> Result<(), DiskError> {
+        let _turn = self.disk.lock().await;
+        self.state.update(|state| {
+            state.stored.remove(&window);
+            state.missing.remove(&window);
+        });
+        self.host
+            .destroy_journal(&voucher_journal(window.shard(self.index)))
+            .await
     }
 
     /// Lowers the need for a voucher that the peers lack.

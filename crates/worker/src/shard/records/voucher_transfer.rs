@@ -11,6 +11,7 @@ use crate::{
         ShardServer,
         records::{
             archive::{Announcement, Rota},
+            cold::ColdQuery,
             record::EncodedRecord,
             voucher_store::{Need, page_in},
         },
@@ -54,7 +55,13 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
         questions.until(|questions| !questions.is_empty()).await;
         for (peer, (window, number)) in questions.update(std::mem::take) {
             let allowance = allowances.entry(peer).or_default();
-            if allowance.debt(host.now()).is_zero() {
+            if server.archive.is_cold(window) {
+                // To say that we lack it could make the asker give it up.
+                server
+                    .archive
+                    .cold_queries
+                    .push(window, ColdQuery::VoucherPage(peer, number));
+            } else if allowance.debt(host.now()).is_zero() {
                 let page = server.vouchers.page(window, number).await?;
                 let frame = codec::encode(&Note::VoucherPage(window, page));
                 allowance.charge(ANSWER_BYTES + frame.len(), host.now());
@@ -200,7 +207,7 @@ async fn verified(
 impl ShardServer {
     /// Waits until this disk has every voucher that the log has by now, or the peers lack it too.
     pub(in crate::shard) async fn await_vouchers(&self) {
-        let mut window = Window::first(self.deployment);
+        let mut window = self.archive.horizon();
         let view = self.worker.view();
         let deployment = view.deployment(self.deployment);
         while !deployment.takes_voucher_of(self.shard(window)) {

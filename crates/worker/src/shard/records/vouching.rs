@@ -118,6 +118,18 @@ impl ShardServer {
         !deployment.takes_voucher_of(self.shard(window))
     }
 
+    /// Old vouchers that the log has are left to `await_vouchers`. On a new disk the next window's
+    /// would otherwise wait for all of them.
+    fn first_to_vouch(&self) -> Window {
+        let view = self.worker.view();
+        let recent = view.deployment(self.deployment).first_to_remember();
+        let mut window = self.archive.horizon();
+        while window < recent && self.is_logged(&view, window) {
+            window = window.next(self.program.form.stages);
+        }
+        window
+    }
+
     /// Until then, the ledger may not know the window's epoch or who was admitted in time.
     fn is_agreed(&self, view: &FeedState, window: Window) -> bool {
         view.deployment(self.deployment).first_open() > window
@@ -134,7 +146,7 @@ pub async fn vouch(server: Arc<ShardServer>) -> Result<(), Error> {
     let vouching = &server.vouching;
     let program = voucher::program_digest(&server.program);
     let mut allowances = BTreeMap::new();
-    let mut window = Window::first(server.deployment);
+    let mut window = server.first_to_vouch();
     loop {
         worker
             .view

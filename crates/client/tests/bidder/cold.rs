@@ -1,0 +1,148 @@
+//! An award is still read and proved once its window has left the workers' disks.
+
+use crate::{
+    away::close,
+    exchange::*,
+    proofs::win,
+    test_with,
+    vouchers::{assert_price_is_proved, serving, workers},
+};
+use bulkhead_cold_store::{
+    ColdStore,
+    fixtures::{Conduct, Memory},
+};
+use bulkhead_primitives::{Committee, OperatorId};
+use bulkhead_worker::Retention;
+use std::{sync::Arc, time::Duration};
+
+/// Long enough for every worker to look at its store twice.
+const A_WHILE: Duration = Duration::from_secs(25);
+
+/// Plays seven rounds, of which the first three are old enough to go. The first has the award.
+fn after_seven_rounds(conduct: Conduct, body: impl AsyncFnOnce(Exchange, &Memory)) {
+    let memory = Arc::new(Memory::default());
+    *memory.conduct.lock() = conduct;
+    let retention = Retention {
+        store: ColdStore::new(memory.clone()),
+        keep_rounds: 0,
+    };
+    let setup = Setup {
+        retention: Some(retention),
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        drop(win(&exchange).await);
+        for round in 0..7 {
+            close(&exchange, round).await;
+        }
+        exchange.machine(CARRIER).wipe();
+        exchange.world.sleep(A_WHILE).await;
+        body(exchange, &memory).await;
+    });
+}
+
+/// How many workers have the first record or its voucher on their disks.
+fn copies_on_disks(exchange: &Exchange) -> usize {
+    let all = Committee::Seven
+        .operators()
+        .flat_map(|it| workers(exchange, it));
+    all.filter(|it| {
+        it.image()
+            .folders
+            .keys()
+            .any(|it| it.ends_with("-d0-r0-s0-0"))
+    })
+    .count()
+}
+
+fn cold_copies(memory: &Memory) -> usize {
+    let objects = memory.objects.lock();
+    objects
+        .keys()
+        .filter(|it| it.ends_with("r000000000000-s0/contents"))
+        .count()
+}
+
+fn took(exchange: &Exchange, path: &str) -> u64 {
+    exchange.world.paths().get(path).copied().unwrap_or(0)
+}
+
+#[test]
+fn an_award_is_proved_out_of_the_cold_stores_after_every_disk_is_replaced() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        assert_eq!((copies_on_disks(&exchange), cold_copies(memory)), (0, 7));
+        for operator in Committee::Seven.operators() {
+            exchange.replace_worker_disks(operator);
+            serving(&exchange, operator, "").await;
+        }
+        assert_eq!(took(&exchange, "window-thawed"), 0, "old ones were fetched");
+        assert_price_is_proved(&exchange).await;
+        assert!(took(&exchange, "window-thawed") > 0);
+    });
+}
+
+#[test]
+fn nothing_leaves_a_disk_for_a_store_that_does_not_keep_it() {
+    for conduct in [Conduct::DropsWrites, Conduct::Unreachable] {
+        after_seven_rounds(conduct, async |exchange, memory| {
+            assert_eq!(took(&exchange, "window-frozen"), 0, "it was deleted");
+            assert_eq!(copies_on_disks(&exchange), 7);
+            *memory.conduct.lock() = Conduct::Works;
+            exchange.world.sleep(A_WHILE).await;
+            assert_eq!((copies_on_disks(&exchange), cold_copies(memory)), (0, 7));
+        });
+    }
+}
+
+#[test]
+fn an_award_outlasts_the_loss_of_every_cold_store_in_turn() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        for operator in 0..7 {
+            let own = format!("/{operator}/");
+            memory.objects.lock().retain(|name, _| !name.contains(&own));
+            assert_eq!(cold_copies(memory), 6);
+            exchange.world.sleep(A_WHILE).await;
+            assert_eq!(cold_copies(memory), 7, "the loss is unnoticed");
+        }
+        for operator in Committee::Seven.operators() {
+            exchange.replace_worker_disks(operator);
+            serving(&exchange, operator, "").await;
+        }
+        assert_price_is_proved(&exchange).await;
+    });
+}
+
+#[test]
+fn objects_that_rot_are_fetched_and_written_again() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        for (name, object) in memory.objects.lock().iter_mut() {
+            if name.contains("/3/") && !name.ends_with("horizon") {
+                *object = "rot".into();
+            }
+        }
+        exchange.restart_operator(OperatorId(3));
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(took(&exchange, "cold-window-lost"), 3);
+        let objects = memory.objects.lock();
+        assert!(
+            !objects
+                .iter()
+                .any(|(name, it)| name.ends_with("contents") && it == "rot")
+        );
+    });
+}
+
+#[test]
+fn an_outage_of_the_stores_holds_up_no_restart_and_no_round() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        *memory.conduct.lock() = Conduct::Unreachable;
+        for operator in Committee::Seven.operators() {
+            exchange.restart_operator(operator);
+            serving(&exchange, operator, "").await;
+        }
+        close(&exchange, 7).await;
+        *memory.conduct.lock() = Conduct::Works;
+        assert_price_is_proved(&exchange).await;
+        assert_eq!(took(&exchange, "cold-store-lost"), 0);
+    });
+}

@@ -1,0 +1,428 @@
+//! Moving old windows to the operator's cold store, and back when somebody asks: rules F1 to F4.
+//!
+//! The store has every window before a *horizon*, and says so in a note. It is the store that is
+//! believed, never the worker's own copy of that note: a store that has been emptied is then found
+//! out, and its windows are fetched from the peers as those of an empty disk are. A new disk beside
+//! a good store fetches none of them.
+//!
+//! No reader knows of the store. A question about a cold window waits here, while the window is
+//! *thawed*: copied back to the disk. One task does all of it, so a slow store holds up nothing else.
+
+use crate::{
+    Error,
+    gateway::TokenBucket,
+    shard::{
+        ShardServer,
+        records::{
+            piece_reader::{self, PieceQuery},
+            query_queue::{Asker, Queued, WAITING_MAX},
+            record::EncodedRecord,
+            record_reader::Query,
+            voucher_store::Need,
+        },
+    },
+};
+use bulkhead_cold_store::{ColdStore, Failure};
+use bulkhead_host::{DiskError, Task};
+use bulkhead_primitives::{Digest, Instant, OperatorId, Window, codec};
+use bulkhead_protocol::timing;
+use futures::FutureExt;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+const HORIZON: &str = "horizon";
+const CONTENTS: &str = "contents";
+/// Between two looks at the store, when nothing is left to move.
+const LOOK_PERIOD: Duration = Duration::from_secs(10);
+/// Between two checks of a cold window. A store may charge for each byte that is read.
+const SCRUB_PERIOD: Duration = Duration::from_secs(300);
+const THAWED_MAX: usize = 16;
+
+/// Where a worker's old windows go, and when.
+#[derive(Debug, Clone)]
+pub struct Retention {
+    pub store: ColdStore,
+    /// How many rounds stay on the disk, besides those that the ledger remembers.
+    pub keep_rounds: u64,
+}
+
+/// The pieces of one window.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::shard) struct Contents {
+    record: Vec<Digest>,
+    /// One for each page. Empty if a quorum lacked the voucher.
+    voucher: Vec<Digest>,
+}
+
+/// A question that waits for its window to be thawed.
+pub enum ColdQuery {
+    Record(Query),
+    Piece(PieceQuery),
+    VoucherPage(OperatorId, u32),
+}
+
+impl Queued for ColdQuery {
+    fn asker(&self) -> Asker {
+        match self {
+            Self::Record(query) => query.asker(),
+            Self::Piece(query) => query.asker(),
+            Self::VoucherPage(peer, _) => Asker::Operator(Some(*peer)),
+        }
+    }
+
+    fn place_max(&self) -> usize {
+        match self {
+            Self::Record(query) => query.place_max(),
+            Self::Piece(_) | Self::VoucherPage(..) => WAITING_MAX,
+        }
+    }
+}
+
+/// Only a failure of the disk stops the worker.
+#[derive(Debug, thiserror::Error)]
+enum Trouble {
+    #[error(transparent)]
+    Store(#[from] Failure),
+    #[error(transparent)]
+    Worker(#[from] Error),
+}
+
+impl From<DiskError> for Trouble {
+    fn from(error: DiskError) -> Self {
+        Self::Worker(error.into())
+    }
+}
+
+/// Gives the shard's task, if the operator has a cold store. Until the store answers, the worker
+/// goes by the horizon that it last saw. So an outage of the store costs no fetching.
+pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
+    let worker = &server.worker;
+    let Some(retention) = &worker.config.retention else {
+        return Ok(None);
+    };
+    let shard = format!("d{}-{}", server.deployment, server.index);
+    let journal = format!("horizon-{shard}");
+    let remembered = match worker.host.open_journal(&journal).await {
+        Ok((_, mut records)) => records.pop().and_then(|it| codec::decode(&it).ok()),
+        Err(error) if error.is_damage => None,
+        Err(error) => return Err(error.into()),
+    };
+    // Operators that share a bucket by mistake still have a copy each.
+    let folder = format!("{}/{}/{shard}", worker.roster.genesis(), worker.me.0);
+    let keeper = Keeper {
+        server: server.clone(),
+        store: retention.store.within(&folder),
+        keep_rounds: retention.keep_rounds,
+        journal,
+        thawed: VecDeque::new(),
+        allowances: BTreeMap::new(),
+        to_scrub: Window::first(server.deployment),
+        scrub_due: worker.host.now(),
+    };
+    if let Some(horizon) = remembered {
+        keeper.believe(horizon);
+    }
+    Ok(Some(worker.spawn_vital(keeper.run())))
+}
+
+struct Keeper {
+    server: Arc<ShardServer>,
+    store: ColdStore,
+    keep_rounds: u64,
+    /// It has our copy of the horizon.
+    journal: String,
+    /// The longest here is the first.
+    thawed: VecDeque<Window>,
+    allowances: BTreeMap<OperatorId, TokenBucket>,
+    to_scrub: Window,
+    scrub_due: Instant,
+}
+
+impl Keeper {
+    async fn run(mut self) -> Result<(), Error> {
+        let server = self.server.clone();
+        let host = &server.worker.host;
+        let questions = &server.archive.cold_queries;
+        let mut next_look = host.now();
+        loop {
+            if host.now() >= next_look && survive(self.look().await)? != Some(true) {
+                next_look = host.now() + LOOK_PERIOD;
+            }
+            let mut question = questions.next().now_or_never();
+            if question.is_none() {
+                question = host
+                    .timeout(next_look.since(host.now()), questions.next())
+                    .await;
+            }
+            if let Some((window, query)) = question {
+                survive(self.answer(window, query).await)?;
+            }
+            host.yield_now().await;
+        }
+    }
+
+    /// Moves one window, if one is due. Says whether it did.
+    async fn look(&mut self) -> Result<bool, Trouble> {
+        let server = self.server.clone();
+        let horizon = match self.store.note(HORIZON).await {
+            Err(Failure::Lost) => Window::first(server.deployment),
+            outcome => outcome?,
+        };
+        self.set_horizon(horizon).await?;
+        self.scrub_if_due(horizon).await?;
+
+        // A crash has left these here, or they have been fetched again.
+        let mut leftovers = server.archive.on_disk_before(horizon, THAWED_MAX + 1);
+        leftovers.extend(server.vouchers.stored_before(horizon, THAWED_MAX + 1));
+        leftovers.retain(|it| !self.thawed.contains(it) && server.archive.is_stored(*it));
+        if let Some(&window) = leftovers.first() {
+            let is_cold = self.is_whole(window).await? || self.upload(window).await?;
+            if is_cold {
+                self.evict(window).await?;
+            }
+            return Ok(is_cold);
+        }
+
+        let first_to_remember = server
+            .worker
+            .view()
+            .deployment(server.deployment)
+            .first_to_remember();
+        let is_due = horizon.round < first_to_remember.round.saturating_sub(self.keep_rounds);
+        if !is_due || !self.upload(horizon).await? {
+            return Ok(false);
+        }
+        let next = horizon.next(server.program.form.stages);
+        self.store.put_note(HORIZON, &next).await?;
+        self.set_horizon(next).await?;
+        self.evict(horizon).await?;
+        tracing::info!(path = "window-frozen", shard = %server.shard(horizon), "moved a window to the cold store");
+        Ok(true)
+    }
+
+    async fn set_horizon(&self, horizon: Window) -> Result<(), DiskError> {
+        if horizon == self.server.archive.horizon() {
+            return Ok(());
+        }
+        self.believe(horizon);
+        // A crash in between loses our copy, and the store still has its own.
+        let host = &self.server.worker.host;
+        host.destroy_journal(&self.journal).await?;
+        let (mut journal, _) = host.open_journal(&self.journal).await?;
+        journal.append(codec::encode(&horizon));
+        journal.sync().await
+    }
+
+    fn believe(&self, horizon: Window) {
+        let server = &self.server;
+        let before = server.archive.set_horizon(horizon);
+        if horizon >= before {
+            return server.vouchers.forget_needs(before..horizon);
+        }
+        tracing::warn!(path = "cold-store-lost", from = %horizon, to = %before, "the cold store has lost windows, which will be fetched again");
+        let mut window = horizon;
+        while window < before {
+            server.archive.require(window);
+            server.vouchers.want(window, Need::Owed);
+            window = window.next(server.program.form.stages);
+        }
+    }
+
+    fn folder_of(&self, window: Window) -> ColdStore {
+        self.store
+            .within(&format!("r{:012}-s{}", window.round, window.stage))
+    }
+
+    /// Says whether the store has all of the window now. It has not if this disk lacks some.
+    async fn upload(&self, window: Window) -> Result<bool, Trouble> {
+        let server = &self.server;
+        let host = &server.worker.host;
+        if !server.archive.is_on_disk(window) {
+            return Ok(false);
+        }
+        let Some(has_voucher) = host
+            .timeout(timing::STEP_TIMEOUT, server.vouchers.obtain(window))
+            .await
+        else {
+            return Ok(false);
+        };
+        let folder = self.folder_of(window);
+        let mut contents = Contents::default();
+        let rewrites = server.archive.rewrites();
+        let mut count = 1;
+        while contents.record.len() < count {
+            let number = contents.record.len() as u32;
+            let Some(piece) = piece_reader::read(server, window, number).await? else {
+                return Ok(false);
+            };
+            count = piece.of as usize;
+            contents.record.push(folder.put_piece(piece.bytes).await?);
+        }
+        count = usize::from(has_voucher);
+        while contents.voucher.len() < count {
+            let number = contents.voucher.len() as u32;
+            let Some(page) = server.vouchers.page(window, number).await? else {
+                return Ok(false);
+            };
+            count = page.pages() as usize;
+            contents
+                .voucher
+                .push(folder.put_piece(codec::encode(&page)).await?);
+        }
+        // Two copies of one record differ in who has signed them, so their pieces do not mix.
+        if rewrites != server.archive.rewrites() {
+            return Ok(false);
+        }
+        folder.put_note(CONTENTS, &contents).await?;
+        Ok(true)
+    }
+
+    /// Reads all of a window in the store. If it is lost, and not on the disk either, it is fetched
+    /// again.
+    async fn is_whole(&self, window: Window) -> Result<bool, Failure> {
+        let folder = self.folder_of(window);
+        let reading = async {
+            let contents: Contents = folder.note(CONTENTS).await?;
+            for digest in contents.record.iter().chain(&contents.voucher) {
+                folder.piece(*digest).await?;
+            }
+            Ok(!contents.voucher.is_empty() || !self.server.vouchers.has(window))
+        };
+        match reading.await {
+            Ok(false) | Err(Failure::Lost) => {
+                self.lose(window);
+                Ok(false)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn lose(&self, window: Window) {
+        let server = &self.server;
+        if server.archive.is_cold(window) {
+            tracing::warn!(path = "cold-window-lost", shard = %server.shard(window), "the cold store has lost a window, which will be fetched again");
+            server.archive.lose_cold(window);
+            server.vouchers.want(window, Need::Owed);
+        }
+    }
+
+    /// It begins with the oldest, which a store that expires objects loses first. Losses come in
+    /// runs, so the window after a lost one is checked at once.
+    async fn scrub_if_due(&mut self, horizon: Window) -> Result<(), Failure> {
+        let host = &self.server.worker.host;
+        let stages = self.server.program.form.stages;
+        if host.now() < self.scrub_due || horizon.round == 0 {
+            return Ok(());
+        }
+        while self.to_scrub < horizon && !self.is_whole(self.to_scrub).await? {
+            self.to_scrub = self.to_scrub.next(stages);
+        }
+        self.to_scrub.round = host.rng().random_range(0..horizon.round);
+        self.to_scrub.stage = host.rng().random_range(0..stages);
+        self.scrub_due = host.now() + SCRUB_PERIOD;
+        Ok(())
+    }
+
+    async fn evict(&self, window: Window) -> Result<(), DiskError> {
+        self.server.archive.evict(self.server.shard(window)).await?;
+        self.server.vouchers.evict(window).await
+    }
+
+    /// Whoever has a window thawed pays for its bytes, and a question is dropped if its asker is in
+    /// debt.
+    async fn answer(&mut self, window: Window, query: ColdQuery) -> Result<(), Trouble> {
+        let server = self.server.clone();
+        let host = &server.worker.host;
+        if server.archive.is_cold(window) {
+            if self
+                .payer(&query)
+                .is_some_and(|it| !it.debt(host.now()).is_zero())
+            {
+                return Ok(());
+            }
+            let thawing = self.thaw(window).await;
+            if let Err(Trouble::Store(Failure::Lost)) = thawing {
+                self.lose(window);
+                return Ok(());
+            }
+            let bytes = thawing?;
+            if let Some(payer) = self.payer(&query) {
+                payer.charge(bytes, host.now());
+            }
+        }
+        match query {
+            ColdQuery::Record(query) => server.archive.ask(window, query),
+            ColdQuery::Piece(query) => server.archive.ask_for_piece(window, query),
+            ColdQuery::VoucherPage(peer, number) => {
+                let questions = &server.voucher_transfer.questions;
+                questions.update(|questions| questions.insert(peer, (window, number)));
+            }
+        }
+        Ok(())
+    }
+
+    fn payer<'a>(&'a mut self, query: &'a ColdQuery) -> Option<&'a TokenBucket> {
+        match query {
+            ColdQuery::Record(query) => query.payer(),
+            ColdQuery::Piece(PieceQuery::Party(account, _)) => Some(&account.allowance),
+            ColdQuery::Piece(PieceQuery::Peer(peer, _)) | ColdQuery::VoucherPage(peer, _) => {
+                Some(self.allowances.entry(*peer).or_default())
+            }
+        }
+    }
+
+    /// Gives the record's length.
+    async fn thaw(&mut self, window: Window) -> Result<usize, Trouble> {
+        let server = self.server.clone();
+        let folder = self.folder_of(window);
+        let contents: Contents = folder.note(CONTENTS).await?;
+        let mut record = EncodedRecord::new(server.shard(window), server.worker.spool());
+        let mut bytes = 0;
+        for digest in contents.record {
+            let piece = folder.piece(digest).await?;
+            bytes += piece.len();
+            record.push(piece);
+        }
+        let mut pages = Vec::new();
+        for digest in contents.voucher {
+            pages.push(codec::decode(&folder.piece(digest).await?).or(Err(Failure::Lost))?);
+        }
+        // The voucher comes first, or a peer could be told in between that we lack it.
+        if !pages.is_empty() {
+            server.vouchers.store(window, &pages).await?;
+        }
+        server.archive.store_fetched(record).await?;
+        tracing::info!(path = "window-thawed", shard = %server.shard(window), "read a window from the cold store");
+        self.thawed.push_back(window);
+        // It stays if the store has lost it meanwhile.
+        if self.thawed.len() > THAWED_MAX
+            && let Some(oldest) = self.thawed.pop_front()
+            && oldest < server.archive.horizon()
+            && self
+                .folder_of(oldest)
+                .note::<Contents>(CONTENTS)
+                .await
+                .is_ok()
+        {
+            self.evict(oldest).await?;
+        }
+        Ok(bytes)
+    }
+}
+
+/// `None` if the store has failed. Nothing is lost by that, and it is tried again.
+fn survive<T>(outcome: Result<T, Trouble>) -> Result<Option<T>, Error> {
+    match outcome {
+        Ok(value) => Ok(Some(value)),
+        Err(Trouble::Store(failure)) => {
+            tracing::warn!(path = "cold-store-unreachable", "{failure}");
+            Ok(None)
+        }
+        Err(Trouble::Worker(error)) => Err(error),
+    }
+}
