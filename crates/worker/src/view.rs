@@ -4,7 +4,7 @@ use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{DeploymentId, OperatorId, SeedEpoch, Window};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
-    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS},
+    ledger::{Deployment, Ledger},
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -54,28 +54,5 @@ impl FeedState {
         self.seeds
             .get(&self.deployment(window.deployment).epoch_of(window.round))
             .cloned()
-    }
-
-    pub fn forget_old_windows(&mut self) {
-        let oldest = |deployment: &Deployment| {
-            let round = deployment
-                .first_open()
-                .round
-                .saturating_sub(REMEMBERED_ROUNDS);
-            Window {
-                deployment: deployment.id,
-                round,
-                stage: 0,
-            }
-        };
-        for window in self
-            .ledger
-            .deployments()
-            .iter()
-            .map(oldest)
-            .collect::<Vec<_>>()
-        {
-            self.ledger.forget_before(window);
-        }
     }
 }
