@@ -19,7 +19,7 @@ const UNREADY_MAX: usize = 2;
 const STRETCHES: u8 = 2;
 
 const NOTHING_IS_LOST: &str = "an honest operator has each certified stretch";
-const A_GAP_IS_COLD: &str = "one operator has a gap while another has all in its cold store";
+const A_GAP_IS_COLD: &str = "one operator has a gap while another has a stretch in its cold store";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Design {
@@ -39,6 +39,9 @@ enum Design {
 /// A set of stretches, with a bit for each.
 type Stretches = u8;
 
+/// Only the first is old enough for a cold store.
+const OLD: Stretches = 1;
+
 fn up_to(count: u8) -> Stretches {
     (1 << count) - 1
 }
@@ -47,8 +50,6 @@ fn up_to(count: u8) -> Stretches {
 struct Operator {
     /// How many stretches its disk has, or has skipped.
     tip: u8,
-    /// Whether it has the next in memory.
-    has_unsynced: bool,
     disk: Stretches,
     cold: Stretches,
     /// Those that it knows it must fetch.
@@ -62,7 +63,6 @@ struct Operator {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Step {
     Deliver,
-    Sync,
     Sign,
     Skip,
     Fetch(u8),
@@ -101,7 +101,7 @@ impl Model for Design {
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         use Step::*;
-        let mut steps = vec![Deliver, Sync, Sign, Skip, BeReady, LosePower, LoseColdStore];
+        let mut steps = vec![Deliver, Sign, Skip, BeReady, LosePower, LoseColdStore];
         steps.extend([false, true].map(|is_written| MoveToCold { is_written }));
         steps.extend((0..STRETCHES).flat_map(|it| [Fetch(it), GoBackTo(it)]));
         for index in (0..HONEST).filter(|it| *it == 0 || state[*it] != state[it - 1]) {
@@ -122,28 +122,25 @@ impl Model for Design {
                 if me.tip < STRETCHES
                     && (me.tip == certified || held(before) & (1 << me.tip) != 0) =>
             {
-                me.has_unsynced = true
-            }
-            Step::Sync if me.has_unsynced => {
                 me.disk |= 1 << me.tip;
                 me.tip += 1;
-                me.has_unsynced = false;
             }
-            Step::Sign if me.has_unsynced && *self == Self::SignsBeforeItSyncs => {
-                me.signed |= 1 << me.tip
-            }
+            // Power is lost before the sync.
+            Step::Sign if me.tip == 0 && *self == Self::SignsBeforeItSyncs => me.signed |= 1,
             Step::Sign if me.tip > certified => me.signed |= 1 << (me.tip - 1),
             Step::Skip if me.tip < certified => {
                 me.wanted |= up_to(certified) & !up_to(me.tip) & !me.cold;
                 me.tip = certified;
-                me.has_unsynced = false;
             }
             Step::Fetch(stretch) if me.wanted & held(before) & (1 << stretch) != 0 => {
                 me.disk |= 1 << stretch;
                 me.wanted &= !(1 << stretch);
             }
-            Step::MoveToCold { is_written: true } => me.cold |= std::mem::take(&mut me.disk),
-            Step::MoveToCold { .. } if *self == Self::DeletesWithoutReadingBack => me.disk = 0,
+            Step::MoveToCold { is_written: true } => {
+                me.cold |= me.disk & OLD;
+                me.disk &= !OLD;
+            }
+            Step::MoveToCold { .. } if *self == Self::DeletesWithoutReadingBack => me.disk &= !OLD,
             Step::BeReady
                 if (me.wanted == 0 || *self == Self::ReadyWithAGap)
                     && (Some(me.tip) >= me.announced_after
@@ -151,15 +148,9 @@ impl Model for Design {
             {
                 me.announced_after = None
             }
-            Step::LosePower => {
-                me.has_unsynced = false;
-                if *self == Self::GapOnlyInMemory {
-                    me.wanted = 0;
-                }
-            }
+            Step::LosePower if *self == Self::GapOnlyInMemory => me.wanted = 0,
             Step::GoBackTo(tip) if may_fail && tip < me.tip => {
                 me.tip = tip;
-                me.has_unsynced = false;
                 me.disk &= up_to(tip);
                 me.wanted &= up_to(tip);
                 me.announced_after = Some(log_end);
@@ -186,8 +177,7 @@ impl Model for Design {
                 up_to(certified(state)) & !held(state) == 0
             }),
             Property::sometimes(A_GAP_IS_COLD, |_, state: &State| {
-                state.iter().any(|it| it.wanted != 0)
-                    && state.iter().any(|it| it.cold == up_to(STRETCHES))
+                state.iter().any(|it| it.wanted != 0) && state.iter().any(|it| it.cold == OLD)
             }),
         ]
     }

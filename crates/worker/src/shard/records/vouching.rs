@@ -118,13 +118,17 @@ impl ShardServer {
         !deployment.takes_voucher_of(self.shard(window))
     }
 
-    /// Old vouchers that the log has are left to `await_vouchers`. On a new disk the next window's
-    /// would otherwise wait for all of them.
-    fn first_to_vouch(&self) -> Window {
+    /// Passes over the old windows whose vouchers the log has, and gives the next. On a new disk its
+    /// voucher would otherwise wait for all of theirs.
+    fn skip_old_vouchers(&self) -> Window {
         let view = self.worker.view();
         let recent = view.deployment(self.deployment).first_to_remember();
         let mut window = self.archive.horizon();
         while window < recent && self.is_logged(&view, window) {
+            // They then come beside the records, and not after them. A cold store may have them.
+            if self.worker.config.retention.is_none() {
+                self.vouchers.want(window, Need::Wanted);
+            }
             window = window.next(self.program.form.stages);
         }
         window
@@ -146,7 +150,7 @@ pub async fn vouch(server: Arc<ShardServer>) -> Result<(), Error> {
     let vouching = &server.vouching;
     let program = voucher::program_digest(&server.program);
     let mut allowances = BTreeMap::new();
-    let mut window = server.first_to_vouch();
+    let mut window = server.skip_old_vouchers();
     loop {
         worker
             .view
