@@ -21,5 +21,9 @@ and no reader has changed. The price is that a whole record is read for one awar
 `object_store` has folders and S3 behind one interface. By default it does not sync a folder's files, so we turn that on. Its own HTTP client would have added TLS and HTTP/2 to the `reqwest`
 that Commonware builds, and follows proxies and redirects. Thirty lines over `hyper` replace it. We guessed that nothing else would then be rebuilt, which was wrong: it adds a feature each to `futures-util` and `crc-fast`.
 
+## What went wrong
+- A new disk fetched old vouchers only after its records. Seed 345546, which wipes disks in turn, then ran out of time.
+- The drill closes rounds faster than vouchers are made. A worker moved a window before it had vouched for it, and read it straight back. It now waits.
+
 ## Left out
 The log and the heads do not go to the store. Nothing deletes ciphertexts.

@@ -194,7 +194,10 @@ impl Keeper {
             .deployment(server.deployment)
             .first_to_remember();
         let is_due = horizon.round < first_to_remember.round.saturating_sub(self.keep_rounds);
-        if !is_due || !self.upload(horizon).await? {
+        // Its voucher may still have to go into the log.
+        let now = server.worker.host.now();
+        let is_in_use = server.vouching.holds_seeds_of(horizon, now);
+        if !is_due || is_in_use || !self.upload(horizon).await? {
             return Ok(false);
         }
         let next = horizon.next(server.program.form.stages);
