@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """How long it takes to admit a national market's parties to `lane` from one file, and then a few more at once.
 
-It prints a line of JSON, with what all fourteen nodes have used by then. It reads /proc, so it needs Linux.
+It prints a line of JSON, with what all nodes, with two workers an operator, have used by then. It reads /proc, so it needs Linux.
 """
 import argparse
 import json
@@ -59,7 +59,7 @@ def main() -> None:
             keys = processes.map(public_key, numbers, chunksize=1_000)
             rows = [f"{'shipper' if number % 5 else 'carrier'}-{number},{key}\n" for number, key in zip(numbers, keys, strict=True)]
         (folder / "parties.csv").write_text("party,key\n" + "".join(rows))
-        with subprocess.Popen([bulkhead, "up", folder / "site", ROOT / "examples/lane.bh"], stdout=subprocess.PIPE) as cluster:
+        with subprocess.Popen([bulkhead, "up", folder / "site", ROOT / "examples/lane.bh", "--workers", "2"], stdout=subprocess.PIPE) as cluster:
             try:
                 next(iter(cluster.stdout or []))
                 print(json.dumps({"parties": parties, **measure(bulkhead, folder, parties)}))

@@ -62,9 +62,9 @@ impl History {
         let history = self.clone();
         let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
-            // No real bidder does this work, so it must not hold up the parties or local operators.
+            // No real bidder does this work, so it gives way to the parties and to local operators.
             #[cfg(target_os = "linux")]
-            rustix::process::nice(19).ok();
+            rustix::process::nice(5).ok();
             while stopped.recv_timeout(WRITE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
                 history.drain(&engine, &mut file)?;
                 file.flush()?;

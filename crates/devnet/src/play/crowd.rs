@@ -174,9 +174,18 @@ impl Crowd {
                 client.follow(hand.filter(words, &market));
             }
             let auctions = hand.auctions.clone();
-            tasks.push(
-                host.spawn(async move { while !client.get_ready(round, &auctions).await {} }),
-            );
+            // An agent runs before it bids. In later rounds `stay_ready` sees to this.
+            let takes_stock = self.play.chooses_versions && round == self.play.first_round();
+            let window = Window {
+                round,
+                ..Window::first(self.deployment)
+            };
+            tasks.push(host.spawn(async move {
+                while !client.get_ready(round, &auctions).await {}
+                if takes_stock {
+                    client.take_stock(window).await;
+                }
+            }));
         }
         join_all(tasks).await;
         Ok(dealt)
