@@ -41,14 +41,27 @@ fn the_pool_is_ready_by_the_close_and_no_stream_waits_for_it() {
 fn with_empty_pools_the_products_are_made_on_demand() {
     let mut scenario = scenario();
     scenario.policy.cold = true;
+    // So few products could be made between the close and the agreement.
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::new(EmptyPools::of_first(7))));
     let staged = stage(1, scenario, async |_| {}).unwrap();
     assert!(staged.took("joint-pool-dry") > 0);
 }
 
-/// Keeps all products from operators 0 and 1 until they have begun to compute.
-#[derive(Default)]
+/// Keeps all products from some operators until they have begun to compute.
 struct EmptyPools {
+    operators: u8,
     has_begun: bool,
+}
+
+impl EmptyPools {
+    fn of_first(operators: u8) -> Self {
+        Self {
+            operators,
+            has_begun: false,
+        }
+    }
 }
 
 impl Meddler for EmptyPools {
@@ -64,7 +77,7 @@ impl Meddler for EmptyPools {
         message: Message,
     ) -> Vec<Message> {
         let is_block = matches!(message, Message::Mpc(_, Mpc::Block { .. }));
-        if is_block && insider.me.0 < 2 && !self.has_begun {
+        if is_block && insider.me.0 < self.operators && !self.has_begun {
             Vec::new()
         } else {
             vec![message]
@@ -78,7 +91,7 @@ fn operators_with_empty_pools_take_the_same_circuits_as_the_rest() {
     let mut scenario = scenario();
     scenario
         .meddlers
-        .push(Box::new(|| Box::new(EmptyPools::default())));
+        .push(Box::new(|| Box::new(EmptyPools::of_first(2))));
     let staged = stage(2, scenario, async |_| {}).unwrap();
     assert!(staged.took("joint-pool-dry") > 0);
 }
