@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """What a later round of `lane` costs seven healthy operators, at Tidewater's real pace. It reads /proc, so it needs Linux.
 
-It plays two rounds, checks them as run.py does, and counts processor time from the first round's results to the second's.
+It plays some rounds, checks them as run.py does, and counts processor time from each round's results to the next's.
+The first includes the start and the handshakes, and the second fills the reserve of triples for a burst.
 Clients choose their own versions, if the checkout can have them do so. Run it under taskset to play two checkouts side by side.
 """
 import argparse
@@ -9,6 +10,7 @@ import json
 import subprocess
 import sys
 import tempfile
+from itertools import pairwise
 from pathlib import Path
 
 from cases import Case
@@ -16,12 +18,12 @@ from idle import cpu_s_of_nodes
 from measure import ROOT, Refused, System, check, make_workload
 
 
-def play(system: System, case: Case, seed: int, scratch: Path) -> dict[str, float]:
+def play(system: System, case: Case, seed: int, scratch: Path) -> dict[str, list[float]]:
     workload = make_workload(case, seed, scratch, "")
     out = scratch / "out"
     options = (case.options or "").split()
     command = [str(word) for word in (system.binaries / "bulkhead", "run", system.checkout / "examples/lane.bh", workload, "--out", out)]
-    at_results: list[float] = []
+    at_results: list[float] = [0]
     said = ""
     with subprocess.Popen([*command, *options], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as run:
         for line in run.stderr or []:
@@ -32,13 +34,10 @@ def play(system: System, case: Case, seed: int, scratch: Path) -> dict[str, floa
         raise Refused(said[-600:])
     report = json.loads((out / "report.json").read_text())
     check(case, options, workload, out, report)
-    first, second = at_results
-    later = report["rounds"][1]
     return {
-        "cpu_s": round(second - first, 1),
-        "first_cpu_s": round(first, 1),
-        "result_ms": round(later["close_to_result_ms"]["p99"]),
-        "receipt_ms": round(later["receipt_ms"]["p99"]),
+        "cpu_s": [round(end - start, 1) for start, end in pairwise(at_results)],
+        "result_ms": [round(played["close_to_result_ms"]["p99"]) for played in report["rounds"]],
+        "receipt_ms": [round(played["receipt_ms"]["p99"]) for played in report["rounds"]],
     }
 
 
@@ -46,6 +45,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--checkout", type=lambda path: Path(path).resolve(), default=ROOT, help="whose release build to run")
     parser.add_argument("--window", type=int, default=600)
+    parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     system = System("bulkhead", arguments.checkout, arguments.checkout / "target/release")
@@ -55,7 +55,7 @@ def main() -> None:
     # Not in the system's folder for such things, which may be in memory, where a sync costs nothing.
     with tempfile.TemporaryDirectory(dir=system.checkout / "target") as scratch:
         try:
-            print(json.dumps(play(system, Case("lane", options, "--rounds 2"), arguments.seed, Path(scratch))))
+            print(json.dumps(play(system, Case("lane", options, f"--rounds {arguments.rounds}"), arguments.seed, Path(scratch))))
         except Refused as reason:
             sys.exit(f"REFUSED: {reason}")
 
