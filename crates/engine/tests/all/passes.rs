@@ -121,6 +121,7 @@ fn assert_agrees(source: &str, engine: &Engine, workload: &Workload) {
 #[test]
 fn passes_on_the_same_keys_share_their_comparisons() {
     let mut ranked = 0;
+    let mut sooner = 0;
     for seed in 0..48 {
         let [source, apart] = passes(seed, &HARMLESS_STEPS);
         let sharing = engine(&source, false);
@@ -134,12 +135,15 @@ fn passes_on_the_same_keys_share_their_comparisons() {
         assert!(shared.exchanges <= apart.exchanges, "{source}");
         // But for a ranking, the two programs build the same gates.
         ranked += u64::from(shared.ands != apart.ands);
+        sooner += u64::from(shared.exchanges < apart.exchanges);
         if seed % 8 == 1 {
             assert_agrees(&source, &engine(&source, true), &workload);
         }
     }
     // In the others, tournaments cost less.
     assert!(ranked >= 32, "{ranked}");
+    // Short lists and the later places of an array take as long either way.
+    assert!(sooner >= 16, "{sooner}");
 }
 
 #[test]
@@ -149,6 +153,43 @@ fn verdicts_are_not_used_for_keys_that_changed_or_moved() {
         let [source, _] = passes(seed, &steps);
         let engine = engine(&source, false);
         assert_agrees(&source, &engine, &workload(&engine, seed, (8, 6, 3)));
+    }
+}
+
+/// The filter is no part of a kept verdict, so a row that was left out may come back.
+#[test]
+fn verdicts_hold_when_rows_open_again() {
+    let steps = [
+        "rows.map(|row| { open: !row.open, ..row })",
+        "rows.map(|row| { open: true, ..row })",
+        "rows.map(|row| { open: row.slot != 1, ..row })",
+        "rows.filter(|row| row.score != 1)",
+    ];
+    for seed in 0..40 {
+        let [source, _] = passes(seed, &steps);
+        let engine = engine(&source, false);
+        assert_agrees(&source, &engine, &workload(&engine, seed, (8, 6, 3)));
+    }
+}
+
+/// Each turn runs the same merges on other keys, and in fewer auctions.
+#[test]
+fn verdicts_are_not_carried_between_the_turns_of_a_loop() {
+    let source = program(
+        "let before = offers.min_by(|row| row.price);
+        let mut total = 0 as u16;
+        for turn in offers {
+            let rows = offers.map(|row| { price: row.price ^ turn.luck, ..row });
+            let one = rows.filter(|row| row.luck > 2).min_by(|row| row.price).or_zero();
+            let other = rows.filter(|row| row.luck < 5).min_by(|row| row.price).or_zero();
+            let plain = offers.filter(|row| row.luck != turn.luck).min_by(|row| row.price).or_zero();
+            total = total + one.luck as u16 + (other.luck as u16) * 8 + (plain.luck as u16) * 64;
+        }
+        let answer = (before, total, offers.filter(|row| row.luck > 1).min_by(|row| row.price));",
+    );
+    let engine = engine(&source, false);
+    for seed in 0..4 {
+        assert_agrees(&source, &engine, &workload(&engine, seed, (6, 4, 3)));
     }
 }
 
