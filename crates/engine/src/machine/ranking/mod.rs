@@ -164,11 +164,22 @@ impl<J: MpcBackend> Machine<'_, J> {
         let (changing, steady) = repeat.keys.split_at(repeat.changing);
         let [changing_bits, steady_bits] =
             [changing, steady].map(|keys| keys.iter().map(|key| bits(key.column)).sum::<usize>());
-        let heads = merge.fields.iter().map(|field| field[0]);
-        let secret_bits = heads
-            .filter(|&head| entrants.columns[head].is_shared())
-            .map(bits)
-            .sum();
+        // A further stage needs the winners' keys. Without one, the gates that keep a field run only
+        // if the program reads it. A public field is free, and the flag is known beforehand.
+        let keeping = |is_last_stage: bool| {
+            let mut secret_bits = 0;
+            for field in &merge.fields {
+                let is_read = field.iter().any(|&it| repeat.is_read[it]);
+                let is_needed = !is_last_stage || is_read && entrants.flag != Some(field[0]);
+                if is_needed && entrants.columns[field[0]].is_shared() {
+                    secret_bits += bits(field[0]);
+                }
+            }
+            match secret_bits {
+                0 => Cost::default(),
+                _ => shape.keeping(1, secret_bits, merge.places * lists.rows()),
+            }
+        };
         let compared_bits_max = COMPARED_BITS_MAX.max(COMPARED_BITS_A_BID_MAX * self.bids);
         let in_every_merge = |cost: Cost| shape.total(cost) * u128::from(repeat.merges_left);
 
@@ -185,7 +196,7 @@ impl<J: MpcBackend> Machine<'_, J> {
             }
             let each = shape.comparison(changing_bits.max(1), pairs, 0)
                 + shape.conjunction(heats.longest() as usize, lists.rows())
-                + shape.keeping(1, secret_bits, merge.places * lists.rows())
+                + keeping(next.longest() <= 1)
                 + merge.cost(&next, rows, merge.places, self.circuit, self.bids);
             let cost = shape.total(shape.comparison(steady_bits, pairs, 0)) + in_every_merge(each);
             if cost < best_cost {

@@ -28,6 +28,8 @@ pub struct Repeat {
     pub keys: Vec<Key>,
     /// How many of the first keys differ within the series.
     pub changing: usize,
+    /// For each of the merge's results, whether the stage reads it.
+    pub is_read: Vec<bool>,
 }
 
 #[derive(Default)]
@@ -47,7 +49,7 @@ pub struct Survey {
 }
 
 struct Found<'a> {
-    result: Var,
+    results: &'a [Var],
     lists: &'a [Var],
     keys: Vec<Key>,
 }
@@ -55,14 +57,16 @@ struct Found<'a> {
 impl Survey {
     pub fn of(compiled: &Compiled, stage: &[Statement]) -> Self {
         let mut merges = Vec::new();
+        let mut read = BTreeSet::new();
         for statement in stage {
             statement.visit(&mut |statement| {
+                read.extend(statement.op.operands());
+                read.extend(statement.op.body().iter().flat_map(|body| &body.yields));
                 if let Op::Reduce { lists, body } = &statement.op
                     && let Some(keys) = keys_of(body)
                 {
-                    let result = statement.results[0];
                     merges.push(Found {
-                        result,
+                        results: &statement.results,
                         lists,
                         keys,
                     });
@@ -81,7 +85,7 @@ impl Survey {
         }
         for (series, merges) in by_last_key.into_values().enumerate() {
             if merges.len() > 1 {
-                survey.add_series(series, merges);
+                survey.add_series(series, merges, &read);
             }
         }
         survey
@@ -174,7 +178,7 @@ impl Survey {
         merge.keys.iter().map(class).collect()
     }
 
-    fn add_series(&mut self, series: usize, merges: Vec<Found>) {
+    fn add_series(&mut self, series: usize, merges: Vec<Found>, read: &BTreeSet<Var>) {
         let mut steady = self.key_classes(&merges[0]);
         for merge in &merges {
             let own = self.key_classes(merge);
@@ -201,8 +205,9 @@ impl Survey {
                 merges_left: (count - place) as u32,
                 changing: merge.keys.len() - steady.len(),
                 keys: merge.keys,
+                is_read: merge.results.iter().map(|it| read.contains(it)).collect(),
             };
-            self.repeats.insert(merge.result, repeat);
+            self.repeats.insert(merge.results[0], repeat);
         }
     }
 }
