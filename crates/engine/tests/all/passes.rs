@@ -133,7 +133,7 @@ fn passes_on_the_same_keys_share_their_comparisons() {
             rehearsal.unwrap().joints.remove(0)
         });
         assert!(shared.exchanges <= apart.exchanges, "{source}");
-        // But for a ranking, the two programs build the same gates.
+        // Without rankings, all but a few of these pairs would build the same gates.
         ranked += u64::from(shared.ands != apart.ands);
         sooner += u64::from(shared.exchanges < apart.exchanges);
         if seed % 8 == 1 {
