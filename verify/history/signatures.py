@@ -200,6 +200,16 @@ class Head:
     auctions: int
 
 
+def encode_predecessor(predecessor):
+    """What a refounded cluster goes on from. Any other cluster has None."""
+    if predecessor is None:
+        return varint(0)
+    start = predecessor["start"]
+    digests = predecessor["genesis"], predecessor["origin"], start["digest"], predecessor["carried"]
+    genesis, origin, image, carried = (with_length(bytes.fromhex(it)) for it in digests)
+    return varint(1) + genesis + origin + image + varint(start["bytes"]) + carried
+
+
 class Roster:
     """The operators of one cluster, from the genesis in a record's `record.json`."""
 
@@ -207,6 +217,8 @@ class Roster:
         encoded = varint(genesis["format"])
         for name in "keys", "nonces", "seeds":
             encoded += varint(len(genesis[name])) + b"".join(with_length(bytes.fromhex(it)) for it in genesis[name])
+        if "predecessor" in genesis:  # Format 11 has no such field.
+            encoded += encode_predecessor(genesis["predecessor"])
         self.genesis = digest("genesis", encoded)
         self.keys = [bytes.fromhex(key) for key in genesis["keys"]]
 
