@@ -13,9 +13,9 @@ ROOT = Path(__file__).resolve().parent.parent
 FIGURES = ["exchanges", "opened bits", "products"]
 
 
-def cost(bulkhead, program):
+def cost(bulkhead, program, size):
     """None if this compiler refuses the program, or cannot estimate it."""
-    command = [bulkhead, "explain", program, "--json", "--for-rtt-ms", "60", "--for-mbit", "1000"]
+    command = [bulkhead, "explain", program, "--json", "--for-rtt-ms", "60", "--for-mbit", "1000", *size]
     done = subprocess.run(command, capture_output=True, text=True)
     explanation = json.loads(done.stdout) if done.returncode == 0 else {}
     counts = explanation.get("cost")
@@ -32,19 +32,22 @@ def cost(bulkhead, program):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path, help="the older `bulkhead`")
-    parser.add_argument("programs", type=Path, nargs="*", help="default: all in examples/")
+    parser.add_argument("programs", type=Path, nargs="*", help="default: all in examples/ and benchmarks/rules/")
     parser.add_argument("--new", type=Path, default=ROOT / "target" / "release" / "bulkhead")
     parser.add_argument("--old-examples", type=Path, help="the older examples/, for those whose syntax has changed since")
+    parser.add_argument("--auctions", type=int, default=2000, help="in a round")
+    parser.add_argument("--bids", type=int, default=200, help="in a mean auction")
     args = parser.parse_args()
+    size = ["--auctions", str(args.auctions), "--bids", str(args.bids)]
 
     print(f"| program | {' | '.join(f'{name}, old | new' for name in FIGURES)} |")
     print("| --- " * 7 + "|")
     pairs = []
-    for program in args.programs or sorted((ROOT / "examples").rglob("*.bh")):
-        old = cost(args.old, program)
+    for program in args.programs or sorted((ROOT / "examples").rglob("*.bh")) + sorted((ROOT / "benchmarks" / "rules").glob("*.bh")):
+        old = cost(args.old, program, size)
         if not old and args.old_examples:
-            old = next((cost(args.old, earlier) for earlier in args.old_examples.rglob(program.name)), None)
-        new = cost(args.new, program)
+            old = next((cost(args.old, earlier, size) for earlier in args.old_examples.rglob(program.name)), None)
+        new = cost(args.new, program, size)
         if not old or not new:
             print(f"| {program.stem} | no estimate from the {'new' if old else 'old'} compiler | | | | | |")
             continue
