@@ -74,17 +74,6 @@ impl Engine {
         Some(usage)
     }
 
-    /// About what it would use if the closing rush doubled the bids. `None` unless the program has a
-    /// search on wide gates, which takes more products than the last seconds leave time to make.
-    pub fn usage_after_rush(&self, batch: &Batch, shard: RoundSize) -> Option<Usage> {
-        if !self.has_wide_gates() || !self.has_search() {
-            return None;
-        }
-        let bids = 2 * shard.bids;
-        let engine = self.for_shard(RoundSize { bids, ..shard }).for_sample(2.0);
-        Some(engine.blank_and_count(&mut batch.clone())?.scaled(2, 1))
-    }
-
     /// For a dry run that stands for a batch so many times larger. With fewer lanes and a cheaper
     /// exchange, gadgets take the forms that they would there.
     pub(crate) fn for_sample(mut self, times_smaller: f64) -> Self {

@@ -32,7 +32,7 @@ pub fn program(key_bits: u32, amount_bits: u32, answer: &str) -> String {
     )
 }
 
-fn random_search(rng: &mut StdRng) -> String {
+pub fn random_search(rng: &mut StdRng) -> String {
     let key_bits = rng.random_range(4..=26);
     let amount_bits = rng.random_range(1..=12);
     let mut one_of = |choices: &[&'static str]| *choices.choose(rng).unwrap();
@@ -70,7 +70,7 @@ fn random_search(rng: &mut StdRng) -> String {
 }
 
 #[test]
-fn random_searches_give_the_central_results() {
+pub fn random_searches_give_the_central_results() {
     let mut used = BTreeSet::new();
     for seed in 0..60 {
         let source = random_search(&mut StdRng::seed_from_u64(seed));
@@ -205,28 +205,4 @@ fn a_dry_run_prepares_for_a_strategy_that_the_last_bids_change() {
         }
     }
     assert!(changes >= 2, "{changes}");
-}
-
-#[test]
-fn half_of_the_bids_tell_most_of_what_a_search_takes_after_the_rush() {
-    let engine = engine_for(&rule("market"), FAR);
-    let [before, after] = [100, 200].map(|bids| {
-        let traffic = Tidewater {
-            auctions: 250,
-            bids,
-            ..Tidewater::default()
-        };
-        let workload = traffic.generate(engine.interface()).unwrap();
-        engine.batch_of(&workload, Window::first(0)).unwrap()
-    });
-    let so_far = RoundSize {
-        bids: 200_000,
-        ..shard(400_000)
-    };
-    let prepared = engine.usage_after_rush(&before, so_far).unwrap();
-    let taken = count(&engine.for_shard(shard(400_000)), &after).usage;
-    let mut both = prepared.clone();
-    both.cover(&taken);
-    let lacking = both.products() - prepared.products();
-    assert!(5 * lacking < taken.products(), "{lacking}");
 }

@@ -107,8 +107,6 @@ struct Forecast<'a> {
     bids: u64,
     made_at: Instant,
     samples_taken: usize,
-    /// See [`Engine::usage_after_rush`].
-    after_rush: Usage,
     /// The same of the last window that had bids.
     last_usage: Usage,
     last_bids: u64,
@@ -137,7 +135,6 @@ pub async fn fill(
             bids: 0,
             made_at: Instant::default(),
             samples_taken: 0,
-            after_rush: Usage::default(),
             last_usage: Usage::default(),
             last_bids: 0,
         },
@@ -208,11 +205,11 @@ impl Pool<'_> {
             .or_default()
             .clone();
         let last_bids = demand.loads.values().next_back().map_or(0, Load::all_bids);
-        let mut burst_bids = BURST_FACTOR * demand.usual_load().map_or(0, Load::all_bids);
+        let burst_bids = BURST_FACTOR * demand.usual_load().map_or(0, Load::all_bids);
         let usual = demand.usage;
         self.forecast.last_bids = last_bids as u64;
         self.forecast.last_usage = usual.clone();
-        let mut burst = estimate_burst(live, engine, self.forecast.host).await;
+        let burst = estimate_burst(live, engine, self.forecast.host).await;
         let mut wanted = usual.scaled(11, 10);
         let mut reserve = Reserve::default();
         loop {
@@ -220,11 +217,6 @@ impl Pool<'_> {
                 self.forecast.renew(engine).await;
                 // Batches differ in which gates they take, so what any sample took stays wanted.
                 wanted.cover(&self.forecast.usage.scaled(MARGIN_PARTS + 1, MARGIN_PARTS));
-                // A first window has no burst to go by, but half of its bids may come in the rush.
-                if last_bids == 0 {
-                    burst.cover(&self.forecast.after_rush.scaled(9, 8));
-                    burst_bids = 2 * self.forecast.bids as usize;
-                }
             }
             let spare = if is_rush(live) {
                 &Usage::default()
@@ -410,19 +402,11 @@ impl Forecast<'_> {
             auctions: server.listing(&server.worker.view(), window.round).len(),
             bids: sample.all_bids as usize,
         };
-        let looks_ahead = self.last_bids == 0 && !is_rush(self.live);
         let rehearse = move || {
-            let batch = sample.lot.into_batch(window).ok()?;
-            let mut after_rush = Usage::default();
-            if looks_ahead {
-                after_rush = engine.usage_after_rush(&batch, size).unwrap_or_default();
-            }
-            let usage = engine.usage_of(batch, size)?;
-            Some([usage, after_rush].map(|it| it.scaled(sample.all_bids, sample.bids)))
+            let usage = engine.usage_of(sample.lot.into_batch(window).ok()?, size)?;
+            Some(usage.scaled(sample.all_bids, sample.bids))
         };
-        let [usage, after_rush] = self.host.compute(rehearse).await?;
-        self.after_rush = after_rush;
-        Some(usage)
+        self.host.compute(rehearse).await
     }
 }
 
