@@ -60,22 +60,26 @@ impl Meetings {
 
     /// `chosen` leads from all the heats to these.
     pub fn rivals(&self, heats: &Segments, chosen: &Route) -> Rivals {
-        let mut rivals = vec![(Vec::new(), Vec::new()); heats.longest().saturating_sub(1) as usize];
-        for (run, &heat) in heats.runs().zip(chosen.indices()) {
-            let size = run.end - run.start;
-            for own in 0..size {
-                let others = (0..size).filter(|&other| other != own);
-                for (other, (entrants, views)) in others.zip(&mut rivals) {
-                    entrants.push(run.start + own);
-                    views.push(self.view(heat as usize, own, other));
+        let rival = |nth: u32| {
+            let lanes: u32 = heats.lengths().filter(|&size| nth + 1 < size).sum();
+            let mut entrants = Vec::with_capacity(lanes as usize);
+            let mut views = Vec::with_capacity(lanes as usize);
+            for (run, &heat) in heats.runs().zip(chosen.indices()) {
+                let size = run.end - run.start;
+                if nth + 1 < size {
+                    entrants.extend(run);
+                    // No entrant is its own rival, so those up to this place look one further.
+                    let first = self.view(heat as usize, 0, nth + 1);
+                    views.extend(first..first + nth + 1);
+                    views.extend((nth + 1..size).map(|own| self.view(heat as usize, own, nth)));
                 }
             }
-        }
-        let rival = |(entrants, views)| Rival {
-            entrants: Route::new(heats.rows(), entrants),
-            views: Route::sparse(2 * self.count(), views),
+            Rival {
+                entrants: Route::new(heats.rows(), entrants),
+                views: Route::sparse(2 * self.count(), views),
+            }
         };
-        Rivals(rivals.into_iter().map(rival).collect())
+        Rivals((0..heats.longest().saturating_sub(1)).map(rival).collect())
     }
 }
 
