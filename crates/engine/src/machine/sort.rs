@@ -1,6 +1,10 @@
 //! Sorting and grouping. Plaintext keys only choose a route; shared ones take a sorting network.
 
-use super::{BITS_AT_ONCE_MAX, Machine, frame::Frame};
+use super::{
+    BITS_AT_ONCE_MAX, Machine,
+    frame::Frame,
+    pipeline::{Pipeline, without_copies},
+};
 use crate::{Error, column::Column, data::Data, segments::Segments};
 use bulkhead_circuit::{Circuit, Number, Route, Wire};
 use bulkhead_language::ir::Var;
@@ -102,15 +106,17 @@ impl<J: MpcBackend> Machine<'_, J> {
         wires.extend(keys.iter().rev().flat_map(|key| key.ranks(self.circuit)));
         let key_width = wires.len();
         wires.extend(lists.iter().flat_map(|list| list.wires(self.circuit)));
+        let pipeline = Pipeline::cheapest(self.circuit.shape(), segments, &wires, key_width);
+        let sources = without_copies(&mut wires, key_width);
 
         // Which rows are compared follows from the public lengths alone, so it reveals no order.
         for merge in 0..merges {
             for distance in (0..=merge).rev().map(|level| 1 << level) {
                 let ends = comparators(segments, 1 << merge, distance);
-                self.exchange(&mut wires, key_width, &ends).await;
+                self.exchange(&mut wires, key_width, &ends, pipeline).await;
             }
         }
-        let mut wires = wires.into_iter().skip(key_width);
+        let mut wires = sources.into_iter().map(|source| source.read(&wires));
         let mut sorted = Vec::with_capacity(lists.len());
         for list in lists {
             let number = wires.by_ref().take(list.scalar.bits() as usize).collect();
@@ -121,14 +127,26 @@ impl<J: MpcBackend> Machine<'_, J> {
 
     /// Swaps the rows at the ends of each comparator where their keys, the first wires, are out of
     /// order.
-    async fn exchange(&mut self, wires: &mut [Wire], key_width: usize, ends: &[Route; 2]) {
+    async fn exchange(
+        &mut self,
+        wires: &mut [Wire],
+        key_width: usize,
+        ends: &[Route; 2],
+        pipeline: Option<Pipeline>,
+    ) {
         let [low, high] = at_ends(self.circuit, &wires[..key_width], ends);
-        let swap = self.circuit.less(&high, &low, &Wire::ZERO);
-        for part in wires.chunks_mut(BITS_AT_ONCE_MAX) {
-            let new = swapped(self.circuit, part, &swap, ends);
-            for (wire, new) in part.iter_mut().zip(new) {
-                *wire = new;
+        let (swap, unswapped) = match pipeline {
+            None => (self.circuit.less(&high, &low, &Wire::ZERO), wires),
+            Some(pipeline) => {
+                let (key, rest) = wires.split_at_mut(key_width);
+                let (swap, changes) = pipeline.compare(self.circuit, &low, &high);
+                change_ends(self.circuit, key, changes, ends);
+                self.end_step().await;
+                (swap, rest)
             }
+        };
+        for part in unswapped.chunks_mut(BITS_AT_ONCE_MAX) {
+            swap_ends(self.circuit, part, &swap, ends);
             self.end_step().await;
         }
     }
@@ -156,20 +174,22 @@ fn at_ends(circuit: &mut Circuit, wires: &[Wire], ends: &[Route; 2]) -> [Number;
         .map(|end| wires.iter().map(|wire| circuit.take(wire, end)).collect())
 }
 
-/// The wires, with the two ends of each comparator swapped where `swap` holds.
-fn swapped(circuit: &mut Circuit, wires: &[Wire], swap: &Wire, ends: &[Route; 2]) -> Number {
+/// Swaps the two ends of each comparator where `swap` holds.
+fn swap_ends(circuit: &mut Circuit, wires: &mut [Wire], swap: &Wire, ends: &[Route; 2]) {
     let [low, high] = at_ends(circuit, wires, ends);
     let differences = circuit.bitwise(&low, &high, Circuit::xor);
     let changes = circuit.keep(swap, &differences);
-    circuit.bitwise(wires, &changes, |circuit, wire, change| {
-        // XOR with their difference turns each end into the other.
-        let mut swapped = wire.clone();
+    change_ends(circuit, wires, changes, ends);
+}
+
+/// XOR with their difference turns each end into the other.
+fn change_ends(circuit: &mut Circuit, wires: &mut [Wire], changes: Number, ends: &[Route; 2]) {
+    for (wire, change) in wires.iter_mut().zip(changes) {
         for end in ends {
-            let change = circuit.place(change, end);
-            swapped = circuit.xor(&swapped, &change);
+            let change = circuit.place(&change, end);
+            *wire = circuit.xor(wire, &change);
         }
-        swapped
-    })
+    }
 }
 
 /// The route that sorts each segment stably by plaintext keys.

@@ -289,7 +289,8 @@ fn passes_put_no_mask_on_two_values() {
     use bulkhead_mpc_core::mask_ledger::{Purpose, record};
 
     let ranked = (0..3).map(|seed| passes(seed, &["rows"])[0].clone());
-    for source in ranked.chain([program(COUNTS), chain(0, 12)]) {
+    let sorted = searches::program(4, 3, crate::sorts::SORTED);
+    for source in ranked.chain([program(COUNTS), chain(0, 12), sorted]) {
         let engine = crate::examples::engine(&source, false);
         let engine = engine.with_shape(bulkhead_engine::CostModel::WIDEST);
         let workload = workload(&engine, 0, (3, 12, 3));

@@ -7,7 +7,7 @@ use crate::{
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-fn random_rule(rng: &mut StdRng) -> String {
+pub fn random_rule(rng: &mut StdRng) -> String {
     let bits = rng.random_range(2..=14);
     let mut one_of = |choices: &[&'static str]| *choices.choose(rng).unwrap();
     let eligible = one_of(&["true", "offer.luck > 1", "offer.luck == 5"]);

@@ -21,13 +21,13 @@ const STEADY_KEYS: [&str; 8] = [
     "(row.tries, row.price)",
 ];
 /// Each leaves the same keys in the same places.
-const HARMLESS_STEPS: [&str; 3] = [
+pub const HARMLESS_STEPS: [&str; 3] = [
     "rows",
     "rows.reverse().reverse()",
     "rows.group_by(|row| row.sender).map(|(_, own)| own).flatten()",
 ];
 /// After each, earlier verdicts are wrong.
-const SPOILING_STEPS: [&str; 5] = [
+pub const SPOILING_STEPS: [&str; 5] = [
     "rows.reverse()",
     "rows.sort_by(|row| row.sender.number ^ 5)",
     "rows.map(|row| { price: row.price + row.luck, score: !row.score, ..row })",
