@@ -5,7 +5,7 @@
 //! journal/137 holds it against measured runs. As with an [`Estimate`], nothing may depend on it
 //! being right.
 
-use crate::{CostModel, Engine, Error, Estimate};
+use crate::{CostModel, Engine, Error, Estimate, Unevenness};
 use bulkhead_primitives::Outcome;
 use std::time::Duration;
 
@@ -44,8 +44,13 @@ impl Forecast {
 
 impl Engine {
     /// For each stage, of so many auctions with so many bids in all for each input.
-    pub fn forecast(&self, auctions: usize, bids_per_input: &[usize]) -> Vec<(Estimate, Forecast)> {
-        let estimates = self.estimate(auctions, bids_per_input);
+    pub fn forecast(
+        &self,
+        unevenness: Unevenness,
+        auctions: usize,
+        bids_per_input: &[usize],
+    ) -> Vec<(Estimate, Forecast)> {
+        let estimates = self.estimate_with(unevenness, auctions, bids_per_input);
         // A program that could not be tried once is not tried again.
         let was_tried = !estimates.iter().any(|estimate| estimate.is_bound);
         let delivered = if was_tried {
@@ -110,7 +115,7 @@ impl Engine {
         // The smallest circuits give the same results, and are built soonest.
         let engine = self.clone().with_shape(CostModel::SMALL);
         let mut stages = Vec::new();
-        for run in engine.dry_run(&[1], |input, _| mean(input).div_ceil(thinning))? {
+        for run in engine.dry_run(&[1], 1, |input, _| mean(input).div_ceil(thinning))? {
             let bytes = self.bytes_a_bidder(&run.endings[0].outcome)? * run.bidders.max(1);
             stages.push(bytes as f64 * thinning as f64 * auctions as f64);
         }

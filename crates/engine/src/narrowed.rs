@@ -1,6 +1,6 @@
 //! Estimating a program as if some of its secret inputs had narrower types.
 
-use crate::{Engine, Estimate};
+use crate::{Engine, Estimate, Unevenness};
 
 /// An engine that takes the top bits of some inputs for zeros, which cost nothing. Its results would
 /// be wrong, so it can only estimate.
@@ -25,8 +25,13 @@ impl Narrowed {
         self.0.layouts = layouts.into();
     }
 
-    /// See [`Engine::estimate`].
-    pub fn estimate(&self, auctions: usize, bids_per_input: &[usize]) -> Vec<Estimate> {
-        self.0.estimate(auctions, bids_per_input)
+    /// See [`Engine::estimate_with`].
+    pub fn estimate(
+        &self,
+        unevenness: Unevenness,
+        auctions: usize,
+        bids_per_input: &[usize],
+    ) -> Vec<Estimate> {
+        self.0.estimate_with(unevenness, auctions, bids_per_input)
     }
 }

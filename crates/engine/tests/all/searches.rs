@@ -5,7 +5,7 @@ use crate::{
     uneven,
 };
 use bulkhead_compiler::Network;
-use bulkhead_engine::{Batch, Engine, RoundSize, rehearse};
+use bulkhead_engine::{Batch, Engine, RoundSize, Unevenness, rehearse};
 use bulkhead_mpc_core::{PlaintextBackend, Template};
 use bulkhead_primitives::Window;
 use bulkhead_workload::Tidewater;
@@ -205,4 +205,22 @@ fn a_dry_run_prepares_for_a_strategy_that_the_last_bids_change() {
         }
     }
     assert!(changes >= 2, "{changes}");
+}
+
+#[test]
+fn a_markets_forecast_has_the_exchanges_of_its_slowest_stream() {
+    for name in ["lane", "capacity", "market"] {
+        let engine = engine_for(&rule(name), FAR).for_shard(shard(400_000));
+        let batches: Vec<_> = (0..8).map(|seed| tidewater(&engine, 250, seed)).collect();
+        let exchanges = batches.iter().map(|batch| count(&engine, batch).exchanges);
+        let slowest = exchanges.max().unwrap();
+        let inputs = batches[0].inputs.iter();
+        let bids: Vec<_> = inputs.map(|bids| 8 * bids.senders.len()).collect();
+        let (estimate, _) = engine.forecast(Unevenness::Market, 2_000, &bids).remove(0);
+        let estimated = estimate.exchanges;
+        assert!(
+            20 * estimated.abs_diff(slowest) <= slowest,
+            "{name}: {estimated} for {slowest}"
+        );
+    }
 }

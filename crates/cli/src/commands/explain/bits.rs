@@ -1,7 +1,7 @@
 //! What narrower inputs would save: the engine's estimate, with and without each field's top bits.
 
 use bulkhead_compiler::explain::{FieldCost, Saving, SecretField};
-use bulkhead_engine::{Engine, Estimate, Narrowed};
+use bulkhead_engine::{Engine, Estimate, Narrowed, Unevenness};
 use std::{cmp::Reverse, thread};
 
 /// Each field takes two dry runs. So only this many are tried, those with most bits in the round.
@@ -19,7 +19,7 @@ pub fn field_costs(engine: &Engine, auctions: usize, bids_per_input: &[usize]) -
     let round = Round {
         engine,
         auctions,
-        as_written: engine.estimate(auctions, &bids),
+        as_written: engine.estimate_with(Unevenness::Market, auctions, &bids),
         bids,
     };
     let bits_an_auction = |field: &SecretField| {
@@ -69,7 +69,7 @@ impl Round<'_> {
         for field in fields {
             narrowed.narrow(field.input, &field.columns, bits);
         }
-        let narrowed = narrowed.estimate(self.auctions, &self.bids);
+        let narrowed = narrowed.estimate(Unevenness::Market, self.auctions, &self.bids);
         let saved = |count: fn(&Estimate) -> u64| {
             let stages = self.as_written.iter().zip(&narrowed);
             let saved = stages.map(|(wide, narrow)| count(wide) as f64 - count(narrow) as f64);
