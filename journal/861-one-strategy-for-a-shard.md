@@ -35,4 +35,4 @@ three seconds, and until then the pool had prepared for five-bit digits. So five
 makes spare for twice the bids so far, until the rush begins. Later windows start from what the last one took.
 
 **That spare has not shown a gain.** Without it, a first round of `capacity` made 424 million products after the close. With it, one of `market` made 431, on a machine with three times more work than
-cores. No layer of the stream that we traced took over 220 ms, so some of those may be margin that nothing waited for. If a quiet machine agrees, `Engine::usage_after_rush` should go.
+cores. No layer of the stream that we traced took over 220 ms, so some of those may be margin that nothing waited for. If a quiet machine agrees, `Engine::usage_after_rush` should go. It has [since been removed](865-whether-the-gain-is-general.md).
