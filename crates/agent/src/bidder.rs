@@ -163,7 +163,7 @@ impl AgentContext {
     ) -> Result<Infallible> {
         let client = self.connect(config.clone()).await?;
         // One folder may serve in several deployments and clusters in turn, and with several keys.
-        let cluster = client.roster().genesis().to_string();
+        let cluster = client.roster().origin().to_string();
         let deployment = client.welcome().deployment;
         let party = client.party().to_word();
         let archive = Archive::open(

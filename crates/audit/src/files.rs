@@ -18,7 +18,7 @@ use bulkhead_consensus::Final;
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{DeploymentId, Digest, Outcome, Shard, codec};
 use bulkhead_protocol::{
-    genesis::{FORMAT, Genesis, Unanimous},
+    genesis::{FORMAT, SignedGenesis},
     record::Record,
     results::AuctionResult,
     sheet::Sheet,
@@ -36,7 +36,7 @@ use std::{
 struct Cover {
     deployment: DeploymentId,
     log_ends: u64,
-    genesis: Unanimous<Genesis>,
+    genesis: SignedGenesis,
 }
 
 fn line(mut gloss: Json, thing: &impl Serialize) -> String {

@@ -25,7 +25,7 @@ use bulkhead_consensus::{Final, Verifier};
 use bulkhead_host::Host;
 use bulkhead_primitives::DeploymentId;
 use bulkhead_protocol::{
-    genesis::{Genesis, Unanimous},
+    genesis::SignedGenesis,
     ledger::{Deployment, Ledger},
     record::Record,
     sheet::SheetId,
@@ -40,7 +40,7 @@ const SHARDS_AT_ONCE: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PublicRecord {
-    pub genesis: Unanimous<Genesis>,
+    pub genesis: SignedGenesis,
     /// The image that the genesis names, if the cluster has a predecessor.
     pub starting: Option<Image>,
     pub deployment: DeploymentId,

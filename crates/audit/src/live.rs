@@ -13,7 +13,7 @@ use bulkhead_client::{Client, LogSource};
 use bulkhead_consensus::Verifier;
 use bulkhead_primitives::{Shard, Window};
 use bulkhead_protocol::{
-    genesis::{Genesis, Unanimous},
+    genesis::SignedGenesis,
     ledger::{Deployment, REMEMBERED_ROUNDS},
     log::{Answer, Question},
     record::Record,
@@ -231,7 +231,7 @@ impl LiveAudit {
 }
 
 /// The client knows the genesis already, but not the signatures on it.
-async fn signed_genesis(client: &Client) -> Option<Unanimous<Genesis>> {
+async fn signed_genesis(client: &Client) -> Option<SignedGenesis> {
     let ask = |operator| client.ask_about_log(operator, Question::Genesis);
     let mut answers: FuturesUnordered<_> = client.log_operators().into_iter().map(ask).collect();
     while let Some(answer) = answers.next().await {

@@ -7,7 +7,7 @@ use bulkhead_consensus::{BlockRef, Final, Offered, PartialLot, Position, Verifie
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Roster, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::REPLY_LIST_BYTES_MAX,
-    genesis::{Genesis, Unanimous},
+    genesis::SignedGenesis,
     ledger::{Deployment, Entry, Ledger},
     log::{Answer, Question},
     snapshot::Image,
@@ -39,7 +39,7 @@ pub(crate) struct Replay {
 
 impl Replay {
     /// At the genesis. `starting` is the image that it names.
-    pub fn new(genesis: &Unanimous<Genesis>, starting: Option<&Image>) -> Result<Self> {
+    pub fn new(genesis: &SignedGenesis, starting: Option<&Image>) -> Result<Self> {
         ensure!(
             starting.map(Image::id) == genesis.statement.start(),
             "the starting snapshot is not the one that the genesis names"
@@ -50,7 +50,7 @@ impl Replay {
     /// At the latest snapshot, or else at the genesis. The verifier is for the log from there on.
     pub async fn latest(
         source: &impl LogSource,
-        genesis: &Unanimous<Genesis>,
+        genesis: &SignedGenesis,
     ) -> Result<(Self, Verifier)> {
         let roster = genesis
             .statement
@@ -68,7 +68,7 @@ impl Replay {
         Ok((replay, Verifier::at(&roster, position)))
     }
 
-    fn of_image(genesis: &Unanimous<Genesis>, image: Option<&Image>) -> Result<Self> {
+    fn of_image(genesis: &SignedGenesis, image: Option<&Image>) -> Result<Self> {
         let statement = genesis.statement.clone();
         let ledger = match image {
             Some(image) => {

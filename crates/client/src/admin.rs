@@ -14,7 +14,7 @@ use bulkhead_primitives::{
 };
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
-    genesis::{Cluster, Genesis, Unanimous},
+    genesis::{Cluster, SignedGenesis},
     log::{Answer, Question},
     motion::{Change, Motion},
     timing,
@@ -379,7 +379,7 @@ impl Admin {
     }
 
     /// Waits for the ceremony, and checks every operator's signature on its outcome.
-    pub async fn genesis(&self) -> Unanimous<Genesis> {
+    pub async fn genesis(&self) -> SignedGenesis {
         let is_answer = |reply: &Reply| matches!(reply, Reply::Log(Question::Genesis, _));
         let request = Request::Log(Question::Genesis);
         let mut inquiry = self.rpc.ask(self.operators.clone(), &request, is_answer);

@@ -39,7 +39,7 @@ impl JournalNames {
         let owner = format!("{cluster}-d{deployment}-p{}", party.to_word());
         Self {
             host,
-            prefix: format!("bids-{owner}-r"),
+            prefix: format!("sheets-{owner}-r"),
             keys_journal: format!("keys-{owner}"),
         }
     }

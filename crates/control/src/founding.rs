@@ -29,7 +29,7 @@ use bulkhead_primitives::{OperatorId, Statement, codec};
 use bulkhead_protocol::{
     admin::{Reply, Request, Status},
     folder::FolderId,
-    genesis::{FORMAT, Genesis, Unanimous},
+    genesis::{FORMAT, Genesis, SignedGenesis},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -45,11 +45,11 @@ pub(crate) struct Progress {
     signed: Vec<Outcome>,
     /// The id that our folder had when we signed the last of those.
     signed_on: FolderId,
-    locked: Option<Unanimous<Genesis>>,
+    locked: Option<SignedGenesis>,
 }
 
 pub(crate) struct Founded {
-    pub genesis: Unanimous<Genesis>,
+    pub genesis: SignedGenesis,
     /// The genesis has a nonce that this very process drew, so no other can have acted under it.
     pub first_incarnation: bool,
     /// The workers that called in the meantime, by address.
@@ -166,12 +166,12 @@ struct Founding<'a> {
 
 /// The genesis on which a peer has locked.
 struct Report {
-    genesis: Unanimous<Genesis>,
+    genesis: SignedGenesis,
     has_founded: bool,
 }
 
 impl Founding<'_> {
-    async fn run(&mut self) -> Result<Unanimous<Genesis>, Error> {
+    async fn run(&mut self) -> Result<SignedGenesis, Error> {
         let mut heartbeat = self.context.host.sleep(self.context.heartbeat());
         loop {
             tokio::select! {
@@ -273,6 +273,7 @@ impl Founding<'_> {
             keys,
             nonces: outcome.nonces.clone(),
             seeds: outcome.commitments.clone(),
+            predecessor: None,
         };
         if self.progress.outcome_of(&genesis).is_none() {
             if self.progress.signed.len() == OUTCOMES_MAX {
@@ -318,9 +319,9 @@ impl Founding<'_> {
             && let Some(statement) = self.signing.clone()
             && let Some(signatures) = self.ceremony.signatures()
         {
-            self.progress.locked = Some(Unanimous {
+            self.progress.locked = Some(SignedGenesis {
                 statement,
-                signatures,
+                signatures: self.context.committee.operators().zip(signatures).collect(),
             });
         }
         // Synced before anybody hears of it, or after a crash we could lock on a second genesis.
@@ -337,7 +338,7 @@ impl Founding<'_> {
             .filter(move |report| report.genesis.statement == *genesis)
     }
 
-    fn settled(&self) -> Option<&Unanimous<Genesis>> {
+    fn settled(&self) -> Option<&SignedGenesis> {
         let committee = self.context.committee;
         let ours = self.progress.locked.as_ref();
         for Report { genesis, .. } in self.reports.values() {

@@ -5,7 +5,7 @@ use bulkhead_mpc_core::{Holders, Seed};
 use bulkhead_primitives::{Certificate, Digest, SeedEpoch, Signature, Signed, Window};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
-    genesis::{Genesis, Unanimous},
+    genesis::SignedGenesis,
     incarnation::Incarnation,
     motion::Approval,
     results::{Head, ShardResult},
@@ -35,8 +35,8 @@ pub enum Greeting {
 pub enum Message {
     /// For the first ceremony. A node that is past it answers this and `Locked` with `Founded`.
     Founding(Part),
-    Locked(Unanimous<Genesis>),
-    Founded(Unanimous<Genesis>),
+    Locked(SignedGenesis),
+    Founded(SignedGenesis),
     /// For a later ceremony, which `attempt` names.
     Renewing {
         attempt: Digest,

@@ -13,7 +13,7 @@ use bulkhead_host::Host;
 use bulkhead_primitives::{DeploymentId, OperatorId, SeedEpoch, Time, Window, codec};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
-    genesis::{FORMAT, Genesis, Unanimous},
+    genesis::{FORMAT, SignedGenesis},
     incarnation::Announced,
 };
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ const PREFIX: &str = "vault-";
 pub(crate) struct Contents {
     /// While the first ceremony lasts.
     pub founding: Option<Progress>,
-    pub genesis: Option<Unanimous<Genesis>>,
+    pub genesis: Option<SignedGenesis>,
     pub seeds: BTreeMap<SeedEpoch, HeldSeeds>,
     /// For an epoch that the log has not fixed yet, those of the ceremony that we last signed with
     /// each set of participants.

@@ -242,6 +242,7 @@ impl Fill {
             bids,
             postings: Vec::new(),
             terms: Vec::new(),
+            carried: None,
         };
         Ok(Sheet::sign(
             header,

@@ -105,7 +105,7 @@ pub fn own(
     if commitments.len() != Holders::all(roster.committee()).count() {
         return None;
     }
-    let context = context(roster.genesis(), epoch, deployment, party);
+    let context = context(roster.origin(), epoch, deployment, party);
     let mut keys = Vec::new();
     for commitment in commitments {
         let secret = key_agreement::as_recipient(identity, &commitment.0, &context)?;

@@ -18,6 +18,7 @@ pub trait Statement: Serialize {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Roster {
     genesis: Digest,
+    origin: Digest,
     committee: Committee,
     keys: Vec<PublicKey>,
 }
@@ -36,6 +37,7 @@ impl Roster {
         }
         Some(Self {
             genesis,
+            origin: genesis,
             committee,
             keys,
         })
@@ -43,6 +45,18 @@ impl Roster {
 
     pub fn genesis(&self) -> &Digest {
         &self.genesis
+    }
+
+    /// The roster of a cluster that has been refounded.
+    #[must_use]
+    pub fn with_origin(self, origin: Digest) -> Self {
+        Self { origin, ..self }
+    }
+
+    /// The id of the cluster's first genesis. It names the cluster in whatever outlasts a refounding:
+    /// masks, pads and a party's files. Signatures never do, so they name the present genesis.
+    pub fn origin(&self) -> &Digest {
+        &self.origin
     }
 
     pub fn committee(&self) -> Committee {

@@ -60,6 +60,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         .collect();
     let mut ledger = Ledger::new(Genesis {
         format: FORMAT,
+        predecessor: None,
         keys,
         nonces: Vec::new(),
         seeds: Vec::new(),
@@ -83,6 +84,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         name: "fixture".into(),
         source: String::new(),
         options: Bytes::new(),
+        compiled: None,
         hash: Digest::ZERO,
         form: InputSchema {
             group_key: None,
@@ -260,6 +262,7 @@ pub fn header(shard: Shard, party: Party, version: u64) -> Header {
         clear: Bytes::new(),
         postings: Vec::new(),
         terms: Vec::new(),
+        carried: None,
     }
 }
 

@@ -37,8 +37,8 @@ impl Cluster {
     }
 }
 
-/// What the first ceremony agreed on. Its hash names the cluster in everything that is signed
-/// later.
+/// What the first ceremony agreed on, or a refounding. Its hash names the cluster in everything that
+/// is signed later.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
     /// The founders' [`FORMAT`]. It comes first, so that every release can read it.
@@ -48,6 +48,23 @@ pub struct Genesis {
     pub nonces: Vec<Digest>,
     /// The commitments to the seeds of epoch 0.
     pub seeds: Vec<Digest>,
+    /// `None` unless the cluster was refounded.
+    pub predecessor: Option<Box<Predecessor>>,
+}
+
+/// What a refounded cluster goes on from. It has a new log, but the same seeds, and its epochs,
+/// deployments, rounds and heights count on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    /// The id of its genesis.
+    pub genesis: Digest,
+    /// See [`Roster::origin`].
+    pub origin: Digest,
+    /// The digest of the snapshot from which the new log starts.
+    pub snapshot: Digest,
+    pub snapshot_bytes: u64,
+    /// Of all else that is carried over: the published windows, and the open ones' sheets.
+    pub carried: Digest,
 }
 
 impl Genesis {
@@ -61,7 +78,11 @@ impl Genesis {
         if self.format != FORMAT {
             return None;
         }
-        Roster::new(self.id(), self.keys.clone())
+        let roster = Roster::new(self.id(), self.keys.clone())?;
+        Some(match &self.predecessor {
+            Some(predecessor) => roster.with_origin(predecessor.origin),
+            None => roster,
+        })
     }
 }
 
@@ -107,25 +128,32 @@ impl SignedEpoch {
     }
 }
 
-/// A statement under the signature of every operator, in their order.
+/// A genesis under the signatures of its founders.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unanimous<T> {
-    pub statement: T,
-    pub signatures: Vec<Signature>,
+pub struct SignedGenesis {
+    pub statement: Genesis,
+    /// In rising order of operator.
+    pub signatures: Vec<(OperatorId, Signature)>,
 }
 
-impl<T: Statement> Unanimous<T> {
+impl SignedGenesis {
+    /// A first genesis takes every operator's signature, and a refounding a quorum's.
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
+        let signers = match self.statement.predecessor {
+            Some(_) => roster.committee().quorum(),
+            None => roster.committee().size(),
+        };
+        // The order is strict, so that no operator can be counted twice.
+        let are_distinct = self
+            .signatures
+            .is_sorted_by(|(earlier, _), (later, _)| earlier < later);
+        if self.signatures.len() != signers || !are_distinct {
+            return false;
+        }
         let digest = self.statement.digest(roster.genesis());
-        let holds =
-            |(signer, signature): (OperatorId, _)| roster.verify(signer, &digest, signature);
-        self.signatures.len() == roster.committee().size()
-            && roster
-                .committee()
-                .operators()
-                .zip(&self.signatures)
-                .all(holds)
+        let mut signatures = self.signatures.iter();
+        signatures.all(|(signer, signature)| roster.verify(*signer, &digest, signature))
     }
 }
 
@@ -144,6 +172,7 @@ mod tests {
             keys,
             nonces: Vec::new(),
             seeds: Vec::new(),
+            predecessor: None,
         };
         assert!(Ledger::new(ours.clone()).is_some());
         assert!(

@@ -3,7 +3,7 @@
 //! An administrator puts them to its control node. A party puts them to a gateway, which passes each
 //! on to its control node on a link of its own: one [`Question`], and one [`Answer`].
 
-use crate::genesis::{Genesis, Unanimous};
+use crate::genesis::SignedGenesis;
 use crate::snapshot::{Piece, Summary};
 use bulkhead_primitives::{Certificate, Digest};
 use bytes::Bytes;
@@ -35,7 +35,7 @@ pub enum Question {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    Genesis(Unanimous<Genesis>),
+    Genesis(SignedGenesis),
     Lots {
         /// The view at which the operator's log ended when it was asked.
         tip: u64,

@@ -185,7 +185,10 @@ pub struct Program {
     pub source: String,
     /// The compiler's options, encoded.
     pub options: Bytes,
-    /// The hash of the compiled program. A node whose compiler makes another refuses to run it.
+    /// The compiled program, encoded, so that no later compiler has a say in it. `None` if it is too
+    /// long for the log.
+    pub compiled: Option<Bytes>,
+    /// The hash of the compiled program. An operator whose compiler makes another does not approve it.
     pub hash: Digest,
     pub form: InputSchema,
     /// Those that it is deployed with. The ledger has the latest.

@@ -127,6 +127,7 @@ impl Carry {
 /// All that the check of a record needs of one of its sheets.
 pub struct SignedId {
     id: SheetId,
+    shard_index: u16,
     party: Party,
     signature: Signature,
 }
@@ -135,6 +136,7 @@ impl SignedId {
     pub fn of(sheet: &Sheet, genesis: &Digest) -> Self {
         Self {
             id: sheet.id(genesis),
+            shard_index: sheet.header.shard.index,
             party: sheet.header.party,
             signature: sheet.signature,
         }
@@ -278,6 +280,9 @@ impl Record {
             self.participation.digest() == cleared.participation,
             Flaw::Participation,
         )?;
+        // The id of a carried sheet does not cover its intake shard.
+        let is_of_shard = |sheet: &SignedId| sheet.shard_index == cleared.shard.index;
+        require(sheets.iter().all(is_of_shard), Flaw::Sheets)?;
         let mut ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
         require(self.is_union_of_books(&ids), Flaw::Sheets)?;
         require(

@@ -40,11 +40,34 @@ pub struct Header {
     /// Bids in the auctions that the party posted for this round. Strictly rising. Their values
     /// follow those of `bids`.
     pub terms: Vec<Terms>,
+    /// `None` unless the sheet was signed in format 11, in a round that was open at the refounding.
+    pub carried: Option<Box<Carried>>,
+}
+
+/// What a party signed in format 11 that its sheet's header no longer has.
+///
+/// Such a sheet keeps its digest, and so its id, its pad and its party's signature. Nobody encrypts
+/// or signs it again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    pub genesis: Digest,
+    /// The index of the shard that it went to, which was that of its auctions.
+    pub shard: u16,
 }
 
 impl Header {
     pub fn digest(&self, genesis: &Digest) -> Digest {
-        Digest::of("sheet header", &(genesis, self))
+        // Format 11 had no postings or terms, so a signature of that time must not cover any.
+        let could_be_carried = self.postings.is_empty() && self.terms.is_empty();
+        match &self.carried {
+            Some(carried) if could_be_carried => {
+                let shard = self.shard.window.shard(carried.shard);
+                let address = (self.program, self.epoch, shard, self.party);
+                let content = (self.salt, &self.bids, &self.clear);
+                Digest::of("sheet header", &(carried.genesis, address, content))
+            }
+            _ => Digest::of("sheet header 12", &(genesis, self)),
+        }
     }
 
     fn check_postings(&self, program: &Program) -> Result<(), Refusal> {
@@ -308,7 +331,15 @@ impl Sheet {
         if program.intake_shard(*party).index() != *index {
             return Err(Refusal::WrongShard);
         }
-        if self.header.program != program.hash {
+        let program_hash = match &self.header.carried {
+            None => Some(program.hash),
+            Some(carried) if carried.genesis == *ledger.roster().origin() => {
+                deployment.carried_program(window.round)
+            }
+            // The party signed it for another cluster.
+            Some(_) => None,
+        };
+        if Some(self.header.program) != program_hash {
             return Err(Refusal::WrongProgram);
         }
         // Operators would take another epoch's pad off, and compute on noise.

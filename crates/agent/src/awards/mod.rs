@@ -289,7 +289,7 @@ impl Bidder {
     }
 
     fn batch_name(&self, window: Window) -> String {
-        let cluster = self.client.roster().genesis().to_string();
+        let cluster = self.client.roster().origin().to_string();
         let Window {
             deployment,
             round,

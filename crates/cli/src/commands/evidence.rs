@@ -4,7 +4,7 @@ use bulkhead_audit::PublicRecord;
 use bulkhead_mpc_core::Evidence;
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{
-    genesis::{Cluster, Genesis, Unanimous},
+    genesis::{Cluster, SignedGenesis},
     ledger::Entry,
 };
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ pub struct Arguments {
 
 #[derive(Serialize, Deserialize)]
 struct EvidenceFile {
-    genesis: Unanimous<Genesis>,
+    genesis: SignedGenesis,
     evidence: Vec<Evidence>,
 }
 

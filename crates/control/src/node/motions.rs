@@ -141,7 +141,7 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
             "a deployment may have {SHARDS_IN_A_FRAME} shards at most"
         ));
     }
-    let engine = bulkhead_deployment::load(program).map_err(|error| error.to_string())?;
+    let engine = bulkhead_deployment::recompile(program).map_err(|error| error.to_string())?;
     let declared = engine.interface().committee;
     // The compiler has judged the program's secrecy for that many operators and no other number.
     if declared != committee {

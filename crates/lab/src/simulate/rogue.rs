@@ -100,6 +100,7 @@ impl Player {
                     clear: Bytes::new(),
                     postings: Vec::new(),
                     terms: Vec::new(),
+                    carried: None,
                 },
                 random: self.host.rng(),
             };

@@ -157,6 +157,7 @@ impl<'a> Caller<'a> {
             clear: Bytes::new(),
             postings: Vec::new(),
             terms: Vec::new(),
+            carried: None,
         };
         Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))
     }

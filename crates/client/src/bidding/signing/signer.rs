@@ -88,6 +88,7 @@ impl Signer<'_> {
             clear: Bytes::new(),
             postings: Vec::new(),
             terms: Vec::new(),
+            carried: None,
         }
     }
 
