@@ -26,6 +26,7 @@ mod judge;
 pub mod message;
 mod node;
 mod placement;
+pub mod refounding;
 mod result_store;
 mod room;
 mod snapshot_fetch;

@@ -150,6 +150,17 @@ pub(crate) enum Record<'a> {
     SharedSighting(Cow<'a, SharedSighting>),
 }
 
+/// The items of a journal whose book is these sheets.
+pub fn journal_of_book(book: Vec<SightedSheet>) -> impl Iterator<Item = bytes::Bytes> {
+    (0..).zip(book).map(|(index, SightedSheet { sheet, sightings })| {
+        codec::encode(&(
+            Record::Sheet(Cow::Owned(sheet)),
+            Record::Sightings { index, sightings },
+            Record::Book(vec![index]),
+        ))
+    })
+}
+
 impl Record<'_> {
     /// Gives `take` each record of one item, and its bytes. `None` if that does, or if the item is
     /// malformed.

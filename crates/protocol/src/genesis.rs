@@ -1,6 +1,6 @@
 //! How a cluster is founded, and how its seeds are renewed.
 
-use crate::incarnation::Incarnation;
+use crate::{incarnation::Incarnation, snapshot::SnapshotId};
 use bulkhead_primitives::{Digest, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -60,9 +60,8 @@ pub struct Predecessor {
     pub genesis: Digest,
     /// See [`Roster::origin`].
     pub origin: Digest,
-    /// The digest of the snapshot from which the new log starts.
-    pub snapshot: Digest,
-    pub snapshot_bytes: u64,
+    /// The ledger from which the new log starts.
+    pub start: SnapshotId,
     /// Of all else that is carried over: the published windows, and the open ones' sheets.
     pub carried: Digest,
 }

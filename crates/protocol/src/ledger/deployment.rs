@@ -1,5 +1,9 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
+mod refounding;
+
+pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
+
 use super::{
     Admission, LISTED_TOO_FAR_AHEAD, Members, Rejection, UNUSABLE_NETWORK, postings::Postings,
     require, require_now, state_keys::StateKeys,
@@ -15,7 +19,7 @@ use crate::{
 };
 use bulkhead_mpc_core::StockCursor;
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, Digest, OperatorId, Party, PublicKey, SeedEpoch, Shard,
+    AuctionId, Committee, DeploymentId, OperatorId, Party, PublicKey, SeedEpoch, Shard,
     Signed, Time, Window,
 };
 use serde::{Deserialize, Serialize};
@@ -70,8 +74,7 @@ pub struct Deployment {
     replaced_before: BTreeMap<OperatorId, u64>,
     retired: bool,
     pub(super) successor: Option<Successor>,
-    /// The hash that the program had in format 11, and the first round that did not open then.
-    carried_program: Option<(Digest, u64)>,
+    refounded: Option<refounding::Refounded>,
 }
 
 /// How far a window has come.
@@ -120,7 +123,7 @@ impl Deployment {
             replaced_before: BTreeMap::new(),
             retired: false,
             successor: None,
-            carried_program: None,
+            refounded: None,
         }
     }
 
@@ -268,13 +271,6 @@ impl Deployment {
     /// The most bids that one input may have in one auction, under the present circuits.
     pub fn auction_bids_max(&self) -> u64 {
         self.auction_bids_max
-    }
-
-    /// The hash by which a [carried](crate::sheet::Carried) sheet names the program, if the round can
-    /// have any.
-    pub fn carried_program(&self, round: u64) -> Option<Digest> {
-        let (hash, until_round) = self.carried_program?;
-        (round < until_round).then_some(hash)
     }
 
     pub fn admission(&self, party: Party) -> Option<&Admission> {

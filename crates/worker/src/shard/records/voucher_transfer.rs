@@ -207,9 +207,9 @@ async fn verified(
 impl ShardServer {
     /// Waits until this disk has every voucher that the log has by now, or the peers lack it too.
     pub(in crate::shard) async fn await_vouchers(&self) {
-        let mut window = self.archive.horizon();
         let view = self.worker.view();
         let deployment = view.deployment(self.deployment);
+        let mut window = self.archive.horizon().max(deployment.first_in_log());
         while !deployment.takes_voucher_of(self.shard(window)) {
             self.vouchers.want(window, Need::Owed);
             window = window.next(self.program.form.stages);

@@ -150,7 +150,8 @@ pub async fn vouch(server: Arc<ShardServer>) -> Result<(), Error> {
     let vouching = &server.vouching;
     let program = voucher::program_digest(&server.program);
     let mut allowances = BTreeMap::new();
-    let mut window = server.skip_old_vouchers();
+    let first_in_log = worker.view().deployment(server.deployment).first_in_log();
+    let mut window = server.skip_old_vouchers().max(first_in_log);
     loop {
         worker
             .view

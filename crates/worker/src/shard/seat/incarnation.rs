@@ -178,6 +178,13 @@ pub async fn forget_history(
     Ok(journal.sync().await?)
 }
 
+/// Makes a new disk vouch for all that has been promised in a shard.
+pub async fn begin_whole(host: &Host, deployment: DeploymentId, index: u16) -> Result<(), Error> {
+    let (mut journal, _) = host.open_journal(&journal_name(deployment, index)).await?;
+    journal.append(codec::encode(&Note::Whole));
+    Ok(journal.sync().await?)
+}
+
 /// The inverse of [`journal_name`].
 pub fn history_named(journal: &str) -> Option<(DeploymentId, u16)> {
     let (deployment, index) = journal.strip_prefix("mark-d")?.split_once('-')?;
