@@ -66,6 +66,16 @@ pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
 
 /// For a command that leaves the folder's journals alone, and so may run beside its agent.
 pub fn read(folder: &Path) -> Result<Config> {
+    let config = read_of_any_format(folder)?;
+    let shown = folder.display();
+    ensure!(
+        !bulkhead_refound::bidder::needs_conversion(folder)?,
+        "{shown} is in format 11. Once the operators have refounded their cluster, run `bulkhead refound bidder {shown}`"
+    );
+    Ok(config)
+}
+
+pub fn read_of_any_format(folder: &Path) -> Result<Config> {
     let file = folder.join(SETTINGS);
     let shown = folder.display();
     ensure!(
@@ -85,7 +95,10 @@ pub fn read(folder: &Path) -> Result<Config> {
 /// A note counts only if this matches. The file may be damaged, or the folder may have served another
 /// cluster, deployment or party.
 fn check(welcome: &Welcome, note: impl Serialize) -> String {
-    let place = (&welcome.genesis, welcome.deployment, welcome.party, note);
+    // This is what a genesis of format 11 was. A refounding keeps it all, and so keeps the notes.
+    let genesis = &welcome.genesis;
+    let cluster = (11u32, &genesis.keys, &genesis.nonces, &genesis.seeds);
+    let place = (cluster, welcome.deployment, welcome.party, note);
     Digest::of("listed deployment", &place).to_string()
 }
 

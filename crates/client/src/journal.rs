@@ -8,7 +8,8 @@
 use crate::bidding::{JournalRecord, drop_torn_requests};
 use bulkhead_host::{DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
-use bulkhead_primitives::{DeploymentId, Digest, Party, SeedEpoch, codec};
+use bulkhead_primitives::{Digest, SeedEpoch, codec};
+use bulkhead_protocol::bidder::Welcome;
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
@@ -16,6 +17,8 @@ use std::{
 };
 use tokio::sync::{mpsc, oneshot};
 
+/// It differs from that of format 11, whose journals do not name their format.
+pub(crate) const ROUND_PREFIX: &str = "sheets-";
 const LAZY_SYNC: Duration = Duration::from_secs(2);
 /// Sheets that come closer together than this share a sync, a frame to each operator, and often a
 /// receipt. A sheet that comes alone does not wait.
@@ -31,16 +34,21 @@ pub(crate) struct JournalNames {
     host: Host,
     prefix: String,
     keys_journal: String,
+    origin: Digest,
+    intake_shard: u16,
 }
 
 impl JournalNames {
-    pub fn new(host: Host, genesis: &Digest, deployment: DeploymentId, party: Party) -> Self {
-        let cluster = &genesis.to_string()[..16];
+    pub fn new(host: Host, origin: Digest, welcome: &Welcome) -> Self {
+        let Welcome { deployment, party, .. } = *welcome;
+        let cluster = &origin.to_string()[..16];
         let owner = format!("{cluster}-d{deployment}-p{}", party.to_word());
         Self {
             host,
-            prefix: format!("sheets-{owner}-r"),
+            prefix: format!("{ROUND_PREFIX}{owner}-r"),
             keys_journal: format!("keys-{owner}"),
+            origin,
+            intake_shard: welcome.program.intake_shard(party).index(),
         }
     }
 
@@ -74,11 +82,19 @@ impl JournalNames {
         let (journal, encoded) = self.host.open_journal(&name).await?;
         let mut records = Vec::new();
         for bytes in &encoded {
-            let record = codec::decode(bytes).map_err(|error| DiskError {
+            let mut record = codec::decode(bytes).map_err(|error| DiskError {
                 journal: name.clone(),
                 reason: error.to_string(),
                 is_damage: true,
             })?;
+            // A folder is converted with no operator in reach, and so without knowing these.
+            if let JournalRecord::Sheet(own) = &mut record
+                && let Some(own) = Arc::get_mut(own)
+                && let Some(carried) = &mut own.sheet.header.carried
+            {
+                carried.genesis = self.origin;
+                own.sheet.header.shard.index = self.intake_shard;
+            }
             records.push(record);
         }
         drop_torn_requests(&mut records);

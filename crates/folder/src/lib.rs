@@ -53,8 +53,12 @@ pub enum Error {
     )]
     Damaged,
     #[error(
-        "this folder is in another format ({0}) than this release reads. Keep it, and run the \
-         release that wrote it"
+        "this folder is in another format ({0}) than this release reads. Keep it, and {advice}",
+        advice = if *.0 == 11 {
+            "carry the cluster over with `bulkhead refound`, as docs/runbook.md says"
+        } else {
+            "run the release that wrote it"
+        }
     )]
     OtherFormat(u32),
     #[error(

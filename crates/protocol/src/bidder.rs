@@ -364,6 +364,8 @@ pub struct Welcome {
     /// The earliest window that was not yet agreed when the party was admitted. From it on, the
     /// party's outputs are under its output keys, and before it under its early output keys.
     pub since: Window,
+    /// See [`Deployment::first_in_log`](crate::ledger::Deployment::first_in_log).
+    pub first_in_log: Window,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

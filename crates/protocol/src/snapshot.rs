@@ -49,7 +49,7 @@ pub struct SnapshotId {
 impl crate::genesis::Genesis {
     /// The image that the cluster starts from. One that is founded afresh has none.
     pub fn start(&self) -> Option<SnapshotId> {
-        None
+        Some(self.predecessor.as_ref()?.start)
     }
 }
 

@@ -24,6 +24,7 @@ mod lsp;
 mod merge;
 mod new;
 pub mod player;
+mod refound;
 mod renew;
 pub mod run;
 mod status;
@@ -88,6 +89,7 @@ subcommands! {
     Drain => drain,
     Renew => renew,
     Evidence => evidence,
+    Refound => refound,
 
     // For the shell.
     Completions => completions,

@@ -25,6 +25,9 @@ impl Client {
     /// Proves one auction's result in one stage, with this party's private outputs. It waits until
     /// the operators have vouched for the window, about a second after its results.
     pub async fn prove_award(&self, window: Window, auction: AuctionId) -> Result<Proof, Error> {
+        if window < self.welcome().first_in_log {
+            return Err(Error::NoVoucher);
+        }
         let published = self.results(window, &Focus::OWN).await?;
         if auction >= published.head.statement.auctions {
             return Err(Error::NoSuchAuction(auction));

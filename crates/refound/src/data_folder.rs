@@ -1,0 +1,195 @@
+//! A node's or a bidder's folder on its way from one format to the other.
+//!
+//! No byte of an old journal changes. It is read from a copy, and later moved into [`ORIGINALS`], where
+//! the old release does not find it. The folder itself stays, since it may be a mount point.
+
+use anyhow::{Context, Result, ensure};
+use bulkhead_host::{Host, Runtime};
+use bulkhead_primitives::codec;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use std::{
+    collections::BTreeSet,
+    fmt, fs, io,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+/// The subfolder that keeps the old journals.
+pub const ORIGINALS: &str = "format-11";
+/// In [`ORIGINALS`], once all are there. From then on, the journals outside it are new.
+const ALL_MOVED: &str = "complete";
+const SCRATCH: &str = "refounding-scratch";
+const JOURNAL: &str = "journal-";
+/// No node of either release starts on a folder without this journal.
+const SEAT: &str = "journal-folder";
+
+pub struct DataFolder<'a> {
+    runtime: &'a Runtime,
+    path: PathBuf,
+}
+
+impl fmt::Display for DataFolder<'_> {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        self.path.display().fmt(to)
+    }
+}
+
+/// The names of the journals in a folder that start with `prefix`.
+pub fn journals_in(folder: &Path, prefix: &str) -> Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    if folder.exists() {
+        for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
+            let name = entry?.file_name();
+            let name = name.to_str().and_then(|name| name.strip_prefix(JOURNAL));
+            names.extend(name.filter(|name| name.starts_with(prefix)).map(String::from));
+        }
+    }
+    Ok(names)
+}
+
+/// Fails for a node's folder that is fenced and not yet converted, which must not pass for an empty one.
+pub fn check_is_not_halfway(folder: &Path) -> Result<()> {
+    ensure!(
+        !folder.join(ORIGINALS).exists() || folder.join(SEAT).exists(),
+        "{} is being refounded. Go on with `bulkhead refound sign` and `bulkhead refound finish`",
+        folder.display()
+    );
+    Ok(())
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    fs::File::open(folder)?.sync_all()
+}
+
+fn make_private(folder: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+impl<'a> DataFolder<'a> {
+    pub fn new(runtime: &'a Runtime, path: &Path) -> Self {
+        Self { runtime, path: path.into() }
+    }
+
+    /// For the new journals.
+    pub fn host(&self) -> Host {
+        self.runtime.host(&self.path)
+    }
+
+    fn is_fenced(&self) -> bool {
+        self.path.join(ORIGINALS).join(ALL_MOVED).exists()
+    }
+
+    /// Where old journals may be.
+    fn places(&self) -> impl Iterator<Item = PathBuf> {
+        let unmoved = (!self.is_fenced()).then(|| self.path.clone());
+        [self.path.join(ORIGINALS)].into_iter().chain(unmoved)
+    }
+
+    /// Of the old journals that start with `prefix`, in order.
+    pub fn names(&self, prefix: &str) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for place in self.places() {
+            names.extend(journals_in(&place, prefix)?);
+        }
+        Ok(names)
+    }
+
+    /// Runs `work` in an empty folder. That is within ours, so no seed goes to another disk.
+    fn in_scratch<T>(&self, work: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
+        let scratch = self.path.join(SCRATCH);
+        if scratch.exists() {
+            fs::remove_dir_all(&scratch)?;
+        }
+        make_private(&scratch)?;
+        let outcome = work(&scratch);
+        fs::remove_dir_all(&scratch)?;
+        outcome
+    }
+
+    /// The records of an old journal. One that is not there has none.
+    pub fn read(&self, name: &str) -> Result<Vec<Bytes>> {
+        let folder_name = format!("{JOURNAL}{name}");
+        let Some(original) = self.places().map(|it| it.join(&folder_name)).find(|it| it.exists()) else {
+            return Ok(Vec::new());
+        };
+        // Opening a journal writes to it.
+        let read = self.in_scratch(|scratch| {
+            let copy = scratch.join(&folder_name);
+            fs::create_dir(&copy)?;
+            for file in fs::read_dir(&original)? {
+                let file = file?;
+                fs::copy(file.path(), copy.join(file.file_name()))?;
+            }
+            let host = self.runtime.host(scratch);
+            self.runtime.block_on(async { Ok(host.open_journal(name).await?.1) })
+        });
+        read.with_context(|| format!("cannot read {}", original.display()))
+    }
+
+    /// Decodes the start of each record of these old journals.
+    pub fn read_all<T: DeserializeOwned>(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<T>> {
+        let mut all = Vec::new();
+        for name in names {
+            let name = name.as_ref();
+            for record in self.read(name)? {
+                let decoded = codec::decode_start(&record);
+                all.push(decoded.with_context(|| format!("cannot understand journal {name} in {self}"))?.0);
+            }
+        }
+        Ok(all)
+    }
+
+    /// Moves the old journals that start with `prefix` into [`ORIGINALS`], durably.
+    pub fn fence(&self, prefix: &str) -> Result<()> {
+        let originals = self.path.join(ORIGINALS);
+        make_private(&originals)?;
+        let move_away = |name: &str| fs::rename(self.path.join(name), originals.join(name));
+        // This goes first, so that an old node never starts on some of its journals.
+        if self.path.join(SEAT).exists() {
+            move_away(SEAT)?;
+            sync(&originals)?;
+            sync(&self.path)?;
+        }
+        for name in journals_in(&self.path, prefix)? {
+            move_away(&format!("{JOURNAL}{name}"))?;
+        }
+        sync(&originals)?;
+        Ok(sync(&self.path)?)
+    }
+
+    /// Keeps the old release's node from ever starting here again.
+    pub fn fence_node(&self) -> Result<()> {
+        if !self.is_fenced() {
+            self.fence("").with_context(|| format!("cannot move the old journals in {self}"))?;
+            let originals = self.path.join(ORIGINALS);
+            fs::File::create(originals.join(ALL_MOVED))?.sync_all()?;
+            sync(&originals)?;
+        }
+        Ok(())
+    }
+
+    /// Whether a node of this release may have started here.
+    pub fn is_converted(&self) -> Result<bool> {
+        let has_run = !journals_in(&self.path, "start-")?.is_empty();
+        Ok(self.is_fenced() && (self.path.join(SEAT).exists() || has_run))
+    }
+
+    /// Removes the new journals that an interrupted conversion has left.
+    pub fn clear(&self) -> Result<()> {
+        assert!(self.is_fenced() && !self.is_converted()?);
+        for name in journals_in(&self.path, "")? {
+            fs::remove_dir_all(self.path.join(format!("{JOURNAL}{name}")))?;
+        }
+        Ok(sync(&self.path)?)
+    }
+
+    /// Ends a node's conversion in one step, with the record of its seat that `write` makes.
+    pub fn commit(&self, write: impl AsyncFnOnce(&Host) -> Result<()>) -> Result<()> {
+        self.in_scratch(|scratch| {
+            self.runtime.block_on(write(&self.runtime.host(scratch)))?;
+            fs::rename(scratch.join(SEAT), self.path.join(SEAT))?;
+            Ok(sync(&self.path)?)
+        })
+    }
+}
