@@ -83,7 +83,13 @@ impl PublicRecord {
     /// Reads a folder, and checks every byte of it.
     pub fn audit_folder(folder: &Path) -> Result<Findings> {
         let (record, replay) = Self::read(folder)?;
-        let engine = bulkhead_deployment::load(&record.deployed(&replay.ledger)?.program)?;
+        let program = &record.deployed(&replay.ledger)?.program;
+        // Another release's compiler may rightly have made another program of the source.
+        let engine = if program.first_circuits.hash == bulkhead_deployment::CIRCUITS_HASH {
+            bulkhead_deployment::recompile(program)?
+        } else {
+            bulkhead_deployment::load(program)?
+        };
         let findings = record.check(&replay, &engine)?;
         record.compare(folder, &engine)?;
         Ok(findings)

@@ -1,4 +1,4 @@
-//! Carries a stopped cluster of format 11 over to today's format: rules F1 to F4 of the protocol.
+//! Carries a stopped cluster of format 11 over to today's format: rules G1 to G4 of the protocol.
 //!
 //! The new cluster has a new genesis, so nothing that was signed for the old one counts in its log.
 //! It keeps the seeds, and its epochs and rounds count on. So every ciphertext stays as it is, and

@@ -1,4 +1,4 @@
-//! What is carried over: rule F2. It is a pure function of the reports, and believes none of them.
+//! What is carried over: rule G2. It is a pure function of the reports, and believes none of them.
 
 use crate::{
     Report, Site,

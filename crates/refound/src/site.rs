@@ -1,4 +1,4 @@
-//! One operator's steps, on its own folders: rules F1, F3 and F4. Each may be killed and repeated.
+//! One operator's steps, on its own folders: rules G1, G3 and G4. Each may be killed and repeated.
 
 use crate::{
     Consent, Plan, Report, Rule,

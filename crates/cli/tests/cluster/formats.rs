@@ -15,19 +15,22 @@ use std::{
 };
 use tempfile::TempDir;
 
+pub fn format_11() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verify/formats/11")
+}
+
 /// A stopped cluster, in the folder `site`.
-fn unpack_format_11() -> TempDir {
+pub fn unpack_format_11(archive: &str) -> TempDir {
     let dir = TempDir::new().unwrap();
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     Command::new("tar")
         .arg("-xf")
-        .arg(root.join("verify/formats/11/running.tar.xz"))
+        .arg(format_11().join(format!("{archive}.tar.xz")))
         .current_dir(&dir)
         .succeeds();
     dir
 }
 
-fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let read = |file: PathBuf| (file.clone(), fs::read(file).unwrap());
     files_in(folder).into_iter().map(read).collect()
 }
@@ -35,14 +38,14 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn assert_names_both_formats(error: &str) {
     let ours = format!("This release reads format {FORMAT}");
     assert!(
-        error.contains("another format (11)") && error.contains(&ours),
+        error.contains("another format (11)") && error.contains(&ours) && error.contains("bulkhead refound"),
         "{error}"
     );
 }
 
 #[test]
 fn nodes_refuse_format_11_by_name_and_change_no_byte() {
-    let dir = unpack_format_11();
+    let dir = unpack_format_11("running");
     let before = contents(dir.path());
     for operator in 0..7 {
         let config = dir
@@ -63,7 +66,7 @@ fn nodes_refuse_format_11_by_name_and_change_no_byte() {
 
 #[test]
 fn up_ends_on_format_11_with_the_nodes_reason() {
-    let (_turn, dir) = (Turn::take(), unpack_format_11());
+    let (_turn, dir) = (Turn::take(), unpack_format_11("running"));
     let (site, said) = (dir.path().join("site"), dir.path().join("said"));
     let before = contents(&site);
     let mut up = bulkhead("up {}", &[&site]);
