@@ -77,7 +77,12 @@ pub async fn download(
     let proved = bidder.host.timeout(TIMEOUT, proving).await;
     let proof = match proved.ok_or_else(Problem::unreachable)? {
         Ok(proof) => proof,
-        Err(error @ (Error::NoSuchAuction(_) | Error::NoSavedBid(_) | Error::NoVoucher | Error::Expired(_))) => {
+        Err(
+            error @ (Error::NoSuchAuction(_)
+            | Error::NoSavedBid(_)
+            | Error::NoVoucher
+            | Error::Expired(_)),
+        ) => {
             return Err(Problem::new(StatusCode::NOT_FOUND, error.to_string()));
         }
         Err(error) => return Err(anyhow::Error::from(error).into()),

@@ -40,7 +40,9 @@ pub(crate) struct JournalNames {
 
 impl JournalNames {
     pub fn new(host: Host, origin: Digest, welcome: &Welcome) -> Self {
-        let Welcome { deployment, party, .. } = *welcome;
+        let Welcome {
+            deployment, party, ..
+        } = *welcome;
         let cluster = &origin.to_string()[..16];
         let owner = format!("{cluster}-d{deployment}-p{}", party.to_word());
         Self {

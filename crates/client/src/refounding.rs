@@ -23,7 +23,11 @@ pub enum CarriedRecord {
 }
 
 /// Writes a round's journal anew. `name` has its cluster, deployment, party and round.
-pub async fn write_journal(host: &Host, name: &str, records: Vec<CarriedRecord>) -> Result<(), DiskError> {
+pub async fn write_journal(
+    host: &Host,
+    name: &str,
+    records: Vec<CarriedRecord>,
+) -> Result<(), DiskError> {
     let name = format!("{}{name}", crate::journal::ROUND_PREFIX);
     host.destroy_journal(&name).await?;
     let (mut journal, _) = host.open_journal(&name).await?;

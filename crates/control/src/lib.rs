@@ -137,7 +137,8 @@ pub async fn run_judged(
     // Results are kept for good, and prove themselves. The folder's record is open already.
     let watches = |journal: &str| journal.starts_with("vault-") || journal.starts_with("log-");
     let key = &context.key;
-    context.host.call_witness(key, "control", watches).await?;
+    let node = bulkhead_folder::witness_name(address);
+    context.host.call_witness(key, &node, watches).await?;
     let mut vault = vault::Vault::open(&context.host).await?;
     let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;
     context.host.note_start().await?;

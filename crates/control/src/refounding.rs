@@ -29,7 +29,9 @@ pub async fn write(host: &Host, contents: Contents) -> Result<(), Error> {
     let mut stores = BTreeMap::new();
     for published in contents.published {
         let id = published.head.statement.window.deployment;
-        let store = stores.entry(id).or_insert_with(|| ResultStore::empty(host, id));
+        let store = stores
+            .entry(id)
+            .or_insert_with(|| ResultStore::empty(host, id));
         store.append(published).await?;
     }
     let mut vault = Vault::open(host).await?;

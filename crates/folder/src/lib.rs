@@ -115,6 +115,12 @@ pub struct Record {
     pub worker_seat: Option<Digest>,
 }
 
+/// Names the witness of the node at this address. A refounding writes every journal anew, which the
+/// witness of the earlier format would take for a lost disk.
+pub fn witness_name(address: &str) -> String {
+    format!("{address} in format {FORMAT}")
+}
+
 /// `None` if the folder is empty. It is then left so.
 pub async fn read(host: &Host) -> Result<Option<Record>, Error> {
     if host.check_journal(JOURNAL).await? != Condition::Absent

@@ -152,13 +152,15 @@ pub(crate) enum Record<'a> {
 
 /// The items of a journal whose book is these sheets.
 pub fn journal_of_book(book: Vec<SightedSheet>) -> impl Iterator<Item = bytes::Bytes> {
-    (0..).zip(book).map(|(index, SightedSheet { sheet, sightings })| {
-        codec::encode(&(
-            Record::Sheet(Cow::Owned(sheet)),
-            Record::Sightings { index, sightings },
-            Record::Book(vec![index]),
-        ))
-    })
+    (0..)
+        .zip(book)
+        .map(|(index, SightedSheet { sheet, sightings })| {
+            codec::encode(&(
+                Record::Sheet(Cow::Owned(sheet)),
+                Record::Sightings { index, sightings },
+                Record::Book(vec![index]),
+            ))
+        })
 }
 
 impl Record<'_> {

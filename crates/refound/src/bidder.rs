@@ -26,22 +26,42 @@ pub fn convert(runtime: &Runtime, path: &Path) -> Result<usize> {
     let folder = DataFolder::new(runtime, path);
     let names = journals_in(path, PREFIX)?;
     for name in &names {
-        let records = folder.read_all([name])?.into_iter().filter_map(carry).collect();
-        runtime.block_on(write_journal(&folder.host(), &name[PREFIX.len()..], records))?;
+        let records = folder
+            .read_all([name])?
+            .into_iter()
+            .filter_map(carry)
+            .collect();
+        runtime.block_on(write_journal(
+            &folder.host(),
+            &name[PREFIX.len()..],
+            records,
+        ))?;
     }
     // Only now, so that no client starts before every journal is whole.
     if !names.is_empty() {
-        folder.fence(PREFIX).with_context(|| format!("cannot move the old journals in {folder}"))?;
+        folder
+            .fence(PREFIX)
+            .with_context(|| format!("cannot move the old journals in {folder}"))?;
     }
     Ok(names.len())
 }
 
 fn carry(record: BidderRecord) -> Option<CarriedRecord> {
     Some(match record {
-        BidderRecord::Sheet { id, sheet, values, origin } => {
+        BidderRecord::Sheet {
+            id,
+            sheet,
+            values,
+            origin,
+        } => {
             // The folder has only the start of the old genesis's id. The client fills it in.
             let sheet = sheet.carry(Digest::ZERO);
-            CarriedRecord::Sheet(Box::new(SheetWithValues { id, sheet, values, origin }))
+            CarriedRecord::Sheet(Box::new(SheetWithValues {
+                id,
+                sheet,
+                values,
+                origin,
+            }))
         }
         BidderRecord::Fate(id, fate) => CarriedRecord::Fate(id, fate),
         BidderRecord::Objection(id, refusal) => CarriedRecord::Objection(id, refusal),

@@ -3,7 +3,9 @@
 use crate::Plan;
 use anyhow::{Result, ensure};
 use bulkhead_control::message::Published;
-use bulkhead_primitives::{Certificate, Digest, OperatorId, SecretKey, Shard, Signature, Statement, Window, merkle};
+use bulkhead_primitives::{
+    Certificate, Digest, OperatorId, SecretKey, Shard, Signature, Statement, Window, merkle,
+};
 use bulkhead_protocol::{
     genesis::SignedGenesis,
     sighting::{SIGHTING_SHEETS_MAX, SheetSighting, SightedSheet, Sighting},
@@ -42,13 +44,23 @@ impl Plan {
         let mut digests = vec![self.ledger.genesis().digest(&id)];
         digests.extend(self.windows.values().map(|(head, _)| head.digest(&id)));
         for (shard, group) in self.sighting_groups() {
-            digests.push(Sighting { shard, sheets: group.root() }.digest(&id));
+            digests.push(
+                Sighting {
+                    shard,
+                    sheets: group.root(),
+                }
+                .digest(&id),
+            );
         }
         digests
     }
 
     pub(crate) fn consent(&self, signer: OperatorId, key: &SecretKey) -> Consent {
-        let signatures = self.digests_to_sign().iter().map(|it| key.sign(it)).collect();
+        let signatures = self
+            .digests_to_sign()
+            .iter()
+            .map(|it| key.sign(it))
+            .collect();
         Consent { signer, signatures }
     }
 
@@ -60,33 +72,64 @@ impl Plan {
         for Consent { signer, signatures } in consents {
             let mut pairs = digests.iter().zip(signatures);
             // A cheater could sign the genesis truly, and spoil one head's certificate.
-            if signatures.len() == digests.len() && pairs.all(|(digest, it)| roster.verify(*signer, digest, it)) {
+            if signatures.len() == digests.len()
+                && pairs.all(|(digest, it)| roster.verify(*signer, digest, it))
+            {
                 whole.insert(*signer, signatures);
             }
         }
         let quorum = committee.quorum();
-        ensure!(whole.len() >= quorum, "it takes {quorum} operators' signatures on this plan, and there are {}", whole.len());
+        ensure!(
+            whole.len() >= quorum,
+            "it takes {quorum} operators' signatures on this plan, and there are {}",
+            whole.len()
+        );
         let on = |position: usize| -> Vec<_> {
-            whole.iter().take(quorum).map(|(signer, all)| (*signer, all[position])).collect()
+            whole
+                .iter()
+                .take(quorum)
+                .map(|(signer, all)| (*signer, all[position]))
+                .collect()
         };
 
-        let genesis = SignedGenesis { statement: self.ledger.genesis().clone(), signatures: on(0) };
+        let genesis = SignedGenesis {
+            statement: self.ledger.genesis().clone(),
+            signatures: on(0),
+        };
         let mut published = BTreeMap::new();
         for (position, (window, (head, shards))) in (1..).zip(&self.windows) {
-            let head = Certificate { statement: head.clone(), signatures: on(position) };
-            published.insert(*window, Published { head, shards: shards.clone() });
+            let head = Certificate {
+                statement: head.clone(),
+                signatures: on(position),
+            };
+            published.insert(
+                *window,
+                Published {
+                    head,
+                    shards: shards.clone(),
+                },
+            );
         }
         let mut books = BTreeMap::<_, Vec<_>>::new();
         for (position, (shard, group)) in (1 + self.windows.len()..).zip(self.sighting_groups()) {
             let signers = &on(position)[..committee.one_honest()];
             for (index, id) in (0..).zip(group.leaves()) {
-                let sighting = |&(signer, signature)| SheetSighting { signer, signature, index, proof: group.prove([index]) };
+                let sighting = |&(signer, signature)| SheetSighting {
+                    signer,
+                    signature,
+                    index,
+                    proof: group.prove([index]),
+                };
                 books.entry(shard).or_default().push(SightedSheet {
                     sheet: self.books[&shard][id].clone(),
                     sightings: signers.iter().map(sighting).collect(),
                 });
             }
         }
-        Ok(Certified { genesis, published, books })
+        Ok(Certified {
+            genesis,
+            published,
+            books,
+        })
     }
 }

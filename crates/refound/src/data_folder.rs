@@ -39,10 +39,15 @@ impl fmt::Display for DataFolder<'_> {
 pub fn journals_in(folder: &Path, prefix: &str) -> Result<BTreeSet<String>> {
     let mut names = BTreeSet::new();
     if folder.exists() {
-        for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
+        for entry in
+            fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))?
+        {
             let name = entry?.file_name();
             let name = name.to_str().and_then(|name| name.strip_prefix(JOURNAL));
-            names.extend(name.filter(|name| name.starts_with(prefix)).map(String::from));
+            names.extend(
+                name.filter(|name| name.starts_with(prefix))
+                    .map(String::from),
+            );
         }
     }
     Ok(names)
@@ -63,12 +68,18 @@ fn sync(folder: &Path) -> io::Result<()> {
 }
 
 fn make_private(folder: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder)
 }
 
 impl<'a> DataFolder<'a> {
     pub fn new(runtime: &'a Runtime, path: &Path) -> Self {
-        Self { runtime, path: path.into() }
+        Self {
+            runtime,
+            path: path.into(),
+        }
     }
 
     /// For the new journals.
@@ -110,7 +121,11 @@ impl<'a> DataFolder<'a> {
     /// The records of an old journal. One that is not there has none.
     pub fn read(&self, name: &str) -> Result<Vec<Bytes>> {
         let folder_name = format!("{JOURNAL}{name}");
-        let Some(original) = self.places().map(|it| it.join(&folder_name)).find(|it| it.exists()) else {
+        let Some(original) = self
+            .places()
+            .map(|it| it.join(&folder_name))
+            .find(|it| it.exists())
+        else {
             return Ok(Vec::new());
         };
         // Opening a journal writes to it.
@@ -122,19 +137,27 @@ impl<'a> DataFolder<'a> {
                 fs::copy(file.path(), copy.join(file.file_name()))?;
             }
             let host = self.runtime.host(scratch);
-            self.runtime.block_on(async { Ok(host.open_journal(name).await?.1) })
+            self.runtime
+                .block_on(async { Ok(host.open_journal(name).await?.1) })
         });
         read.with_context(|| format!("cannot read {}", original.display()))
     }
 
     /// Decodes the start of each record of these old journals.
-    pub fn read_all<T: DeserializeOwned>(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<T>> {
+    pub fn read_all<T: DeserializeOwned>(
+        &self,
+        names: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<Vec<T>> {
         let mut all = Vec::new();
         for name in names {
             let name = name.as_ref();
             for record in self.read(name)? {
                 let decoded = codec::decode_start(&record);
-                all.push(decoded.with_context(|| format!("cannot understand journal {name} in {self}"))?.0);
+                all.push(
+                    decoded
+                        .with_context(|| format!("cannot understand journal {name} in {self}"))?
+                        .0,
+                );
             }
         }
         Ok(all)
@@ -161,7 +184,8 @@ impl<'a> DataFolder<'a> {
     /// Keeps the old release's node from ever starting here again.
     pub fn fence_node(&self) -> Result<()> {
         if !self.is_fenced() {
-            self.fence("").with_context(|| format!("cannot move the old journals in {self}"))?;
+            self.fence("")
+                .with_context(|| format!("cannot move the old journals in {self}"))?;
             let originals = self.path.join(ORIGINALS);
             fs::File::create(originals.join(ALL_MOVED))?.sync_all()?;
             sync(&originals)?;

@@ -33,18 +33,27 @@ pub fn readdress(mut sheet: Sheet, shards: u16) -> Sheet {
 
 impl Draft {
     /// From the old records of all of a window's shards. `None` if one is not what it says.
-    pub fn all(window: Window, records: Vec<journals::Record>, genesis: Digest) -> Option<Vec<Self>> {
+    pub fn all(
+        window: Window,
+        records: Vec<journals::Record>,
+        genesis: Digest,
+    ) -> Option<Vec<Self>> {
         let shards = records.len() as u16;
         let mut drafts = Vec::new();
         let mut sheets = Vec::new();
         for (index, old) in (0..).zip(records) {
-            if results_tree(&old.results).root() != old.results_root || old.carry.digest() != old.carry_digest {
+            if results_tree(&old.results).root() != old.results_root
+                || old.carry.digest() != old.carry_digest
+            {
                 return None;
             }
             let mut participation = ParticipationBuilder::default();
             for sheet in old.sheets {
                 let sheet = readdress(sheet.carry(genesis), shards);
-                participation.add(sheet.header.party, sheet.header.bids.iter().map(|bid| bid.auction));
+                participation.add(
+                    sheet.header.party,
+                    sheet.header.bids.iter().map(|bid| bid.auction),
+                );
                 sheets.push(sheet);
             }
             drafts.push(Self {
@@ -56,7 +65,9 @@ impl Draft {
             });
         }
         for sheet in sheets {
-            drafts[usize::from(sheet.header.shard.index)].sheets.insert(sheet.id(&genesis), sheet);
+            drafts[usize::from(sheet.header.shard.index)]
+                .sheets
+                .insert(sheet.id(&genesis), sheet);
         }
         Some(drafts)
     }
@@ -64,7 +75,12 @@ impl Draft {
     fn seals(&self) -> Vec<Signed<Seal>> {
         let book = BookPrefix::of(&Vec::from_iter(self.sheets.keys().copied()));
         vec![Signed {
-            statement: Seal { shard: self.shard, incarnation: 0, moves: 0, book },
+            statement: Seal {
+                shard: self.shard,
+                incarnation: 0,
+                moves: 0,
+                book,
+            },
             signer: OperatorId(0),
             signature: Signature([0; 64]),
         }]
@@ -80,8 +96,16 @@ impl Draft {
             participation: self.participation.digest(),
             record: RecordSize {
                 sheets: self.sheets.len() as u64,
-                sheets_bytes: self.sheets.values().map(|it| codec::encoded_bytes(it) as u64).sum(),
-                results_bytes: codec::encoded_bytes(&(&self.results, &self.carry, &self.participation)) as u64,
+                sheets_bytes: self
+                    .sheets
+                    .values()
+                    .map(|it| codec::encoded_bytes(it) as u64)
+                    .sum(),
+                results_bytes: codec::encoded_bytes(&(
+                    &self.results,
+                    &self.carry,
+                    &self.participation,
+                )) as u64,
             },
         }
     }

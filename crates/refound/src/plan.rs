@@ -51,11 +51,19 @@ impl Plan {
         let mut sound = BTreeMap::new();
         for report in reports {
             if !report.verify(&old.roster) {
-                ignore(report.signer, anyhow!("that operator has not signed it for this cluster"));
+                ignore(
+                    report.signer,
+                    anyhow!("that operator has not signed it for this cluster"),
+                );
                 continue;
             }
             // Certified logs are prefixes of each other, so only a longer one is worth checking.
-            if report.statement.log.last().is_some_and(|lot| lot.view() > old.tip.view) {
+            if report
+                .statement
+                .log
+                .last()
+                .is_some_and(|lot| lot.view() > old.tip.view)
+            {
                 match eleven::Ledger::replay(&site.genesis, &report.statement.log) {
                     Ok(longer) if longer.tip.view > old.tip.view => old = longer,
                     Ok(_) => {}
@@ -68,17 +76,27 @@ impl Plan {
             sound.insert(report.signer, report.statement);
         }
         let quorum = old.roster.committee().quorum();
-        ensure!(sound.len() >= quorum, "a plan takes the reports of {quorum} operators, and there are {}", sound.len());
+        ensure!(
+            sound.len() >= quorum,
+            "a plan takes the reports of {quorum} operators, and there are {}",
+            sound.len()
+        );
 
         let mut deployments = Vec::new();
         for deployment in &old.deployments {
             // It may have been agreed and computed on disks that we are not shown.
             if let Some(window) = deployment.closing() {
-                return Err(unsettled(&old, window, "was closing when the cluster stopped"));
+                return Err(unsettled(
+                    &old,
+                    window,
+                    "was closing when the cluster stopped",
+                ));
             }
             let name = &deployment.program.name;
             let carried = compiled(deployment.program.hash).and_then(|it| carry(deployment, &it));
-            deployments.push(carried.with_context(|| format!("cannot carry the compiled rule of {name}"))?);
+            deployments.push(
+                carried.with_context(|| format!("cannot carry the compiled rule of {name}"))?,
+            );
         }
         let carried = CarriedLedger {
             height: old.entries + HEIGHT_MARGIN,
@@ -89,7 +107,12 @@ impl Plan {
         let image = carried.into_image();
         let ledger_with = |carried| {
             let origin = *old.roster.genesis();
-            let predecessor = Predecessor { genesis: origin, origin, start: image.id(), carried };
+            let predecessor = Predecessor {
+                genesis: origin,
+                origin,
+                start: image.id(),
+                carried,
+            };
             let genesis = Genesis {
                 format: FORMAT,
                 keys: site.genesis.keys.clone(),
@@ -127,7 +150,9 @@ impl Plan {
 
 /// The refusal of a cluster that was stopped in the middle of something.
 pub(crate) fn unsettled(old: &eleven::Ledger, window: Window, what: &str) -> anyhow::Error {
-    let name = old.deployment(window.deployment).map_or("", |it| &it.program.name);
+    let name = old
+        .deployment(window.deployment)
+        .map_or("", |it| &it.program.name);
     anyhow!(
         "round {} of {name} {what}. Start every operator's nodes with the old release, wait until that \
          round is published, and stop them well before the next close. Then every operator reports again",
@@ -149,14 +174,28 @@ fn carry(old: &eleven::Deployment, compiled: &[u8]) -> Result<CarriedDeployment>
         batch_bids_max: former.batch_bids_max,
         // However long it is, since no compiler of today gives it.
         compiled: Some(bulkhead_primitives::codec::encode(engine.program())),
-        ..bulkhead_deployment::describe(&former.name, &former.source, &engine, former.shards, former.shape)
+        ..bulkhead_deployment::describe(
+            &former.name,
+            &former.source,
+            &engine,
+            former.shards,
+            former.shape,
+        )
     };
     bulkhead_deployment::load(&program)?;
 
     // A party had its sheets in every shard, and now has them all in one.
     let quota = |&(round, old): &(u64, eleven::entries::Quota)| {
         let sheets = old.sheets.saturating_mul(former.shards.into());
-        (round, Quota { bids: old.bids, sheets, slots: old.slots, postings: 0 })
+        (
+            round,
+            Quota {
+                bids: old.bids,
+                sheets,
+                slots: old.slots,
+                postings: 0,
+            },
+        )
     };
     let parties = old.admissions.iter().map(|(party, admission)| {
         let carried = CarriedParty {
@@ -201,10 +240,14 @@ fn published_windows(
     let mut vouched = BTreeMap::new();
     for (operator, report) in reports {
         for shards in &report.windows {
-            let backers = backers.entry(Digest::of("carried window", shards)).or_default();
+            let backers = backers
+                .entry(Digest::of("carried window", shards))
+                .or_default();
             backers.insert(operator);
             // One of them is honest, so the results are true and somebody will serve the records.
-            if backers.len() >= old.roster.committee().one_honest() && let Some(first) = shards.first() {
+            if backers.len() >= old.roster.committee().one_honest()
+                && let Some(first) = shards.first()
+            {
                 vouched.insert(first.shard.window, shards);
             }
         }
@@ -214,10 +257,19 @@ fn published_windows(
         let mut previous = Digest::ZERO;
         for window in deployment.agreed_windows() {
             let Some(&shards) = vouched.get(&window) else {
-                return Err(unsettled(old, window, "has closed, but too few of these reports have its results"));
+                return Err(unsettled(
+                    old,
+                    window,
+                    "has closed, but too few of these reports have its results",
+                ));
             };
             let auctions = deployment.auctions(window.round).len() as u32;
-            let head = Head { window, previous, auctions, shards: tree(shards).root() };
+            let head = Head {
+                window,
+                previous,
+                auctions,
+                shards: tree(shards).root(),
+            };
             previous = head.link();
             windows.insert(window, (head, shards.clone()));
         }
@@ -227,7 +279,8 @@ fn published_windows(
 
 fn is_struck(old: &eleven::Ledger, sheet: &Sheet, id: &SheetId) -> bool {
     let shard = sheet.header.shard;
-    old.deployment(shard.window.deployment).is_some_and(|it| it.strikes(shard, sheet.header.party, id))
+    old.deployment(shard.window.deployment)
+        .is_some_and(|it| it.strikes(shard, sheet.header.party, id))
 }
 
 /// Every reported sheet that a close of the old cluster could have let in.
@@ -257,7 +310,10 @@ fn open_books(
         let inspected = Vec::from_iter(sheet.clone().inspect(new));
         if matches!(InspectedSheet::verify_all(inspected, random)[..], [Ok(_)]) {
             taken.insert(id);
-            books.entry(sheet.header.shard).or_default().insert(id, sheet);
+            books
+                .entry(sheet.header.shard)
+                .or_default()
+                .insert(id, sheet);
         }
     }
     books
@@ -270,7 +326,10 @@ impl fmt::Display for Plan {
         for deployment in self.ledger.deployments() {
             let parties = deployment.admissions();
             let revoked = parties.values().filter(|it| it.until_round.is_some());
-            let books = self.books.iter().filter(|(shard, _)| shard.window.deployment == deployment.id);
+            let books = self
+                .books
+                .iter()
+                .filter(|(shard, _)| shard.window.deployment == deployment.id);
             writeln!(
                 to,
                 "{}: {} parties ({} revoked), {} published rounds, {} sheets of bids in open rounds{}",
@@ -279,7 +338,11 @@ impl fmt::Display for Plan {
                 revoked.count(),
                 deployment.first_open().round,
                 books.map(|(_, book)| book.len()).sum::<usize>(),
-                if deployment.last_round().is_some() { ", retired" } else { "" },
+                if deployment.last_round().is_some() {
+                    ", retired"
+                } else {
+                    ""
+                },
             )?;
         }
         write!(to, "plan {}", self.id())

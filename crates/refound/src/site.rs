@@ -4,14 +4,20 @@ use crate::{
     Consent, Plan, Report, Rule,
     consent::Certified,
     data_folder::DataFolder,
-    eleven::{self, entries::Genesis, journals::{Book, Vault}},
+    eleven::{
+        self,
+        entries::Genesis,
+        journals::{Book, Vault},
+    },
     history::Draft,
     plan::{tree, unsettled},
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_folder::{OwnFolder, Owner};
 use bulkhead_host::Runtime;
-use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Shard, Signed, Window, codec};
+use bulkhead_primitives::{
+    DeploymentId, OperatorId, Roster, SecretKey, Shard, Signed, Window, codec,
+};
 use bulkhead_protocol::{folder::worker_seat, operator::Operator, results::Publication};
 use bulkhead_worker::refounding::{write_book, write_home, write_record};
 use std::collections::BTreeMap;
@@ -36,11 +42,28 @@ impl<'a> Site<'a> {
     pub fn open(runtime: &'a Runtime, operator: &Operator, key: SecretKey) -> Result<Self> {
         let control = DataFolder::new(runtime, &operator.control.folder);
         let mut vault = control.vault()?;
-        let (genesis, _) = vault.genesis.take().with_context(|| format!("{control} has no founded cluster"))?;
+        let (genesis, _) = vault
+            .genesis
+            .take()
+            .with_context(|| format!("{control} has no founded cluster"))?;
         let roster = genesis.roster().context("the genesis has no committee")?;
-        let me = roster.operator(key.public()).with_context(|| format!("{control} is of a cluster that does not have this operator's key"))?;
-        let workers = operator.workers.iter().map(|it| (it.address.clone(), DataFolder::new(runtime, &it.folder)));
-        Ok(Self { runtime, key, me, genesis, roster, vault, control, workers: workers.collect() })
+        let me = roster.operator(key.public()).with_context(|| {
+            format!("{control} is of a cluster that does not have this operator's key")
+        })?;
+        let workers = operator
+            .workers
+            .iter()
+            .map(|it| (it.address.clone(), DataFolder::new(runtime, &it.folder)));
+        Ok(Self {
+            runtime,
+            key,
+            me,
+            genesis,
+            roster,
+            vault,
+            control,
+            workers: workers.collect(),
+        })
     }
 
     pub fn operator(&self) -> OperatorId {
@@ -50,25 +73,48 @@ impl<'a> Site<'a> {
     /// Changes nothing.
     pub fn report(&self) -> Result<(Signed<Report>, Vec<Rule>)> {
         let log = self.control.log()?;
-        let ledger = eleven::Ledger::replay(&self.genesis, &log).with_context(|| format!("{} is damaged", self.control))?;
+        let ledger = eleven::Ledger::replay(&self.genesis, &log)
+            .with_context(|| format!("{} is damaged", self.control))?;
         let mut windows = Vec::new();
         let mut rules = Vec::new();
         for deployment in &ledger.deployments {
             let program = &deployment.program;
-            rules.push(Rule { hash: program.hash, input: codec::encode(&(&program.source, &program.options)) });
-            for drafts in deployment.agreed_windows().filter_map(|it| self.drafts(it, program.shards)) {
+            rules.push(Rule {
+                hash: program.hash,
+                input: codec::encode(&(&program.source, &program.options)),
+            });
+            for drafts in deployment
+                .agreed_windows()
+                .filter_map(|it| self.drafts(it, program.shards))
+            {
                 windows.push(drafts.iter().map(Draft::result).collect());
             }
         }
-        let sheets = self.books()?.into_iter().flat_map(|(_, book)| book.sheets).collect();
-        let report = Report { log, sheets, windows };
+        let sheets = self
+            .books()?
+            .into_iter()
+            .flat_map(|(_, book)| book.sheets)
+            .collect();
+        let report = Report {
+            log,
+            sheets,
+            windows,
+        };
         Ok((Signed::new(report, &self.roster, self.me, &self.key), rules))
     }
 
     /// `None` unless our workers have the records of all of the window's shards.
     fn drafts(&self, window: Window, shards: u16) -> Option<Vec<Draft>> {
-        let record = |index| self.workers.values().find_map(|it| it.record(window.shard(index)));
-        Draft::all(window, (0..shards).map(record).collect::<Option<_>>()?, *self.roster.genesis())
+        let record = |index| {
+            self.workers
+                .values()
+                .find_map(|it| it.record(window.shard(index)))
+        };
+        Draft::all(
+            window,
+            (0..shards).map(record).collect::<Option<_>>()?,
+            *self.roster.genesis(),
+        )
     }
 
     /// A shard that has moved may have one on each of several workers.
@@ -87,8 +133,15 @@ impl<'a> Site<'a> {
     pub fn check_nothing_is_closing(&self, plan: &Plan) -> Result<()> {
         for (shard, book) in self.books()? {
             let deployment = plan.old.deployment(shard.window.deployment);
-            if deployment.zip(book.closed).is_some_and(|(it, moves)| it.close_stands(shard, moves)) {
-                return Err(unsettled(&plan.old, shard.window, "has closed at this operator, and is not published"));
+            if deployment
+                .zip(book.closed)
+                .is_some_and(|(it, moves)| it.close_stands(shard, moves))
+            {
+                return Err(unsettled(
+                    &plan.old,
+                    shard.window,
+                    "has closed at this operator, and is not published",
+                ));
             }
         }
         Ok(())
@@ -97,7 +150,8 @@ impl<'a> Site<'a> {
     /// Fails unless the plan has all that this operator has promised. Any quorum of signers has an honest
     /// one that took part in each promise, so nothing that was confirmed is left behind.
     pub fn check(&self, plan: &Plan) -> Result<()> {
-        const AGAIN: &str = "Run `bulkhead refound report` again, give that report to all, and make a new plan";
+        const AGAIN: &str =
+            "Run `bulkhead refound report` again, give that report to all, and make a new plan";
         ensure!(
             !self.vault.rebuilding,
             "{} is an old or new disk that had not caught up, so this operator cannot vouch for a plan. It can still finish once five others have signed",
@@ -108,10 +162,16 @@ impl<'a> Site<'a> {
             for worker in self.workers.values() {
                 is_here |= worker.has_served(deployment, index)?;
             }
-            ensure!(is_here, "the folder of the worker at {address} is empty, or is not here. Mount it, or copy it to the path that this operator's file gives");
+            ensure!(
+                is_here,
+                "the folder of the worker at {address} is empty, or is not here. Mount it, or copy it to the path that this operator's file gives"
+            );
         }
         let tip = self.control.log()?.last().map_or(0, |lot| lot.view());
-        ensure!(tip <= plan.old.tip.view, "this operator's log is longer than the plan's. {AGAIN}");
+        ensure!(
+            tip <= plan.old.tip.view,
+            "this operator's log is longer than the plan's. {AGAIN}"
+        );
         for (shard, book) in self.books()? {
             let deployment = plan.old.deployment(shard.window.deployment);
             let is_agreed = deployment.is_some_and(|it| shard.window < it.first_open);
@@ -123,7 +183,11 @@ impl<'a> Site<'a> {
         // Such a block may be final on a disk that we are not shown. If it agreed a window, to open that
         // again would put a second set of results under the same pads.
         ensure!(
-            !self.control.pending_blocks()?.iter().any(|it| plan.old.would_be_changed_by(it)),
+            !self
+                .control
+                .pending_blocks()?
+                .iter()
+                .any(|it| plan.old.would_be_changed_by(it)),
             "the cluster was stopped while it decided on a close or a motion. Start every operator's nodes with \
              the old release, wait until `status` succeeds, and stop them. Then every operator reports again"
         );
@@ -138,9 +202,14 @@ impl<'a> Site<'a> {
     fn check_no_other_is_joined(&self, plan: &Plan) -> Result<()> {
         for folder in self.folders() {
             if folder.is_converted()? {
-                let record = self.runtime.block_on(bulkhead_folder::read(&folder.host()))?;
+                let record = self
+                    .runtime
+                    .block_on(bulkhead_folder::read(&folder.host()))?;
                 let joined = record.and_then(|it| it.membership).map(|it| it.genesis);
-                ensure!(joined == Some(plan.id()), "{folder} has been converted already, by another plan");
+                ensure!(
+                    joined == Some(plan.id()),
+                    "{folder} has been converted already, by another plan"
+                );
             }
         }
         Ok(())
@@ -175,8 +244,13 @@ impl<'a> Site<'a> {
         for deployment in plan.ledger.deployments() {
             for index in 0..deployment.program.shards {
                 let former = self.vault.homes.get(&(deployment.id, index));
-                let home = former.filter(|it| self.workers.contains_key(*it)).or_else(|| others.next());
-                homes.insert((deployment.id, index), home.context("this operator has no worker")?.clone());
+                let home = former
+                    .filter(|it| self.workers.contains_key(*it))
+                    .or_else(|| others.next());
+                homes.insert(
+                    (deployment.id, index),
+                    home.context("this operator has no worker")?.clone(),
+                );
             }
         }
         Ok(homes)
@@ -198,15 +272,20 @@ impl<'a> Site<'a> {
         }
         for (shard, book) in &certified.books {
             if let Some(host) = host_of(*shard) {
-                self.runtime.block_on(write_book(host, *shard, book.clone()))?;
+                self.runtime
+                    .block_on(write_book(host, *shard, book.clone()))?;
             }
         }
         for (window, published) in &certified.published {
             let tree = tree(&published.shards);
             // A worker fetches from its peers whatever we lack.
-            let drafts = self.drafts(*window, published.shards.len() as u16).unwrap_or_default();
+            let drafts = self
+                .drafts(*window, published.shards.len() as u16)
+                .unwrap_or_default();
             for (draft, cleared) in drafts.into_iter().zip(&published.shards) {
-                if let Some(host) = host_of(cleared.shard) && draft.result() == *cleared {
+                if let Some(host) = host_of(cleared.shard)
+                    && draft.result() == *cleared
+                {
                     let record = draft.into_record(Publication {
                         head: published.head.clone(),
                         cleared: cleared.clone(),
@@ -230,7 +309,10 @@ impl<'a> Site<'a> {
         let mut seeds = self.vault.seeds.clone();
         for ((epoch, _), signed) in &self.vault.signed_seeds {
             let logged = plan.ledger.seed_commitments(*epoch).unwrap_or_default();
-            if signed.iter().all(|(holders, seed)| logged.contains(&seed.commitment(*epoch, *holders))) {
+            if signed
+                .iter()
+                .all(|(holders, seed)| logged.contains(&seed.commitment(*epoch, *holders)))
+            {
                 seeds.insert(*epoch, signed.clone());
             }
         }
@@ -243,7 +325,10 @@ impl<'a> Site<'a> {
             published: certified.published.into_values().collect(),
         };
         self.control.clear()?;
-        self.runtime.block_on(bulkhead_control::refounding::write(&self.control.host(), contents))?;
+        self.runtime.block_on(bulkhead_control::refounding::write(
+            &self.control.host(),
+            contents,
+        ))?;
         self.control.commit(async |host| {
             bulkhead_folder::admit(host, Some(1)).await?;
             let mut folder = OwnFolder::open(host, Owner::control(self.key.public())).await?;

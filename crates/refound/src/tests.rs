@@ -9,7 +9,11 @@ use bulkhead_protocol::{
     posting::Posting,
     sheet::{Refusal, Sheet},
 };
-use std::{fs, path::{Path, PathBuf}, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 use tempfile::TempDir;
 
 struct Cluster {
@@ -29,7 +33,8 @@ impl Cluster {
     fn unpack(name: &str) -> Self {
         let folder = TempDir::new().unwrap();
         let mut tar = Command::new("tar");
-        tar.arg("-xf").arg(fixtures().join(format!("{name}.tar.xz")));
+        tar.arg("-xf")
+            .arg(fixtures().join(format!("{name}.tar.xz")));
         assert!(tar.current_dir(&folder).status().unwrap().success());
         let runtime = Runtime::new(Threads { light: 1, heavy: 1 }).unwrap();
         Self { folder, runtime }
@@ -60,13 +65,22 @@ impl Cluster {
                 alter(&mut report);
             }
             let key = self.key(&format!("operator-{operator}"));
-            Signed::new(report, &site.genesis.roster().unwrap(), OperatorId(operator), &key)
+            Signed::new(
+                report,
+                &site.genesis.roster().unwrap(),
+                OperatorId(operator),
+                &key,
+            )
         };
         (0..5).map(report).collect()
     }
 
     fn plan_of(&self, reports: Vec<Signed<Report>>) -> Result<Plan> {
-        let compiled = |hash| Ok(fs::read(fixtures().join(format!("compiled/{hash}.compiled")))?);
+        let compiled = |hash| {
+            Ok(fs::read(
+                fixtures().join(format!("compiled/{hash}.compiled")),
+            )?)
+        };
         Plan::of(&self.site(4), reports, compiled, |_, _| {})
     }
 
@@ -79,7 +93,10 @@ impl Cluster {
 fn two_cheaters_neither_stop_a_plan_nor_change_it() {
     let cluster = Cluster::unpack("running");
     let truth = cluster.plan();
-    assert_eq!(truth.books.values().map(|book| book.len()).sum::<usize>(), 14);
+    assert_eq!(
+        truth.books.values().map(|book| book.len()).sum::<usize>(),
+        14
+    );
     let accomplice = cluster.key("bidders/lane/carrier-0");
     let lies: [&dyn Fn(&mut Report); 7] = [
         &|report| report.sheets.clear(),
@@ -93,9 +110,19 @@ fn two_cheaters_neither_stop_a_plan_nor_change_it() {
         // A sheet that is signed after the stop.
         &|report| {
             let is_own = |sheet: &Sheet| sheet.header.party.to_word() == 0;
-            let mut late = report.sheets.iter().find(|it| is_own(&it.sheet)).unwrap().clone();
+            let mut late = report
+                .sheets
+                .iter()
+                .find(|it| is_own(&it.sheet))
+                .unwrap()
+                .clone();
             late.sheet.header.salt[0] ^= 1;
-            late.sheet = Sheet::sign(late.sheet.header, late.sheet.sealed, &truth.id(), &accomplice);
+            late.sheet = Sheet::sign(
+                late.sheet.header,
+                late.sheet.sealed,
+                &truth.id(),
+                &accomplice,
+            );
             assert!(late.sheet.clone().inspect(&truth.ledger).is_ok());
             report.sheets.push(late);
         },
@@ -113,7 +140,11 @@ fn two_cheaters_neither_stop_a_plan_nor_change_it() {
     for (number, lie) in lies.into_iter().enumerate() {
         let mut reports = cluster.reports(2, lie);
         reports.extend([5, 6].map(|operator| cluster.site(operator).report().unwrap().0));
-        assert_eq!(cluster.plan_of(reports).unwrap().id(), truth.id(), "lie {number}");
+        assert_eq!(
+            cluster.plan_of(reports).unwrap().id(),
+            truth.id(),
+            "lie {number}"
+        );
     }
 }
 
@@ -130,7 +161,9 @@ fn a_plan_takes_a_quorum_of_reports_and_each_result_an_honest_one() {
 #[test]
 fn nobody_signs_a_plan_that_lacks_its_bids_or_the_end_of_its_log() {
     let cluster = Cluster::unpack("running");
-    let without_a_bid = cluster.plan_of(cluster.reports(5, |report| report.sheets.clear())).unwrap();
+    let without_a_bid = cluster
+        .plan_of(cluster.reports(5, |report| report.sheets.clear()))
+        .unwrap();
     assert!(refusal(cluster.site(6).sign(&without_a_bid)).contains("lacks bids"));
     assert!(cluster.path("operator-6/control/journal-folder").exists());
 
@@ -145,14 +178,24 @@ fn a_cluster_that_stopped_during_a_close_is_refused() {
     let site = cluster.site(0);
     let log = site.report().unwrap().0.statement.log;
     let ledger = |lots| eleven::Ledger::replay(&site.genesis, &log[..lots]).unwrap();
-    let is_closing = |lots: &usize| ledger(*lots).deployments.iter().any(|it| it.closing().is_some());
+    let is_closing = |lots: &usize| {
+        ledger(*lots)
+            .deployments
+            .iter()
+            .any(|it| it.closing().is_some())
+    };
     let lots = (0..log.len()).find(is_closing).unwrap();
     let reports = cluster.reports(5, |report| report.log = log[..lots].to_vec());
     assert!(refusal(cluster.plan_of(reports)).contains("was closing when the cluster stopped"));
 
     // So it is if the first seal is only among the blocks that a signer has voted for.
     let before = ledger(lots - 1);
-    assert!(log[lots - 1].blocks.iter().any(|it| before.would_be_changed_by(it)));
+    assert!(
+        log[lots - 1]
+            .blocks
+            .iter()
+            .any(|it| before.would_be_changed_by(it))
+    );
 }
 
 #[test]
@@ -160,7 +203,8 @@ fn nobody_signs_who_has_voted_for_a_close_that_the_plan_lacks() {
     let plan = Cluster::unpack("running").plan();
     // This operator has voted for the close of round 3, and lacks the news that it is final.
     let later = Cluster::unpack("retired");
-    fs::remove_dir_all(later.path("operator-6/control/journal-log-final-00000000000000000000")).unwrap();
+    fs::remove_dir_all(later.path("operator-6/control/journal-log-final-00000000000000000000"))
+        .unwrap();
     assert!(refusal(later.site(6).sign(&plan)).contains("while it decided on a close"));
 }
 
@@ -168,7 +212,9 @@ fn nobody_signs_who_has_voted_for_a_close_that_the_plan_lacks() {
 fn a_signer_is_fenced_and_joins_one_plan_only() {
     let cluster = Cluster::unpack("running");
     let plan = cluster.plan();
-    let mut consents: Vec<_> = (0..6).map(|it| cluster.site(it).sign(&plan).unwrap()).collect();
+    let mut consents: Vec<_> = (0..6)
+        .map(|it| cluster.site(it).sign(&plan).unwrap())
+        .collect();
     for node in ["control", "worker-0"] {
         let folder = cluster.path("operator-0").join(node);
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
@@ -180,7 +226,9 @@ fn a_signer_is_fenced_and_joins_one_plan_only() {
 
     let later = Cluster::unpack("retired");
     let other = later.plan();
-    let consents: Vec<_> = (0..5).map(|it| later.site(it).sign(&other).unwrap()).collect();
+    let consents: Vec<_> = (0..5)
+        .map(|it| later.site(it).sign(&other).unwrap())
+        .collect();
     assert!(refusal(cluster.site(6).finish(&other, &consents)).contains("by another plan"));
 }
 
@@ -216,19 +264,33 @@ fn an_old_signature_counts_for_nothing_but_its_own_bids_in_its_own_cluster() {
     assert_eq!(sheet.clone().inspect(&plan.ledger).unwrap().id(), *id);
 
     let mut with_posting = sheet.clone();
-    with_posting.header.postings.push(Posting { reference: 0, version: 0, parameters: None });
+    with_posting.header.postings.push(Posting {
+        reference: 0,
+        version: 0,
+        parameters: None,
+    });
     assert_ne!(with_posting.id(&plan.id()), *id);
 
     let mut of_another_cluster = sheet.clone();
-    of_another_cluster.header.carried.as_mut().unwrap().genesis.0[0] ^= 1;
-    assert_eq!(of_another_cluster.inspect(&plan.ledger).err(), Some(Refusal::WrongProgram));
+    of_another_cluster
+        .header
+        .carried
+        .as_mut()
+        .unwrap()
+        .genesis
+        .0[0] ^= 1;
+    assert_eq!(
+        of_another_cluster.inspect(&plan.ledger).err(),
+        Some(Refusal::WrongProgram)
+    );
 }
 
 #[test]
 fn no_seed_is_in_a_report() {
     let cluster = Cluster::unpack("running");
     let report = bulkhead_primitives::codec::encode(&cluster.site(0).report().unwrap().0);
-    let control = crate::data_folder::DataFolder::new(&cluster.runtime, &cluster.path("operator-0/control"));
+    let control =
+        crate::data_folder::DataFolder::new(&cluster.runtime, &cluster.path("operator-0/control"));
     let seeds = control.vault().unwrap().seeds;
     assert!(!seeds.is_empty());
     for seed in seeds.values().flat_map(|held| held.values()) {

@@ -53,7 +53,10 @@ fn running(state: &State) -> impl Iterator<Item = u8> {
 }
 
 fn saved(state: &State) -> u8 {
-    [1, 2].into_iter().filter(|sheet| has_quorum(state, |it| it.book & sheet != 0)).sum()
+    [1, 2]
+        .into_iter()
+        .filter(|sheet| has_quorum(state, |it| it.book & sheet != 0))
+        .sum()
 }
 
 impl Model for Refounding {
@@ -80,14 +83,20 @@ impl Model for Refounding {
             Step::Receipt(_) | Step::VoteForClose if me.is_fenced => return None,
             Step::Receipt(sheet) => me.book |= sheet,
             Step::VoteForClose => me.has_voted_for_close = true,
-            Step::Sign(plan) if has(Safeguard::ChecksOwnBook) && me.book & !plan != 0 => return None,
-            Step::Sign(_) if has(Safeguard::ChecksOwnVotes) && me.has_voted_for_close => return None,
+            Step::Sign(plan) if has(Safeguard::ChecksOwnBook) && me.book & !plan != 0 => {
+                return None;
+            }
+            Step::Sign(_) if has(Safeguard::ChecksOwnVotes) && me.has_voted_for_close => {
+                return None;
+            }
             Step::Sign(plan) => {
                 me.signed |= 1 << plan;
                 me.is_fenced |= has(Safeguard::FencesBeforeSigning);
             }
             Step::Finish(_) if has(Safeguard::JoinsOnce) && me.joined != 0 => return None,
-            Step::Finish(plan) if !has_quorum(state, |it| it.signed >> plan & 1 == 1) => return None,
+            Step::Finish(plan) if !has_quorum(state, |it| it.signed >> plan & 1 == 1) => {
+                return None;
+            }
             Step::Finish(plan) => {
                 me.joined |= 1 << plan;
                 me.is_fenced = true;
@@ -98,19 +107,27 @@ impl Model for Refounding {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("saved sheets are carried", |_, state| running(state).all(|plan| saved(state) & !plan == 0)),
+            Property::always("saved sheets are carried", |_, state| {
+                running(state).all(|plan| saved(state) & !plan == 0)
+            }),
             Property::always("the window's pads are used once", |_, state| {
                 let in_old_cluster = has_quorum(state, |it| it.has_voted_for_close);
                 usize::from(in_old_cluster) + running(state).count() <= 1
             }),
-            Property::sometimes("a cluster goes on with both sheets", |_, state| saved(state) == 3 && running(state).count() == 1),
+            Property::sometimes("a cluster goes on with both sheets", |_, state| {
+                saved(state) == 3 && running(state).count() == 1
+            }),
         ]
     }
 }
 
 #[test]
 fn a_refounding_keeps_saved_sheets_and_clears_a_window_once() {
-    Refounding { without: None }.checker().spawn_bfs().join().assert_properties();
+    Refounding { without: None }
+        .checker()
+        .spawn_bfs()
+        .join()
+        .assert_properties();
 }
 
 #[test]
@@ -118,11 +135,20 @@ fn each_safeguard_is_needed() {
     for (safeguard, broken) in [
         (Safeguard::ChecksOwnBook, "saved sheets are carried"),
         (Safeguard::FencesBeforeSigning, "saved sheets are carried"),
-        (Safeguard::FencesBeforeSigning, "the window's pads are used once"),
+        (
+            Safeguard::FencesBeforeSigning,
+            "the window's pads are used once",
+        ),
         (Safeguard::ChecksOwnVotes, "the window's pads are used once"),
         (Safeguard::JoinsOnce, "the window's pads are used once"),
     ] {
-        let model = Refounding { without: Some(safeguard) };
-        model.checker().spawn_bfs().join().assert_any_discovery(broken);
+        let model = Refounding {
+            without: Some(safeguard),
+        };
+        model
+            .checker()
+            .spawn_bfs()
+            .join()
+            .assert_any_discovery(broken);
     }
 }

@@ -4,7 +4,10 @@ use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{Digest, codec};
 use bulkhead_refound::{ORIGINALS, Plan, Site};
 use serde::de::DeserializeOwned;
-use std::{fs, path::{Path, PathBuf}};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 /// Carry a cluster of format 11, or a bidder's folder, over to this release
 ///
@@ -66,11 +69,17 @@ pub fn run(Arguments { step }: Arguments) -> Result<()> {
             let consent = site.sign(&chosen.plan(site)?)?;
             let file = chosen.place.own_file(site, "signature");
             files::write_durably(&file, codec::encode(&consent))?;
-            Ok(format!("wrote {}. Give it to every operator", file.display()))
+            Ok(format!(
+                "wrote {}. Give it to every operator",
+                file.display()
+            ))
         }),
         Step::Finish(chosen) => chosen.place.at_site(&runtime, |site| {
             site.finish(&chosen.plan(site)?, &chosen.place.read_all("signature")?)?;
-            Ok(format!("operator {}'s nodes can start. Each folder keeps its old journals in {ORIGINALS}", site.operator().0))
+            Ok(format!(
+                "operator {}'s nodes can start. Each folder keeps its old journals in {ORIGINALS}",
+                site.operator().0
+            ))
         }),
         Step::Bidder { folder } => convert_bidder(&runtime, &folder),
     };
@@ -89,34 +98,49 @@ fn convert_bidder(runtime: &Runtime, folder: &Path) -> Result<String> {
 
 impl Place {
     /// Holds the lock of every folder meanwhile, so no node runs.
-    fn at_site(&self, runtime: &Runtime, step: impl FnOnce(&Site) -> Result<String>) -> Result<String> {
+    fn at_site(
+        &self,
+        runtime: &Runtime,
+        step: impl FnOnce(&Site) -> Result<String>,
+    ) -> Result<String> {
         let (operator, key) = node::read_operator(&self.config)?;
         let mut locks = Vec::new();
         for process in operator.workers.iter().chain([&operator.control]) {
             let lock = files::lock(&process.folder);
-            locks.push(lock.context("this takes the folders of all the operator's nodes, which must be stopped")?);
+            locks.push(lock.context(
+                "this takes the folders of all the operator's nodes, which must be stopped",
+            )?);
         }
         step(&Site::open(runtime, &operator, key)?)
     }
 
     fn own_file(&self, site: &Site, ending: &str) -> PathBuf {
-        self.exchange.join(format!("{}.{ending}", site.operator().0))
+        self.exchange
+            .join(format!("{}.{ending}", site.operator().0))
     }
 
     fn report(&self, site: &Site) -> Result<String> {
         let (report, rules) = site.report()?;
-        fs::create_dir_all(&self.exchange).with_context(|| format!("cannot create {}", self.exchange.display()))?;
+        fs::create_dir_all(&self.exchange)
+            .with_context(|| format!("cannot create {}", self.exchange.display()))?;
         for rule in rules {
-            files::write(&self.exchange.join(format!("{}.rule", rule.hash)), rule.input)?;
+            files::write(
+                &self.exchange.join(format!("{}.rule", rule.hash)),
+                rule.input,
+            )?;
         }
         let file = self.own_file(site, "report");
         files::write_durably(&file, codec::encode(&report))?;
-        Ok(format!("wrote {}. Give it to every operator", file.display()))
+        Ok(format!(
+            "wrote {}. Give it to every operator",
+            file.display()
+        ))
     }
 
     /// A file that cannot be read is left out, or a cheater could stop everybody with one.
     fn read_all<T: DeserializeOwned>(&self, ending: &str) -> Result<Vec<T>> {
-        let entries = fs::read_dir(&self.exchange).with_context(|| format!("cannot list {}", self.exchange.display()))?;
+        let entries = fs::read_dir(&self.exchange)
+            .with_context(|| format!("cannot list {}", self.exchange.display()))?;
         let mut paths: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();
         paths.retain(|path| path.extension().is_some_and(|it| it == ending));
         paths.sort();
@@ -142,9 +166,17 @@ impl Place {
                 )
             })
         };
-        Plan::of(site, self.read_all("report")?, compiled, |operator, error| {
-            eprintln!("warning: a report of operator {} is left out: {error}", operator.0);
-        })
+        Plan::of(
+            site,
+            self.read_all("report")?,
+            compiled,
+            |operator, error| {
+                eprintln!(
+                    "warning: a report of operator {} is left out: {error}",
+                    operator.0
+                );
+            },
+        )
     }
 }
 

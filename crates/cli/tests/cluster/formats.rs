@@ -38,7 +38,9 @@ pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn assert_names_both_formats(error: &str) {
     let ours = format!("This release reads format {FORMAT}");
     assert!(
-        error.contains("another format (11)") && error.contains(&ours) && error.contains("bulkhead refound"),
+        error.contains("another format (11)")
+            && error.contains(&ours)
+            && error.contains("bulkhead refound"),
         "{error}"
     );
 }

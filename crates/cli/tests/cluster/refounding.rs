@@ -43,7 +43,11 @@ impl Site {
         for file in files_in(&site.path("")) {
             if file.extension().is_some_and(|ending| ending == "toml") {
                 let text = fs::read_to_string(&file).unwrap();
-                fs::write(file, text.replace("127.0.0.1:", &format!("127.{high}.{middle}.{low}:"))).unwrap();
+                fs::write(
+                    file,
+                    text.replace("127.0.0.1:", &format!("127.{high}.{middle}.{low}:")),
+                )
+                .unwrap();
             }
         }
         site
@@ -60,7 +64,9 @@ impl Site {
     }
 
     fn step(&self, words: &str, operator: u8) -> Command {
-        self.run(&format!("refound {words} --config operator-{operator}/operator.toml"))
+        self.run(&format!(
+            "refound {words} --config operator-{operator}/operator.toml"
+        ))
     }
 
     /// Gives the plan's hash.
@@ -68,11 +74,21 @@ impl Site {
         for operator in operators.clone() {
             self.step("report", operator).succeeds();
         }
-        assert!(self.step("plan", operators.start).fails().contains("compile-rules.sh"));
+        assert!(
+            self.step("plan", operators.start)
+                .fails()
+                .contains("compile-rules.sh")
+        );
         for file in files_in(&format_11().join("compiled")) {
-            fs::copy(&file, self.path("refounding").join(file.file_name().unwrap())).unwrap();
+            fs::copy(
+                &file,
+                self.path("refounding").join(file.file_name().unwrap()),
+            )
+            .unwrap();
         }
-        let plans: Vec<_> = operators.map(|it| self.step("plan", it).succeeds()).collect();
+        let plans: Vec<_> = operators
+            .map(|it| self.step("plan", it).succeeds())
+            .collect();
         assert!(plans.iter().all(|plan| *plan == plans[0]), "{plans:?}");
         plans[0].split_whitespace().last().unwrap().into()
     }
@@ -94,7 +110,9 @@ impl Site {
         let mut nodes = Vec::new();
         for operator in operators {
             for node in ["control", "worker"] {
-                let mut command = self.run(&format!("{node} --config operator-{operator}/operator.toml"));
+                let mut command = self.run(&format!(
+                    "{node} --config operator-{operator}/operator.toml"
+                ));
                 nodes.push(Running(command.spawn().unwrap()));
             }
         }
@@ -111,22 +129,32 @@ impl Site {
 
     fn close_round_3(&self) {
         for rule in ["lane", "budget"] {
-            self.run(&format!("admin close {rule} --round 3")).succeeds();
+            self.run(&format!("admin close {rule} --round 3"))
+                .succeeds();
         }
     }
 
     /// The old release gave these results, also for round 3.
     fn assert_results_are_the_old_releases(&self) {
-        let expected = |name: String| fs::read_to_string(format_11().join("expected").join(name)).unwrap();
+        let expected =
+            |name: String| fs::read_to_string(format_11().join("expected").join(name)).unwrap();
         let agent = Agent::at(self.path("bidders/lane/carrier-2"));
         let _agent = agent.start();
         for round in 0..=3 {
             for party in READERS {
                 let old = expected(format!("{}-round-{round}.jsonl", party.replace('/', "-")));
-                assert_eq!(self.party(party, round, "results").succeeds(), old, "{party}");
+                assert_eq!(
+                    self.party(party, round, "results").succeeds(),
+                    old,
+                    "{party}"
+                );
             }
-            let old: Json = serde_json::from_str(&expected(format!("lane-carrier-2-round-{round}.json"))).unwrap();
-            let new = agent.until(&format!("/v1/rounds/{round}/results"), |it| it[0].is_object());
+            let old: Json =
+                serde_json::from_str(&expected(format!("lane-carrier-2-round-{round}.json")))
+                    .unwrap();
+            let new = agent.until(&format!("/v1/rounds/{round}/results"), |it| {
+                it[0].is_object()
+            });
             for (field, value) in old[0]["auctions"][0].as_object().unwrap() {
                 assert_eq!(new[0]["auctions"][0][field], *value);
             }
@@ -142,7 +170,10 @@ impl Site {
             let (folder, journal) = file.to_str()?.split_once("format-11/journal-")?;
             Some((format!("{folder}journal-{journal}").into(), bytes))
         };
-        contents(&self.path("")).into_iter().filter_map(former).collect()
+        contents(&self.path(""))
+            .into_iter()
+            .filter_map(former)
+            .collect()
     }
 }
 
@@ -168,8 +199,15 @@ fn a_stopped_cluster_goes_on_with_its_bids_state_and_results_although_each_step_
         let file = file.to_string_lossy();
         file.contains("/journal-") && !file.contains("/journal-keys-")
     });
-    for command in ["bidder bidders/lane/carrier-2 results", "agent bidders/lane/carrier-2"] {
-        assert!(site.run(command).fails().contains("bulkhead refound bidder bidders/lane/carrier-2"));
+    for command in [
+        "bidder bidders/lane/carrier-2 results",
+        "agent bidders/lane/carrier-2",
+    ] {
+        assert!(
+            site.run(command)
+                .fails()
+                .contains("bulkhead refound bidder bidders/lane/carrier-2")
+        );
     }
     let hash = site.refound(0..7, killed_and_repeated);
     let nodes = site.start(0..7);
@@ -192,21 +230,35 @@ fn bids_of_the_open_round_can_be_changed_and_a_revoked_party_stays_out() {
     let _nodes = site.start(0..7);
     site.await_all_ready();
     let offer = r#"bid offers 0 {"linehaul":1,"fuel":40,"transit":1}"#;
-    assert!(site.party("lane/carrier-3", 3, offer).fails().contains("revoked"));
+    assert!(
+        site.party("lane/carrier-3", 3, offer)
+            .fails()
+            .contains("revoked")
+    );
 
-    let key = site.run("bidder bidders/budget/new init --cluster cluster.toml --deployment budget").succeeds();
-    site.run(&format!("admin admit budget carrier-2={}", key.trim())).succeeds();
-    site.party("budget/carrier-0", 3, r#"bid offers 0 {"price":3}"#).succeeds();
-    site.party("budget/carrier-1", 3, "withdraw offers 1").succeeds();
+    let key = site
+        .run("bidder bidders/budget/new init --cluster cluster.toml --deployment budget")
+        .succeeds();
+    site.run(&format!("admin admit budget carrier-2={}", key.trim()))
+        .succeeds();
+    site.party("budget/carrier-0", 3, r#"bid offers 0 {"price":3}"#)
+        .succeeds();
+    site.party("budget/carrier-1", 3, "withdraw offers 1")
+        .succeeds();
     site.close_round_3();
     // With the bids as they were, the prices are 1,003 and 1,053, and 15,894 and 5,894 are left.
     let results = site.party("budget/buyer-0", 3, "results").succeeds();
     assert!(results.contains(r#"{"price":3,"left":16894}"#), "{results}");
-    assert!(results.contains(r#"{"price":1103,"left":5844}"#), "{results}");
+    assert!(
+        results.contains(r#"{"price":1103,"left":5844}"#),
+        "{results}"
+    );
 
     fs::write(site.path("orders.csv"), "order\n7\n").unwrap();
-    site.run("admin list budget orders.csv --round 4").succeeds();
-    site.party("budget/new", 4, r#"bid offers 0 {"price":44}"#).succeeds();
+    site.run("admin list budget orders.csv --round 4")
+        .succeeds();
+    site.party("budget/new", 4, r#"bid offers 0 {"price":44}"#)
+        .succeeds();
     site.run("admin close budget --round 4").succeeds();
     let results = site.party("budget/buyer-0", 4, "results").succeeds();
     assert!(results.contains(r#"{"price":44,"left":5800}"#), "{results}");
@@ -245,10 +297,14 @@ fn five_operators_refound_without_the_others_who_join_later() {
     site.step(&format!("finish {hash}"), 1).succeeds();
     for (folder, node) in [("control", "--replaces 1"), ("worker-0", "--index 0")] {
         fs::remove_dir_all(site.path("operator-0").join(folder)).unwrap();
-        site.run(&format!("folder --config operator-0/operator.toml {node}")).succeeds();
+        site.run(&format!("folder --config operator-0/operator.toml {node}"))
+            .succeeds();
     }
     let _others = site.start(0..2);
-    until(|| site.path("operator-0/worker-0/journal-record-d1-r0-s0-1").exists());
+    until(|| {
+        site.path("operator-0/worker-0/journal-record-d1-r0-s0-1")
+            .exists()
+    });
     site.await_all_ready();
 }
 
@@ -259,5 +315,9 @@ fn a_retired_rule_keeps_its_results() {
     let _nodes = site.start(0..7);
     site.await_all_ready();
     site.assert_results_are_the_old_releases();
-    assert!(site.run("admin list lane lanes.csv --round 5").fails().contains("retired"));
+    assert!(
+        site.run("admin list lane lanes.csv --round 5")
+            .fails()
+            .contains("retired")
+    );
 }

@@ -19,8 +19,8 @@ use crate::{
 };
 use bulkhead_mpc_core::StockCursor;
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, OperatorId, Party, PublicKey, SeedEpoch, Shard,
-    Signed, Time, Window,
+    AuctionId, Committee, DeploymentId, OperatorId, Party, PublicKey, SeedEpoch, Shard, Signed,
+    Time, Window,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};

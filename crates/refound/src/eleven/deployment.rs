@@ -31,7 +31,9 @@ pub struct Admission {
 impl Admission {
     fn quota(&self, round: u64) -> Option<Quota> {
         let (_, quota) = self.quotas.iter().rfind(|(from, _)| *from <= round)?;
-        self.until_round.is_none_or(|until| round < until).then_some(*quota)
+        self.until_round
+            .is_none_or(|until| round < until)
+            .then_some(*quota)
     }
 }
 
@@ -66,7 +68,13 @@ fn sum(numbers: impl Iterator<Item = u64>) -> u64 {
 }
 
 impl Deployment {
-    pub fn new(id: DeploymentId, program: Program, schedule: Schedule, epoch: SeedEpoch, quorum: usize) -> Self {
+    pub fn new(
+        id: DeploymentId,
+        program: Program,
+        schedule: Schedule,
+        epoch: SeedEpoch,
+        quorum: usize,
+    ) -> Self {
         Self {
             schedule,
             serials: Serials::default(),
@@ -112,7 +120,11 @@ impl Deployment {
     }
 
     pub fn close_of(&self, shard: Shard) -> Time {
-        self.moves[usize::from(shard.index)].close_of(&self.schedule, shard.window, self.program.form.stages)
+        self.moves[usize::from(shard.index)].close_of(
+            &self.schedule,
+            shard.window,
+            self.program.form.stages,
+        )
     }
 
     pub fn auctions(&self, round: u64) -> &[Vec<u64>] {
@@ -121,12 +133,16 @@ impl Deployment {
 
     pub fn strikes(&self, shard: Shard, party: Party, sheet: &Digest) -> bool {
         let logged = self.party_seals.get(&(shard, party));
-        logged.is_some_and(|(signers, sheets)| signers.len() == self.quorum && !sheets.contains(sheet))
+        logged.is_some_and(|(signers, sheets)| {
+            signers.len() == self.quorum && !sheets.contains(sheet)
+        })
     }
 
     pub fn spare_sheets(&self) -> u64 {
         let quotas = self.quotas(self.first_future_round, &[]);
-        self.capacity.sheets.saturating_sub(sum(quotas.values().map(|it| it.sheets)))
+        self.capacity
+            .sheets
+            .saturating_sub(sum(quotas.values().map(|it| it.sheets)))
     }
 
     fn seal_count(&self, shard: Shard) -> usize {
@@ -161,7 +177,11 @@ impl Deployment {
 
     fn sender_entries(&self, auctions: u64, quotas: &BTreeMap<Party, Quota>) -> u64 {
         let form = &self.program.form;
-        let is_open_to = |role| form.inputs.iter().any(|it| it.senders.contains(&SenderRole::Role(role)));
+        let is_open_to = |role| {
+            form.inputs
+                .iter()
+                .any(|it| it.senders.contains(&SenderRole::Role(role)))
+        };
         let senders = quotas.iter().filter(|(party, _)| is_open_to(party.role));
         sum(senders.map(|(_, quota)| auctions.min(quota.bids.saturating_mul(form.stages.into()))))
     }
@@ -171,7 +191,9 @@ impl Deployment {
         for input in &self.program.form.inputs {
             let slots = |(_, quota): (_, &Quota)| u64::from(quota.slots.min(input.slots));
             let bids = input.senders.iter().map(|sender| match *sender {
-                SenderRole::Role(role) => sum(quotas.iter().filter(|it| it.0.role == role).map(slots)),
+                SenderRole::Role(role) => {
+                    sum(quotas.iter().filter(|it| it.0.role == role).map(slots))
+                }
                 _ => quotas.iter().map(slots).max().unwrap_or(0),
             });
             largest = largest.max(sum(bids));
@@ -183,18 +205,27 @@ impl Deployment {
         let quotas = self.quotas(round, changes);
         sum(quotas.values().map(|it| it.bids)) <= capacity.bids
             && sum(quotas.values().map(|it| it.sheets)) <= capacity.sheets
-            && self.sender_entries(self.auctions_in_a_shard(round), &quotas) <= capacity.sender_entries
+            && self.sender_entries(self.auctions_in_a_shard(round), &quotas)
+                <= capacity.sender_entries
             && self.largest_auction(&quotas) <= self.auction_bids_max
     }
 
     /// `None` if a key does not fit its type, or comes twice.
-    fn state_keys_of<'a>(&self, auctions: impl Iterator<Item = &'a Vec<u64>>) -> Option<BTreeSet<Vec<u64>>> {
+    fn state_keys_of<'a>(
+        &self,
+        auctions: impl Iterator<Item = &'a Vec<u64>>,
+    ) -> Option<BTreeSet<Vec<u64>>> {
         let mut keys = BTreeSet::new();
         let Some(words) = &self.program.form.state_key else {
             return Some(keys);
         };
         for parameters in auctions {
-            let key = words.iter().map(|it| parameters.get(it.index).copied().filter(|word| *word <= it.max));
+            let key = words.iter().map(|it| {
+                parameters
+                    .get(it.index)
+                    .copied()
+                    .filter(|word| *word <= it.max)
+            });
             if !keys.insert(key.collect::<Option<_>>()?) {
                 return None;
             }
@@ -203,17 +234,25 @@ impl Deployment {
     }
 
     fn allows_listing(&self, round: u64, first: u32, added: &[Vec<u64>]) -> bool {
-        let start = Window { round, stage: 0, ..self.first_open };
+        let start = Window {
+            round,
+            stage: 0,
+            ..self.first_open
+        };
         let is_open = round < self.first_future_round;
         let auctions = (u64::from(first) + added.len() as u64).div_ceil(self.program.shards.into());
         let keys = self.state_keys_of(self.auctions(round).iter().chain(added));
         start >= self.first_open
             && self.seals.keys().all(|shard| shard.window.round != round)
-            && (is_open || (!self.is_retired && self.has_room_ahead(self.capacity, added.len() as u64)))
-            && added.iter().all(|words| words.len() == self.program.form.parameters)
+            && (is_open
+                || (!self.is_retired && self.has_room_ahead(self.capacity, added.len() as u64)))
+            && added
+                .iter()
+                .all(|words| words.len() == self.program.form.parameters)
             && auctions <= self.capacity.auctions
             && self.auctions(round).len() == first as usize
-            && self.sender_entries(auctions, &self.quotas(round, &[])) <= self.capacity.sender_entries
+            && self.sender_entries(auctions, &self.quotas(round, &[]))
+                <= self.capacity.sender_entries
             && keys.is_some_and(|keys| {
                 let all = self.state_keys.len() + keys.difference(&self.state_keys).count();
                 all as u64 <= self.capacity.auctions
@@ -245,11 +284,18 @@ impl Deployment {
             }
             Change::Limit(_, capacity, quotas) => {
                 let capacity = capacity.unwrap_or(self.capacity);
-                let is_admitted = |party| self.admissions.get(party).is_some_and(|it| it.until_round.is_none());
+                let is_admitted = |party| {
+                    self.admissions
+                        .get(party)
+                        .is_some_and(|it| it.until_round.is_none())
+                };
                 !self.is_retired
                     && quotas.iter().all(|(party, _)| is_admitted(party))
                     && self.has_room_ahead(capacity, 0)
-                    && self.auctions_in_a_shard(future).max(self.state_keys.len() as u64) <= capacity.auctions
+                    && self
+                        .auctions_in_a_shard(future)
+                        .max(self.state_keys.len() as u64)
+                        <= capacity.auctions
                     && self.fits(capacity, future, quotas)
             }
             Change::Reschedule(_, schedule) => self.seals.keys().all(|shard| {
@@ -261,7 +307,9 @@ impl Deployment {
                     && self.capacity != Capacity::UNLIMITED;
                 is_usable(circuits.network)
                     && self.circuits.serial.0.checked_add(1) == Some(circuits.serial.0)
-                    && most.map_or(!needs_bound, |most| self.largest_auction(&self.quotas(future, &[])) <= most)
+                    && most.map_or(!needs_bound, |most| {
+                        self.largest_auction(&self.quotas(future, &[])) <= most
+                    })
             }
         }
     }
@@ -283,7 +331,8 @@ impl Deployment {
             }
             Change::Admit(_, bidders) => {
                 let newcomers = quotas_of(&bidders);
-                let last_full = (self.first_open.round..future).rfind(|round| !self.fits(self.capacity, *round, &newcomers));
+                let last_full = (self.first_open.round..future)
+                    .rfind(|round| !self.fits(self.capacity, *round, &newcomers));
                 for (party, key, quota) in bidders {
                     let admission = Admission {
                         key,
@@ -318,7 +367,8 @@ impl Deployment {
             Change::MoveCircuits(_, circuits, most) => {
                 self.circuits = circuits;
                 if let Some(most) = most {
-                    self.auction_bids_max = most.min(self.program.max_auction_bids.unwrap_or(u64::MAX));
+                    self.auction_bids_max =
+                        most.min(self.program.max_auction_bids.unwrap_or(u64::MAX));
                 }
             }
         }
@@ -331,9 +381,17 @@ impl Deployment {
         }
     }
 
-    pub fn take_seal(&mut self, Seal { shard, moves, .. }: Seal, signer: OperatorId, epoch: SeedEpoch) {
+    pub fn take_seal(
+        &mut self,
+        Seal { shard, moves, .. }: Seal,
+        signer: OperatorId,
+        epoch: SeedEpoch,
+    ) {
         let stages = self.program.form.stages;
-        let previous = shard.window.previous(stages).map(|it| it.shard(shard.index));
+        let previous = shard
+            .window
+            .previous(stages)
+            .map(|it| it.shard(shard.index));
         if !self.is_open(shard)
             || self.seal_count(shard) == self.quorum
             || previous.is_some_and(|it| self.is_open(it) && self.seal_count(it) == 0)
@@ -342,7 +400,9 @@ impl Deployment {
         {
             return;
         }
-        while (0..self.program.shards).all(|index| self.seal_count(self.first_open.shard(index)) == self.quorum) {
+        while (0..self.program.shards)
+            .all(|index| self.seal_count(self.first_open.shard(index)) == self.quorum)
+        {
             self.first_open = self.first_open.next(stages);
         }
         self.seals = self.seals.split_off(&self.first_open.shard(0));
@@ -359,15 +419,27 @@ impl Deployment {
     }
 
     pub fn take_party_seal(&mut self, seal: PartySeal, signer: OperatorId, operators: u64) {
-        let revoked = self.admissions.get(&seal.party).filter(|it| it.until_round.is_some());
+        let revoked = self
+            .admissions
+            .get(&seal.party)
+            .filter(|it| it.until_round.is_some());
         let Some(quota) = revoked.and_then(|it| it.quota(seal.shard.window.round)) else {
             return;
         };
-        let sheets_max = quota.sheets.saturating_mul(operators).min(PARTY_SEAL_SHEETS_MAX);
-        if !self.is_open(seal.shard) || self.seal_count(seal.shard) == self.quorum || seal.sheets.len() as u64 > sheets_max {
+        let sheets_max = quota
+            .sheets
+            .saturating_mul(operators)
+            .min(PARTY_SEAL_SHEETS_MAX);
+        if !self.is_open(seal.shard)
+            || self.seal_count(seal.shard) == self.quorum
+            || seal.sheets.len() as u64 > sheets_max
+        {
             return;
         }
-        let (signers, sheets) = self.party_seals.entry((seal.shard, seal.party)).or_default();
+        let (signers, sheets) = self
+            .party_seals
+            .entry((seal.shard, seal.party))
+            .or_default();
         if signers.len() < self.quorum && signers.insert(signer) {
             sheets.extend(seal.sheets);
         }
@@ -375,5 +447,8 @@ impl Deployment {
 }
 
 fn quotas_of(bidders: &[(Party, PublicKey, Quota)]) -> Vec<(Party, Quota)> {
-    bidders.iter().map(|(party, _, quota)| (*party, *quota)).collect()
+    bidders
+        .iter()
+        .map(|(party, _, quota)| (*party, *quota))
+        .collect()
 }

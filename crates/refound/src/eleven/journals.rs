@@ -1,13 +1,17 @@
 //! What the nodes and the bidders kept in their journals.
 
-use super::{FORMAT, entries::{Genesis, Unread}};
+use super::{
+    FORMAT,
+    entries::{Genesis, Unread},
+};
 use crate::data_folder::DataFolder;
 use anyhow::{Context, Result, bail};
 use bulkhead_client::{Fate, Origin};
 use bulkhead_consensus::{Block, Final};
 use bulkhead_mpc_core::{Holders, Seed};
 use bulkhead_primitives::{
-    Certificate, DeploymentId, Digest, OperatorId, Party, SeedEpoch, Shard, Signature, Signed, Time, Window, codec, merkle,
+    Certificate, DeploymentId, Digest, OperatorId, Party, SeedEpoch, Shard, Signature, Signed,
+    Time, Window, codec, merkle,
 };
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
@@ -66,9 +70,16 @@ impl Sheet {
             clear: self.clear,
             postings: Vec::new(),
             terms: Vec::new(),
-            carried: Some(Box::new(Carried { genesis, shard: self.shard.index })),
+            carried: Some(Box::new(Carried {
+                genesis,
+                shard: self.shard.index,
+            })),
         };
-        sheet::Sheet { header, sealed: self.sealed, signature: self.signature }
+        sheet::Sheet {
+            header,
+            sealed: self.sealed,
+            signature: self.signature,
+        }
     }
 }
 
@@ -94,14 +105,23 @@ pub struct Record {
 enum IntakeRecord {
     Sheet(Box<Sheet>),
     Book(Vec<u32>),
-    Copy { _book: (OperatorId, u32), _start: u32, _indexes: Vec<u32> },
+    Copy {
+        _book: (OperatorId, u32),
+        _start: u32,
+        _indexes: Vec<u32>,
+    },
     Closed(u64),
     Sightings(u32, Vec<SheetSighting>),
 }
 
 #[derive(Deserialize)]
 pub enum BidderRecord {
-    Sheet { id: Digest, sheet: Box<Sheet>, values: Vec<Option<String>>, origin: Origin },
+    Sheet {
+        id: Digest,
+        sheet: Box<Sheet>,
+        values: Vec<Option<String>>,
+        origin: Origin,
+    },
     /// It was signed for the old genesis, so the rest is not read.
     Receipt,
     Fate(Digest, Fate),
@@ -125,8 +145,10 @@ impl DataFolder<'_> {
         for name in self.names("vault-")?.iter().rev() {
             if let Some(record) = self.read(name)?.pop() {
                 let contents = record.strip_prefix(&FORMAT.to_le_bytes());
-                let contents = contents.with_context(|| format!("{self} is not in format {FORMAT}"))?;
-                let (vault, _) = codec::decode_start(contents).with_context(|| format!("{self} has no founded cluster"))?;
+                let contents =
+                    contents.with_context(|| format!("{self} is not in format {FORMAT}"))?;
+                let (vault, _) = codec::decode_start(contents)
+                    .with_context(|| format!("{self} has no founded cluster"))?;
                 return Ok(vault);
             }
         }
@@ -141,10 +163,12 @@ impl DataFolder<'_> {
         for lot in &mut log {
             // Of a long lot, the volume has only the end.
             let prefix = format!("log-piece-{tip:020}-");
-            let mut blocks: Vec<Block> = self.read_all(pieces.iter().filter(|it| it.starts_with(&prefix)))?;
+            let mut blocks: Vec<Block> =
+                self.read_all(pieces.iter().filter(|it| it.starts_with(&prefix)))?;
             tip = lot.view();
             if !blocks.is_empty() {
-                lot.descendants = blocks.split_off(blocks.partition_point(|block| block.view <= tip));
+                lot.descendants =
+                    blocks.split_off(blocks.partition_point(|block| block.view <= tip));
                 lot.blocks = blocks;
             }
         }
@@ -161,7 +185,11 @@ impl DataFolder<'_> {
             let (deployment, rest) = name.strip_prefix("intake-d")?.split_once("-r")?;
             let (round, rest) = rest.split_once("-s")?;
             let (stage, index) = rest.split_once('-')?;
-            let window = Window { deployment: deployment.parse().ok()?, round: round.parse().ok()?, stage: stage.parse().ok()? };
+            let window = Window {
+                deployment: deployment.parse().ok()?,
+                round: round.parse().ok()?,
+                stage: stage.parse().ok()?,
+            };
             Some(window.shard(index.parse().ok()?))
         };
         Ok(self.names("intake-")?.iter().filter_map(parse).collect())
@@ -174,17 +202,23 @@ impl DataFolder<'_> {
         let damaged = || format!("{self} has a damaged book of {shard}");
         for record in self.read_all([journal("intake", shard)])? {
             match record {
-                IntakeRecord::Sheet(sheet) => held.push(SightedSheet { sheet: sheet.carry(genesis), sightings: Vec::new() }),
+                IntakeRecord::Sheet(sheet) => held.push(SightedSheet {
+                    sheet: sheet.carry(genesis),
+                    sightings: Vec::new(),
+                }),
                 IntakeRecord::Book(indexes) => booked.extend(indexes),
                 IntakeRecord::Copy { .. } => {}
                 IntakeRecord::Closed(moves) => book.closed = Some(moves),
                 IntakeRecord::Sightings(index, sightings) => {
-                    held.get_mut(index as usize).with_context(damaged)?.sightings = sightings;
+                    held.get_mut(index as usize)
+                        .with_context(damaged)?
+                        .sightings = sightings;
                 }
             }
         }
         for index in booked {
-            book.sheets.push(held.get(index as usize).with_context(damaged)?.clone());
+            book.sheets
+                .push(held.get(index as usize).with_context(damaged)?.clone());
         }
         Ok(book)
     }
@@ -195,10 +229,15 @@ impl DataFolder<'_> {
     }
 
     pub fn has_served(&self, deployment: DeploymentId, index: u16) -> Result<bool> {
-        Ok(!self.read(&format!("mark-d{deployment}-{index}"))?.is_empty())
+        Ok(!self
+            .read(&format!("mark-d{deployment}-{index}"))?
+            .is_empty())
     }
 }
 
 fn journal(kind: &str, Shard { window, index }: Shard) -> String {
-    format!("{kind}-d{}-r{}-s{}-{index}", window.deployment, window.round, window.stage)
+    format!(
+        "{kind}-d{}-r{}-s{}-{index}",
+        window.deployment, window.round, window.stage
+    )
 }

@@ -44,8 +44,10 @@ struct Moved {
 
 impl Moved {
     fn earliest_close(&self, schedule: &Schedule, own: Window, later: Window, stages: u8) -> Time {
-        let position = |it: Window| u128::from(it.round) * u128::from(stages) + u128::from(it.stage);
-        let times = |span: Duration, count: u128| span.saturating_mul(count.try_into().unwrap_or(u32::MAX));
+        let position =
+            |it: Window| u128::from(it.round) * u128::from(stages) + u128::from(it.stage);
+        let times =
+            |span: Duration, count: u128| span.saturating_mul(count.try_into().unwrap_or(u32::MAX));
         let least_time = LEAST_TIME_MAX.min(schedule.period / 2);
         let rushes = position(later).saturating_sub(position(own));
         if !self.had_outage {

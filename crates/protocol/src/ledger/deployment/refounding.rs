@@ -72,7 +72,11 @@ impl CarriedLedger {
         let state = State {
             height: self.height,
             epochs: self.epochs,
-            deployments: self.deployments.into_iter().map(Deployment::carried).collect(),
+            deployments: self
+                .deployments
+                .into_iter()
+                .map(Deployment::carried)
+                .collect(),
             blamed: self.blamed,
             ..State::default()
         };
@@ -125,7 +129,8 @@ impl Deployment {
 
     /// The first window whose seals and voucher are in this cluster's log, and not a predecessor's.
     pub fn first_in_log(&self) -> Window {
-        self.refounded.map_or(Window::first(self.id), |it| it.first_open)
+        self.refounded
+            .map_or(Window::first(self.id), |it| it.first_open)
     }
 
     /// The hash by which a [carried](crate::sheet::Carried) sheet names the program, if the round can
