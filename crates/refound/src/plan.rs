@@ -325,7 +325,6 @@ impl fmt::Display for Plan {
         writeln!(to, "reports of operators {}", reporters.join(", "))?;
         for deployment in self.ledger.deployments() {
             let parties = deployment.admissions();
-            let revoked = parties.values().filter(|it| it.until_round.is_some());
             let books = self
                 .books
                 .iter()
@@ -335,7 +334,7 @@ impl fmt::Display for Plan {
                 "{}: {} parties ({} revoked), {} published rounds, {} sheets of bids in open rounds{}",
                 deployment.program.name,
                 parties.len(),
-                revoked.count(),
+                parties.revoked().len(),
                 deployment.first_open().round,
                 books.map(|(_, book)| book.len()).sum::<usize>(),
                 if deployment.last_round().is_some() {

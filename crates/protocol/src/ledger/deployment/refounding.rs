@@ -11,10 +11,7 @@ use crate::{
 };
 use bulkhead_primitives::{Digest, OperatorId, Party, PublicKey, SeedEpoch, Time, Window, codec};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a refounding keeps of a ledger. Incarnations and seats begin anew, as the log does.
 pub struct CarriedLedger {
@@ -106,14 +103,13 @@ impl Deployment {
             new.moves.add(old.first_open, close, Cause::Outage);
         }
         for (party, carried) in old.parties {
-            Arc::make_mut(&mut new.parties).insert(carried.key.to_bytes(), party);
             let admission = Admission {
                 key: carried.key,
                 quotas: carried.quotas,
                 since: carried.since,
                 until_round: carried.until_round,
             };
-            Arc::make_mut(&mut new.admissions).insert(party, admission);
+            new.admissions.insert(party, admission);
         }
         for (round, auctions) in &old.listings {
             new.list(*round, auctions);
