@@ -32,7 +32,8 @@ pub fn unpack_format_11(archive: &str) -> TempDir {
 
 pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let read = |file: PathBuf| (file.clone(), fs::read(file).unwrap());
-    files_in(folder).into_iter().map(read).collect()
+    let files = files_in(folder).into_iter();
+    files.filter(|file| file.is_file()).map(read).collect()
 }
 
 fn assert_names_both_formats(error: &str) {
