@@ -71,6 +71,11 @@ impl Genesis {
         Digest::of("genesis", self)
     }
 
+    /// The image that the cluster starts from. One that is founded afresh has none.
+    pub fn start(&self) -> Option<SnapshotId> {
+        Some(self.predecessor.as_ref()?.start)
+    }
+
     /// `None` if the keys are no committee's, or if the cluster was founded in another format than
     /// this release's.
     pub fn roster(&self) -> Option<Roster> {

@@ -46,13 +46,6 @@ pub struct SnapshotId {
     pub bytes: u64,
 }
 
-impl crate::genesis::Genesis {
-    /// The image that the cluster starts from. One that is founded afresh has none.
-    pub fn start(&self) -> Option<SnapshotId> {
-        Some(self.predecessor.as_ref()?.start)
-    }
-}
-
 impl SnapshotId {
     fn pieces(&self) -> u64 {
         self.bytes.div_ceil(PIECE_BYTES as u64)
