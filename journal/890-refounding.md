@@ -39,3 +39,4 @@ Root keys were left out, since nothing here would use them. Seeds are carried an
 - A proof of an old award would have waited for ever for its voucher. It is refused.
 
 The model was written after the first draft of the code, and found nothing in it. It finds a broken promise without each of its four safeguards.
+With two sheets it found the same, but took two minutes, so CI searches it with one.

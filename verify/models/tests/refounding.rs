@@ -1,4 +1,4 @@
-//! Rules G1 to G4: one open window and two sheets, among three honest operators and a cheater.
+//! Rules G1 to G4: one open window and one sheet, among three honest operators and a cheater.
 //!
 //! The cheater signs everything, so a quorum is any two honest operators. Any plan at all may be put
 //! before anybody at any time, which covers false and stale reports. The old cluster runs on wherever
@@ -8,8 +8,8 @@
 use stateright::{Checker, Model, Property};
 
 const HONEST: usize = 3;
-/// A plan is the set of the sheets that it carries, a bit for each.
-const PLANS: u8 = 4;
+/// A plan is the set of the sheets that it carries, a bit for each. Sheets do not bear on each other.
+const PLANS: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Safeguard {
@@ -53,10 +53,7 @@ fn running(state: &State) -> impl Iterator<Item = u8> {
 }
 
 fn saved(state: &State) -> u8 {
-    [1, 2]
-        .into_iter()
-        .filter(|sheet| has_quorum(state, |it| it.book & sheet != 0))
-        .sum()
+    has_quorum(state, |it| it.book != 0).into()
 }
 
 impl Model for Refounding {
@@ -68,7 +65,7 @@ impl Model for Refounding {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
-        let mut steps = vec![Step::Receipt(1), Step::Receipt(2), Step::VoteForClose];
+        let mut steps = vec![Step::Receipt(1), Step::VoteForClose];
         steps.extend((0..PLANS).flat_map(|plan| [Step::Sign(plan), Step::Finish(plan)]));
         for operator in 0..HONEST {
             actions.extend(steps.iter().map(|step| (operator, *step)));
@@ -114,8 +111,8 @@ impl Model for Refounding {
                 let in_old_cluster = has_quorum(state, |it| it.has_voted_for_close);
                 usize::from(in_old_cluster) + running(state).count() <= 1
             }),
-            Property::sometimes("a cluster goes on with both sheets", |_, state| {
-                saved(state) == 3 && running(state).count() == 1
+            Property::sometimes("a cluster goes on with the sheet", |_, state| {
+                saved(state) == 1 && running(state).count() == 1
             }),
         ]
     }

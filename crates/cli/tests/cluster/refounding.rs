@@ -280,6 +280,9 @@ fn five_operators_refound_without_the_others_who_join_later() {
             for rule in ["lane", "budget"] {
                 let close = format!("admin close {rule} --round 3");
                 until(|| site.run(&close).output().unwrap().status.success());
+                // The control nodes take a close while the workers still wait.
+                let results = || site.party(&format!("{rule}/carrier-0"), 3, "results");
+                until(|| results().output().unwrap().status.success());
             }
         });
         until(|| {
