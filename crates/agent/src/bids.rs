@@ -390,7 +390,9 @@ impl Bidder {
             let fates = join_all(fates).await;
             // If it is contested, another process has taken over, and only a new bid takes that back.
             let is_saved = fates.iter().all(|fate| *fate == Some(Fate::Saved));
-            if is_saved && !client.has_reserved(window) {
+            // A repeat may be for a round that the client has forgotten, and would take all its sheets back.
+            let is_agreed = client.known_calendar().is_some_and(|it| window < it.open);
+            if is_saved && !is_agreed && !client.has_reserved(window) {
                 host.timeout(TIMEOUT, client.take_stock(window)).await;
             }
             done.send(()).ok();
