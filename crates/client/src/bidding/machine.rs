@@ -224,7 +224,8 @@ impl Bidding {
             // Its wait for a receipt has begun, though it is not even durable.
             if self.fates.track(&sheet) && !self.outgoing.is_on_its_way(&sheet) {
                 self.reported.insert(sheet.id);
-                context.report(Event::Sent(sheet));
+                context.report(Event::Sent(sheet.clone()));
+                context.report(Event::Held(sheet.id));
             }
         }
         for sheet in late {
@@ -249,7 +250,9 @@ impl Bidding {
         }
         let mut unchecked = Vec::new();
         for sheet in &sheets {
-            if !self.reported.remove(&sheet.id) {
+            if self.reported.remove(&sheet.id) {
+                context.report(Event::Released(sheet.id));
+            } else {
                 context.report(Event::Sent(sheet.clone()));
             }
             self.fates.note_sent(sheet, context);
