@@ -82,6 +82,32 @@ fn an_award_is_proved_out_of_the_cold_stores_after_every_disk_is_replaced() {
 }
 
 #[test]
+fn an_old_disk_drops_the_bids_of_windows_that_have_gone_to_the_store_since() {
+    after_seven_rounds(Conduct::Works, async |exchange, _| {
+        let operator = OperatorId(3);
+        let workers = workers(&exchange, operator);
+        let has_round_7_intake = || {
+            let mut images = workers.iter().map(|it| it.image());
+            images.any(|it| it.folders.contains_key("journal-intake-d0-r7-s0-0"))
+        };
+        assert!(has_round_7_intake());
+        let backups = workers.each_ref().map(|it| it.image());
+        for round in 7..14 {
+            close(&exchange, round).await;
+        }
+        exchange.world.sleep(A_WHILE).await;
+        for (worker, backup) in workers.iter().zip(&backups) {
+            worker.crash();
+            worker.restore(backup);
+        }
+        exchange.restart_operator(operator);
+        serving(&exchange, operator, "").await;
+        exchange.world.sleep(A_WHILE).await;
+        assert!(!has_round_7_intake(), "the journal stays for good");
+    });
+}
+
+#[test]
 fn nothing_leaves_a_disk_for_a_store_that_does_not_keep_it() {
     for conduct in [Conduct::DropsWrites, Conduct::Unreachable] {
         after_seven_rounds(conduct, async |exchange, memory| {

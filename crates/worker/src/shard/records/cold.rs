@@ -14,6 +14,7 @@ use crate::{
     shard::{
         ShardServer,
         records::{
+            archive::shard_named,
             piece_reader::{self, PieceQuery},
             query_queue::{Asker, Queued, WAITING_MAX},
             record::EncodedRecord,
@@ -30,7 +31,7 @@ use futures::FutureExt;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -112,6 +113,11 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
         Err(error) if error.is_damage => None,
         Err(error) => return Err(error.into()),
     };
+    let journals = worker.host.journals().await?;
+    let intakes = journals.iter().filter_map(|it| shard_named(it, "intake"));
+    let unfinished = intakes
+        .filter(|it| (it.window.deployment, it.index) == (server.deployment, server.index))
+        .map(|it| it.window);
     // Operators that share a bucket by mistake still have a copy each.
     let folder = format!("{}/{}/{shard}", worker.roster.genesis(), worker.me.0);
     let keeper = Keeper {
@@ -119,6 +125,7 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
         store: retention.store.within(&folder),
         keep_rounds: retention.keep_rounds,
         journal,
+        unfinished: unfinished.collect(),
         thawed: VecDeque::new(),
         allowances: BTreeMap::new(),
         to_scrub: Window::first(server.deployment),
@@ -136,6 +143,8 @@ struct Keeper {
     keep_rounds: u64,
     /// It has our copy of the horizon.
     journal: String,
+    /// These had an intake journal when the worker started.
+    unfinished: BTreeSet<Window>,
     /// The longest here is the first.
     thawed: VecDeque<Window>,
     allowances: BTreeMap<OperatorId, TokenBucket>,
@@ -176,6 +185,16 @@ impl Keeper {
         self.set_horizon(horizon).await?;
         self.scrub_if_due(horizon).await?;
 
+        // An intake journal goes when its window's record is stored, and nobody fetches a cold one.
+        // An old disk has such journals, and so has one that crashed in a thaw.
+        while let Some(&window) = self.unfinished.range(..horizon).next() {
+            let is_live = server.live.read(|live| live.contains_key(&window));
+            if !is_live && server.archive.is_cold(window) {
+                server.archive.lose_cold(window);
+            }
+            self.unfinished.remove(&window);
+        }
+
         // A crash has left these here, or they have been fetched again.
         let mut leftovers = server.archive.on_disk_before(horizon, THAWED_MAX + 1);
         leftovers.extend(server.vouchers.stored_before(horizon, THAWED_MAX + 1));
@@ -200,6 +219,7 @@ impl Keeper {
         if !is_due || is_in_use || !self.upload(horizon).await? {
             return Ok(false);
         }
+        self.unfinished.remove(&horizon);
         let next = horizon.next(server.program.form.stages);
         self.store.put_note(HORIZON, &next).await?;
         self.set_horizon(next).await?;
