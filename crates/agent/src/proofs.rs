@@ -80,6 +80,7 @@ pub async fn download(
         Err(
             error @ (Error::NoSuchAuction(_)
             | Error::NoSavedBid(_)
+            | Error::NoReceipts(_)
             | Error::NoVoucher
             | Error::Expired(_)),
         ) => {

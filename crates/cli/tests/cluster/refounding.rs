@@ -235,6 +235,8 @@ fn bids_of_the_open_round_can_be_changed_and_a_revoked_party_stays_out() {
             .fails()
             .contains("revoked")
     );
+    let refusal = site.party("budget/carrier-0", 3, "prove bids 0").fails();
+    assert!(refusal.contains("count but cannot be proved"), "{refusal}");
 
     let key = site
         .run("bidder bidders/budget/new init --cluster cluster.toml --deployment budget")

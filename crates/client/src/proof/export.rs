@@ -1,7 +1,7 @@
 //! Gathering what goes into a [`Proof`], from the party's own disk and from any one operator.
 
 use super::{Claim, Proof, VouchedResult, saved_by};
-use crate::{Client, Error, Focus, bidding::JournalRecord};
+use crate::{Client, Error, Fate, Focus, bidding::JournalRecord};
 use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_mpc_core::output_keys::OwnOutputKeys;
 use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};
@@ -49,6 +49,7 @@ impl Client {
     pub async fn prove_bids(&self, round: u64, auction: AuctionId) -> Result<Proof, Error> {
         let records = self.0.journal.reread(round).await.ok_or(Error::Stopped)?;
         let mut sheets = Vec::new();
+        let mut refusal = Error::NoSavedBid(auction);
         for record in &records {
             if let JournalRecord::Sheet(filled) = record
                 && filled
@@ -57,13 +58,20 @@ impl Client {
                     .bids
                     .iter()
                     .any(|it| it.auction == auction)
-                && let Some(receipts) = self.receipts_for(&filled.sheet, &records)
             {
-                sheets.push((filled.sheet.clone(), receipts));
+                let says_saved = |record: &JournalRecord| match record {
+                    JournalRecord::Fate(id, Fate::Saved) => *id == filled.id,
+                    _ => false,
+                };
+                if let Some(receipts) = self.receipts_for(&filled.sheet, &records) {
+                    sheets.push((filled.sheet.clone(), receipts));
+                } else if filled.sheet.header.carried.is_some() && records.iter().any(says_saved) {
+                    refusal = Error::NoReceipts(auction);
+                }
             }
         }
         if sheets.is_empty() {
-            return Err(Error::NoSavedBid(auction));
+            return Err(refusal);
         }
 
         let first_stage = Window {
