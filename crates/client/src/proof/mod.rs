@@ -115,7 +115,7 @@ pub enum Unproven {
 #[serde(deny_unknown_fields)]
 struct File {
     format: String,
-    /// Checking a proof compiles its rule, which a later release may do differently.
+    /// Checking a proof runs its compiled rule, which a later release may refuse.
     release: String,
     proves: Json,
     encoded: String,
@@ -160,7 +160,7 @@ impl Proof {
         Ok((proof.map_err(|_| Unproven::Malformed)?, file.proves))
     }
 
-    /// The text of its file. It compiles the rule, which is heavy work.
+    /// The text of its file. It may compile the rule, which is heavy work.
     pub fn to_file(&self) -> Result<String, Unproven> {
         let file = File {
             format: FILE_FORMAT.into(),
@@ -172,7 +172,7 @@ impl Proof {
         Ok(text + "\n")
     }
 
-    /// What it proves to someone who trusts these keys. It compiles the rule, which is heavy work.
+    /// What it proves to someone who trusts these keys. It may compile the rule, which is heavy work.
     pub fn verify(&self, operators: &[PublicKey]) -> Result<Json, Unproven> {
         // Every signature covers the genesis, so the trusted keys vouch for the one in the proof.
         let genesis = &self.subject.genesis;
@@ -281,7 +281,7 @@ impl Proof {
         Ok(proves)
     }
 
-    /// It fails unless the source compiles to the hash that the proof states.
+    /// It fails unless the compiled rule has the hash that the proof states.
     fn engine(&self) -> Result<Engine, Unproven> {
         bulkhead_deployment::load(&self.subject.program)
             .map_err(|error| Unproven::Program(error.to_string()))

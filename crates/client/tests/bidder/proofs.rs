@@ -9,9 +9,11 @@ use bulkhead_client::{
     Admin, Client, Config, Error, Fate, Focus, LogSource,
     proof::{Claim, Proof, Unproven, VouchedResult, verify_file},
 };
+use bulkhead_compiler::compile;
 use bulkhead_mpc_core::Holders;
 use bulkhead_primitives::{
     Certificate, Committee, Digest, OperatorId, Outcome, PublicKey, Signed, Statement, Window,
+    codec,
 };
 use bulkhead_protocol::{
     bidder::Reply,
@@ -287,11 +289,24 @@ fn only_a_saved_bid_can_be_proved() {
         assert!(proved["rule"]["name"].is_null() && proved["rule"]["source"].is_null());
         assert!(proved["limits"].as_str().unwrap().contains("later"));
         for (name, other) in [("offers", "gifts"), ("Carrier", "Broker")] {
-            let renamed = |proof: &mut Proof| {
-                let source = &mut proof.subject.program.source;
-                *source = source.replace(name, other);
+            let in_the_source = |proof: &mut Proof| {
+                let program = &mut proof.subject.program;
+                program.source = program.source.replace(name, other);
+                program.compiled = None;
             };
-            assert!(matches!(refusal(&renamed), Unproven::Program(_)));
+            assert!(matches!(refusal(&in_the_source), Unproven::Program(_)));
+            let in_the_code = |proof: &mut Proof| {
+                let program = &mut proof.subject.program;
+                let options = codec::decode(&program.options).unwrap();
+                let compiled = compile(&program.source.replace(name, other), options).unwrap();
+                program.compiled = Some(codec::encode(&compiled));
+            };
+            assert!(matches!(refusal(&in_the_code), Unproven::Program(_)));
+            // Beside the true code, the source has no say.
+            let mut beside = true_proof.clone();
+            let source = &mut beside.subject.program.source;
+            *source = source.replace(name, other);
+            assert_eq!(proves(&exchange, &beside), proved);
         }
 
         // The journal still takes sheets, and outlasts the reading of the round's results.
