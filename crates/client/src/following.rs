@@ -60,6 +60,11 @@ impl Client {
         self.0.followed.lock().admits_all()
     }
 
+    /// Whether the filter admits an auction with these parameters.
+    pub fn follows(&self, parameters: &[u64]) -> bool {
+        self.0.followed.lock().admits(parameters)
+    }
+
     /// The followed auctions that are listed so far, once the round takes bids. With them come those
     /// that name this party, and the first of each followed one's group.
     pub async fn followed_auctions(&self, round: u64) -> Listing {

@@ -158,7 +158,8 @@ fn choose(
     for auction in auctions {
         for (input, declared) in (0..).zip(&interface.inputs) {
             let name = &declared.name;
-            let is_open = declared.stage == window.stage && auction.inputs.contains(name);
+            let is_open =
+                declared.stage == window.stage && auction.takes_standing_bid(interface, name);
             if !is_open || taken.contains(&(auction.auction, name)) {
                 continue;
             }

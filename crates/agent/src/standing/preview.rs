@@ -50,7 +50,7 @@ impl Preview {
     ) -> Self {
         let open = auctions
             .into_iter()
-            .filter(|it| it.inputs.contains(&terms.input));
+            .filter(|it| it.takes_standing_bid(interface, &terms.input));
         let (within, outside): (Vec<_>, _) =
             open.partition(|it| terms.covers(interface, &it.parameters));
         let matches = within.len();

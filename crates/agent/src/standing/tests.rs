@@ -49,15 +49,23 @@ fn bid(auction: u32, withdrawn: bool, status: &str) -> Bid {
     serde_json::from_value(bid).unwrap()
 }
 
-/// Among ten loads, in a window that closes a second into 1970.
-fn orders(all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
+fn ten_loads() -> Vec<Auction> {
     let auction = |auction| Auction {
         auction,
         parameters: load(auction),
         inputs: vec!["offers".into()],
         reference: None,
+        is_followed: true,
     };
-    let auctions: Vec<_> = (0..10).map(auction).collect();
+    (0..10).map(auction).collect()
+}
+
+fn orders(all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
+    orders_among(&ten_loads(), all, held)
+}
+
+/// In a window that closes a second into 1970.
+fn orders_among(auctions: &[Auction], all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
     let window = Window {
         deployment: 0,
         round: ROUND,
@@ -66,7 +74,7 @@ fn orders(all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
     let close = Time {
         unix_micros: 1_000_000,
     };
-    choose(all, &FREIGHT, window, close, &auctions, held)
+    choose(all, &FREIGHT, window, close, auctions, held)
 }
 
 fn chosen(all: &[StandingBid], held: &[Bid]) -> Vec<u32> {
@@ -87,6 +95,24 @@ fn it_bids_only_within_its_limits() {
     assert_eq!(within(lane), [9]);
     let expired = standing(json!({"expires": "1970-01-01T00:00:00.9Z"}));
     assert!(chosen(&[expired], &[]).is_empty());
+}
+
+#[test]
+fn an_auction_that_is_listed_but_not_followed_gets_only_the_groups_input() {
+    let mut auctions = ten_loads();
+    auctions.truncate(2);
+    auctions[0].is_followed = false;
+    auctions[0].inputs.push("fleet".into());
+    let places = |standing| {
+        let orders = orders_among(&auctions, &[standing], &[]);
+        Vec::from_iter(orders.iter().map(|it| it.auction))
+    };
+    let offers = standing(json!({}));
+    assert_eq!(places(offers.clone()), [1]);
+    let fleet = standing(json!({"input": "fleet", "value": {"trucks": 1}}));
+    assert_eq!(places(fleet), [0]);
+    let preview = preview::Preview::of(offers.terms, &FREIGHT, ROUND, auctions);
+    assert_eq!(preview.matches, 1);
 }
 
 #[test]
