@@ -27,7 +27,7 @@ impl Meddler for Forge {
         let first_of_shard = first_of_shard.filter(|shard| !self.0.seen.contains_key(shard));
         self.0.hear(insider, line, &message);
         // At the close, the honest seals may fill the shard before a cheater leads the log.
-        if let Some(book) = first_of_shard.and_then(|shard| self.book(insider, shard)) {
+        if let Some((book, _)) = first_of_shard.and_then(|shard| self.book(insider, shard)) {
             book.submit(insider);
         }
         vec![message]
@@ -41,10 +41,12 @@ impl Meddler for Forge {
     ) -> Vec<Message> {
         if let Some((shard, peer)) = closing(line, &message) {
             if !self.0.sealed.contains_key(&shard) {
-                let book = self.book(insider, shard);
-                if let Some(book) = &book {
+                // Only a book that the peers are shown puts them to the test.
+                let book = self.book(insider, shard).map(|(book, misdeed)| {
+                    insider.confess(misdeed);
                     book.submit(insider);
-                }
+                    book
+                });
                 self.0.sealed.insert(shard, book.into_iter().collect());
             }
             for book in self.0.sealed[&shard].iter() {
@@ -60,40 +62,40 @@ impl Meddler for Forge {
 }
 
 impl Forge {
-    fn book(&self, insider: &mut Insider, shard: Shard) -> Option<Book> {
-        let sheet = self.forgery(insider, shard)?;
+    fn book(&self, insider: &Insider, shard: Shard) -> Option<(Book, &'static str)> {
+        let (sheet, misdeed) = self.forgery(insider, shard)?;
         let sheet = self.0.with_sightings(insider, shard, sheet)?;
-        Book::new(insider, shard, vec![sheet])
+        Some((Book::new(insider, shard, vec![sheet])?, misdeed))
     }
 
-    fn forgery(&self, insider: &mut Insider, shard: Shard) -> Option<Sheet> {
+    fn forgery(&self, insider: &Insider, shard: Shard) -> Option<(Sheet, &'static str)> {
         let mut sheet = self.0.seen.get(&shard)?.first()?.clone();
-        match (shard.window.round + u64::from(insider.me.0)) % 4 {
+        let misdeed = match (shard.window.round + u64::from(insider.me.0)) % 4 {
             0 => {
-                insider.confess("forged a header");
                 for bid in &mut sheet.header.bids {
                     bid.version += 1;
                 }
+                "forged a header"
             }
             1 => {
-                insider.confess("forged a withdrawal");
                 sheet.header.clear = Bytes::new();
                 sheet.sealed = Bytes::new();
                 for bid in &mut sheet.header.bids {
                     bid.version += 1;
                     bid.withdrawn = true;
                 }
+                "forged a withdrawal"
             }
             2 => {
-                insider.confess("copied a sheet to another party");
                 sheet.header.party.number ^= 1;
+                "copied a sheet to another party"
             }
             _ => {
                 let (_, earlier) = self.0.seen.range(..shard.window.shard(0)).next_back()?;
-                insider.confess("replayed a sheet");
                 sheet = earlier.first()?.clone();
+                "replayed a sheet"
             }
-        }
-        Some(sheet)
+        };
+        Some((sheet, misdeed))
     }
 }
