@@ -11,6 +11,7 @@ import http.client
 import itertools
 import json
 import random
+import re
 import shutil
 import signal
 import socket
@@ -76,6 +77,16 @@ def node_options(name: str) -> list[str]:
     return ["--config", f"operator-{operator}/operator.toml", *index]
 
 
+def age(operator_folder: Path) -> None:
+    """Has an operator do within a few rounds what it would otherwise do only once its cluster is old."""
+    (operator_folder / "cold").mkdir()
+    file = operator_folder / "operator.toml"
+    text, count = re.subn(r"checkpoint_rounds = \d+", "checkpoint_rounds = 1", file.read_text())
+    if count != 1:
+        raise RuntimeError(f"{file} has no checkpoint_rounds")
+    file.write_text(text + '\n[cold_store]\nkeep_rounds = 0\nfolder = "cold"\n')
+
+
 class Site:
     """The operators' nodes and the parties' agents, in one folder, with the record of what the parties were told."""
 
@@ -112,6 +123,9 @@ class Site:
     def found(self, workers: int) -> None:
         hosts = ["--operator=127.0.0.1"] * len(OPERATORS)
         self.bulkhead("configure", ".", "--port", self.options.port, "--workers-per-host", workers, *hosts)
+        if self.options.aged:
+            for operator in OPERATORS:
+                age(self.folder / f"operator-{operator}")
         for name in nodes(*OPERATORS, workers=workers):
             self.bulkhead("folder", *node_options(name))
             self.start(name)
@@ -476,6 +490,9 @@ def site_parser(description: str, port: int) -> argparse.ArgumentParser:
     parser.add_argument("--bin", type=lambda path: Path(path).resolve(), default=ROOT / "target/release", help="where the binaries are")
     parser.add_argument("--port", type=int, default=port, help="the first port of loopback; each node takes one")
     parser.add_argument("--cheat", nargs=2, action="append", default=[], metavar=("OPERATOR", "KIND"), help="as in: 6 lie")
+    # --aged puts snapshots and cold stores under the faults. It is off so that the defaults are tried too. Turn it on
+    # after a change to either (journal 810).
+    parser.add_argument("--aged", action="store_true", help="take a snapshot every round, and keep old records in cold stores")
     return parser
 
 
