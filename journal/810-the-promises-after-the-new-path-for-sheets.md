@@ -69,6 +69,9 @@ All were on one machine with 32 cores, beside builds and other tests, at a load 
 | `lane` at full size, `--workers 2`, `kill:1.0@-0.8+5 kill:4.0@-0.3+5` | A | **Slow**: 22,409 of 45,549 sheets were late. The clients were seconds behind, and none of those left earlier than 0.51 s before the close. The other 28 rules held |
 | `wiped-in-clearing` at full size | A | **Broke three rules.** See below |
 | `rush.py five-shards` | A | No figures. Its sampler got only one sample in a closing second, and it ended with an exception |
+| The same again | A | It got under three cores. 17,104 of 22,805 and 22,751 of 22,832 sheets were late |
+| The same, scheduled ahead of the other work | A | It got 13 and 17 cores in the last seconds. 7,831 and 3,985 sheets were late, none was repeated, and results came within 2.1 and 1.4 s |
+| `wiped-in-clearing`, scheduled likewise | A | 36% and 50% of a round's sheets were late, which broke `timely`. P22 held. `every_sheet_is_settled` broke 716 times, as below |
 
 **By hand.** A file of parties with one wrong row admitted nobody, and one with a BOM, semicolons and CRLF was admitted, twice over. One operator was away for nine rounds. Another lost its disks and its cold store together,
 fetched a snapshot, and filled the store again. Then two more were killed, so that both were needed. A carrier that had lost its journals read and proved all 18 awards, the live audit was sound, and no cold store had its price.
@@ -77,7 +80,7 @@ A byte was also flipped in a snapshot's file, but no node said `snapshot-damaged
 **`wiped-in-clearing`.** Of 234,793 sheets, 200,785 were late. The workers saved 2,000 to 3,900 a second in the first rush, and under 1,000 in the second. The clients were up to 14 s behind.
 
 - `timely` and `sent_in_time_counts` broke. 21,532 sheets were given to their clients at least 1 s before the close, some 8 s before it, and were not agreed. That breaks P22, whether or not the client held them.
-- `every_sheet_is_settled` broke 61,641 times, with sheets "given up as Late on the word of fewer than three". A's history shows a held sheet as sent, so the rule cannot tell R1's own verdict from a guess. The rules that no refused sheet counts, and that no saved one is lost, held.
+- `every_sheet_is_settled` broke 61,641 times, with sheets "given up as Late on the word of fewer than three". A's history shows a held sheet as sent, so the rule cannot tell R1's own verdict from a guess. No operator had answered any of them, and none was agreed. The history [has since been mended](850-an-independent-check-of-the-sheets-path.md).
 
 Earlier checks had 25% to 48% late in this schedule, and it kept every rule on a quieter machine ([88](88-the-independent-check.md), [96](96-the-last-check.md), [145](145-an-independent-check-of-the-new-promises.md)).
 The old code was not run under the same load, so this shows neither a loss of speed nor a gain.
