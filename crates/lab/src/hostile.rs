@@ -89,6 +89,7 @@ async fn dial(host: &Host, config: &Config, operator: &Contact) -> Result<(Link,
         .await?;
     link.sender.send(codec::encode(&Request::Hello {
         deployment: config.deployment.clone(),
+        wants_code: true,
     }));
     let frame = link.receiver.recv().await.context("the gateway hung up")?;
     match codec::decode(&frame)? {
@@ -105,6 +106,7 @@ async fn never_read(host: &Host, config: &Config, operator: usize) -> Result<()>
         .context("there is no such operator")?;
     let hello = codec::encode(&Request::Hello {
         deployment: config.deployment.clone(),
+        wants_code: true,
     });
     loop {
         let mut links = Vec::new();

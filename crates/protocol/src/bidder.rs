@@ -45,6 +45,9 @@ pub enum Request {
     /// The first message on a link: which deployment it is for. The link's key says which party.
     Hello {
         deployment: String,
+        /// Whether this link's welcomes are to have the compiled rule. It is long, so a client that has
+        /// it does without.
+        wants_code: bool,
     },
     /// Which windows are open, and when they close.
     Calendar,

@@ -214,6 +214,7 @@ fn floods_on_every_port_stop_no_bid_and_no_result() {
     let bidder = read_key(&home("carrier-1").join("identity.key"));
     let hello = codec::encode(&Request::Hello {
         deployment: "lane".into(),
+        wants_code: true,
     })
     .to_vec();
     let huge = vec![0; 5 << 20];

@@ -23,7 +23,13 @@ async fn ask(host: &Host, party: Party, gateway: &str) -> Link {
     let link = connecting.await.unwrap();
     let deployment = "lane".into();
     let question = Question::Lots { after: 0, nonce: 0 };
-    for request in [Request::Hello { deployment }, Request::Log(question)] {
+    for request in [
+        Request::Hello {
+            deployment,
+            wants_code: true,
+        },
+        Request::Log(question),
+    ] {
         link.sender.send(codec::encode(&request));
     }
     link

@@ -43,6 +43,7 @@ pub async fn records(
         limits: LIMITS,
         greeting: Some(codec::encode(&Request::Hello {
             deployment: exchange.program.name.clone(),
+            wants_code: true,
         })),
     });
     let mut records = BTreeMap::new();

@@ -51,6 +51,7 @@ impl Player {
                 limits: LIMITS,
                 greeting: Some(codec::encode(&Request::Hello {
                     deployment: exchange.program.name.clone(),
+                    wants_code: true,
                 })),
             })
         };

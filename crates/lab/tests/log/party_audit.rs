@@ -206,7 +206,10 @@ async fn pester(host: Host, key: SecretKey, contact: Contact, gateway: usize, na
         queue_bytes: 1 << 20,
     };
     let address = &contact.gateways[gateway % contact.gateways.len()];
-    let hello = codec::encode(&Request::Hello { deployment: name });
+    let hello = codec::encode(&Request::Hello {
+        deployment: name,
+        wants_code: true,
+    });
     loop {
         let link = host.connect(address, &key, &contact.key, LIMITS).await;
         let link = link.unwrap();

@@ -54,6 +54,7 @@ impl<'a> Caller<'a> {
         let reply = caller
             .ask(Request::Hello {
                 deployment: "rule".into(),
+                wants_code: true,
             })
             .await
             .unwrap();
