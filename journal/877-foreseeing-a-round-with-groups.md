@@ -21,7 +21,6 @@ Millions of products that would be lacking, template by template, after a look a
 
 Scaling fails since larger heats take other templates. Five is also the burst that later windows prepare for. It makes 705M and 455M as spare, and what is left
 goes to the next window. It costs a second dry run at each review of a first window, until the rush, and is left out if its footprint would not fit.
-**The pool does not call `Engine::usage_with_more_bids` yet.**
 
 ## The estimate
 

@@ -110,6 +110,9 @@ struct Forecast<'a> {
     /// The same of the last window that had bids.
     last_usage: Usage,
     last_bids: u64,
+    /// In a first window with groups, what a burst on top of the bids so far would take. Such a round
+    /// takes more products than the rush leaves time to make, and of other templates than its start.
+    first_burst: Usage,
 }
 
 /// Triples and the reserve take an eighth of `memory_bytes` at most.
@@ -137,6 +140,7 @@ pub async fn fill(
             samples_taken: 0,
             last_usage: Usage::default(),
             last_bids: 0,
+            first_burst: Usage::default(),
         },
     };
     loop {
@@ -209,7 +213,7 @@ impl Pool<'_> {
         let usual = demand.usage;
         self.forecast.last_bids = last_bids as u64;
         self.forecast.last_usage = usual.clone();
-        let burst = estimate_burst(live, engine, self.forecast.host).await;
+        let mut burst = estimate_burst(live, engine, self.forecast.host).await;
         let mut wanted = usual.scaled(11, 10);
         let mut reserve = Reserve::default();
         loop {
@@ -217,6 +221,7 @@ impl Pool<'_> {
                 self.forecast.renew(engine).await;
                 // Batches differ in which gates they take, so what any sample took stays wanted.
                 wanted.cover(&self.forecast.usage.scaled(MARGIN_PARTS + 1, MARGIN_PARTS));
+                burst.cover(&self.forecast.first_burst.scaled(9, 8));
             }
             let spare = if is_rush(live) {
                 &Usage::default()
@@ -402,11 +407,24 @@ impl Forecast<'_> {
             auctions: server.listing(&server.worker.view(), window.round).len(),
             bids: sample.all_bids as usize,
         };
+        let looks_ahead = engine.has_groups()
+            && self.has_wide_gates
+            && self.last_bids == 0
+            && !is_rush(self.live);
+        let room_bytes = server.share_of(server.worker.config.memory_bytes) / 4;
         let rehearse = move || {
-            let usage = engine.usage_of(sample.lot.into_batch(window).ok()?, size)?;
-            Some(usage.scaled(sample.all_bids, sample.bids))
+            let batch = sample.lot.into_batch(window).ok()?;
+            let burst = if looks_ahead {
+                engine.usage_with_more_bids(&batch, BURST_FACTOR, room_bytes)
+            } else {
+                None
+            };
+            let usage = engine.usage_of(batch, size)?;
+            Some((usage.scaled(sample.all_bids, sample.bids), burst))
         };
-        self.host.compute(rehearse).await
+        let (usage, burst) = self.host.compute(rehearse).await?;
+        self.first_burst = burst.unwrap_or_default();
+        Some(usage)
     }
 }
 
