@@ -193,11 +193,11 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
 
     // With so few open files, each slice needs other processes to play its parties.
     let crowded = dir.join("crowded");
-    let words = "generate {} --out {} --rounds 2 --auctions 40 --bids 5 --members 30";
+    let words = "generate {} --out {} --rounds 1 --auctions 80 --bids 5 --members 30";
     bulkhead(words, &[&lane, &crowded]).succeeds();
     together((0..2).map(|slice| {
         let words = format!(
-            "load {{}} --cluster {{}} --name crowded --slice {slice}/2 --out {{}} --workload {{}} --window 8 --posted"
+            "load {{}} --cluster {{}} --name crowded --slice {slice}/2 --out {{}} --workload {{}} --window 8 --posted --any-network"
         );
         let load = bulkhead(&words, &[&lane, &cluster, &reports[slice], &crowded]);
         let mut limited = Command::new("sh");
