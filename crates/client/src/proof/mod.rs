@@ -241,16 +241,20 @@ impl Proof {
         let window = first.header.shard.window;
         let is_of_round =
             |other: Window| other.deployment == window.deployment && other.round == window.round;
+        // The proof's maker chose its code, so that is not loaded until receipts vouch for its hash.
+        let mut signers_of_each = Vec::new();
+        for (sheet, receipts) in sheets {
+            signers_of_each.push(saved_by(roster, sheet, receipts).ok_or(Unproven::Receipts)?);
+            if sheet.header.program != self.subject.program.hash {
+                return Err(Unproven::Rule);
+            }
+        }
         let engine = self.engine()?;
         let mut proves = self.heading("saved bids", &engine, window, auction);
 
         let mut bids = Vec::new();
-        for (sheet, receipts) in sheets {
+        for ((sheet, _), signers) in sheets.iter().zip(signers_of_each) {
             let header = &sheet.header;
-            let signers = saved_by(roster, sheet, receipts).ok_or(Unproven::Receipts)?;
-            if header.program != self.subject.program.hash {
-                return Err(Unproven::Rule);
-            }
             let has_bid = header.bids.iter().any(|bid| bid.auction == auction);
             if !has_bid || header.party != self.subject.party || !is_of_round(header.shard.window) {
                 return Err(Unproven::Sheet);
