@@ -84,3 +84,8 @@ A byte was also flipped in a snapshot's file, but no node said `snapshot-damaged
 
 Earlier checks had 25% to 48% late in this schedule, and it kept every rule on a quieter machine ([88](88-the-independent-check.md), [96](96-the-last-check.md), [145](145-an-independent-check-of-the-new-promises.md)).
 The old code was not run under the same load, so this shows neither a loss of speed nor a gain.
+
+## Again on the last node code
+
+Thirteen runs were repeated on a release build of 714c9035, with nothing else on the machine: the posted acceptance round by the lab and by commands, agents beside a liar, standing bids, a wait for a person, six small schedules and two of
+full size. Twelve kept every rule. `five-shards-killed` broke only `timely`, with 4,031 of 45,064 sheets late.
