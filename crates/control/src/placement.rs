@@ -10,6 +10,7 @@
 //!   one up. Before such a move we give notice, and if the way is not clear we withdraw it for a
 //!   random time. A move that only evens out the load also waits until the shard is served where it
 //!   is: after two moves in a row, no disk has all of it.
+//! - A spare gets the shard of a lost or draining worker, and no other for which a sibling has room.
 //! - No shard moves to a worker that has not the memory and the disk for it beside its own.
 //!
 //! No one disk is believed about where a shard is, since any may be a backup. Every worker keeps a
@@ -60,6 +61,8 @@ pub(crate) struct Survey<'a> {
     pub demand: &'a dyn Fn(DeploymentId) -> Demand,
     /// What each worker has.
     pub room: Demand,
+    /// How many workers are to be kept without a shard.
+    pub spares: usize,
 }
 
 impl Layout {
@@ -97,8 +100,18 @@ impl Layout {
         self.homes.values().filter(|home| *home == worker).count()
     }
 
+    /// The last few that have no shard and could take one. So a worker whose shard has gone to a spare
+    /// comes back as the spare.
+    pub fn spares<'a>(&self, workers: &[(&'a str, Health)], count: usize) -> Vec<&'a str> {
+        let is_idle = |(worker, health): &&(&str, Health)| {
+            *health != Health::Lost && !self.draining.contains(*worker) && self.load(worker) == 0
+        };
+        let idle = workers.iter().rev().filter(is_idle);
+        idle.take(count).map(|(worker, _)| *worker).collect()
+    }
+
     /// A worker that has nothing else to do is as good a home as the shard can have.
-    fn has_room(&self, worker: &str, shard: ShardKey, survey: &Survey) -> bool {
+    pub fn has_room(&self, worker: &str, shard: ShardKey, survey: &Survey) -> bool {
         let mut taken = Demand::default();
         for ((deployment, _), home) in &self.homes {
             if home == worker {
@@ -140,8 +153,12 @@ impl Layout {
         let is_there = |_: &str, health| health != Health::Lost;
         let is_fit =
             |worker: &str, health| is_there(worker, health) && self.has_room(worker, shard, survey);
-        let fit = self.least_loaded(survey, is_fit);
-        let home = fit.or_else(|| self.least_loaded(survey, is_there));
+        let spares = self.spares(survey.workers, survey.spares);
+        let is_best = |worker: &str, health| is_fit(worker, health) && !spares.contains(&worker);
+        let home = self
+            .least_loaded(survey, is_best)
+            .or_else(|| self.least_loaded(survey, is_fit))
+            .or_else(|| self.least_loaded(survey, is_there));
         let Some(home) = home.or_else(|| self.last_resort(survey)) else {
             return false;
         };
@@ -196,6 +213,10 @@ impl Layout {
             Health::Alive if self.draining.contains(home) => Some((target, false)),
             Health::Alive if !(survey.is_at_home)(shard) => None,
             Health::Alive => {
+                let spares = self.spares(survey.workers, survey.spares);
+                let target = self.least_loaded(survey, |worker, health| {
+                    fit(worker, health) && !spares.contains(&worker)
+                })?;
                 let is_overloaded = self.load(home) > self.load(target) + 1;
                 is_overloaded.then_some((target, false))
             }
@@ -286,6 +307,7 @@ mod tests {
             workers: &[("a", Awaited), ("b", Alive)],
             may_move: &|_| true,
             is_at_home: &|_| true,
+            spares: 0,
             demand: &|_| Demand::default(),
             room: Demand::default(),
         };
@@ -301,6 +323,7 @@ mod tests {
                 workers,
                 may_move: &|_| may_move,
                 is_at_home: &|_| is_at_home,
+                spares: 0,
                 demand: &|_| Demand::default(),
                 room: Demand::default(),
             };
@@ -320,6 +343,7 @@ mod tests {
                 workers: &[("a", Alive), ("b", sibling)],
                 may_move: &|_| true,
                 is_at_home: &|_| true,
+                spares: 0,
                 demand: &|_| Demand::default(),
                 room: Demand::default(),
             };
@@ -341,6 +365,7 @@ mod tests {
             workers: &[("a", Alive), ("b", Lost)],
             may_move: &|_| true,
             is_at_home: &|_| true,
+            spares: 0,
             demand: &|_| whole,
             room: whole,
         };
@@ -357,6 +382,7 @@ mod tests {
             workers: &[("a", Alive), ("b", Alive)],
             may_move: &|_| true,
             is_at_home: &|_| true,
+            spares: 0,
             demand: &|deployment| Demand {
                 memory_bytes: [2, 2, 4, 1][deployment as usize],
                 disk_bytes: 0,
@@ -398,6 +424,7 @@ mod tests {
                 workers: &[("a", Alive), ("b", Alive), ("c", Alive), ("d", Alive)],
                 may_move: &|_| true,
                 is_at_home: &|_| true,
+                spares: 0,
                 demand: &|_| demand,
                 room: sized(8, 8),
             };

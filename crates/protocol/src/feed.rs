@@ -82,6 +82,8 @@ pub enum Feed {
     Vouched(Word),
     /// For the worker to keep, and to give back in its next [`Report::Hello`].
     Homes(Homes),
+    /// The addresses of the spares, with each tick, if the operator keeps any.
+    Spares(Vec<String>),
 }
 
 /// Which of an operator's workers has each shard of each deployment.
@@ -177,6 +179,9 @@ pub enum Report {
     Seals(Vec<CertifiedSeal>),
     /// The `memory_mib` and `disk_mib` with which this worker has started. Once a second.
     Room { memory_bytes: u64, disk_bytes: u64 },
+    /// The shards that this worker could go on with from their mirrors. Once a second, if the operator
+    /// keeps spares.
+    Mirrors(Vec<(DeploymentId, u16)>),
 }
 
 /// What a worker process has done since it started.

@@ -58,6 +58,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<Approval>();
     vectors.statement::<NewIncarnation>();
     vectors.statement::<NewGeneration>();
+    vectors.statement::<crate::ledger::MirrorDrop>();
     vectors.statement::<OutageReport>();
     vectors.statement::<Promise>();
     vectors.statement::<Sighting>();

@@ -91,6 +91,11 @@ pub struct Policy {
     pub pulse_ms: u64,
     /// How long a worker may be silent before its shards go to its siblings.
     pub worker_lost_ms: u64,
+    /// How many workers are given no shard, and stand by to take that of a sibling which is lost.
+    // With one, a worker's machine may be lost while two other operators are down, and a move slows no
+    // clearing. It is off because it takes a worker of its own, and each receipt then waits for a round
+    // trip to it. Turn it on where workers have machines of their own, on one network (journal 970).
+    pub spares: usize,
     /// How old seeds may get before this operator calls for new ones.
     pub epoch_s: u64,
     /// How long old seeds outlive their last use.
@@ -115,6 +120,7 @@ impl Default for Policy {
             leader_slack_ms: 12,
             pulse_ms: 200,
             worker_lost_ms: 10_000,
+            spares: 0,
             epoch_s: 24 * 60 * 60,
             old_seeds_s: 60 * 60,
             checkpoint_rounds: const { NonZeroU64::new(32).unwrap() },

@@ -6,6 +6,7 @@ use bulkhead_protocol::{
     bidder::{Interest, Part, REQUEST_BYTES_MAX},
     circuits::CircuitsSerial,
     incarnation::Incarnation,
+    ledger::MirrorName,
     record::Piece,
     results::{ShardResult, SignedHead},
     versions::GrantPage,
@@ -80,6 +81,8 @@ pub enum Greeting {
         clearing: u16,
         request: RescueRequest,
     },
+    /// From a sibling that serves a shard, and keeps its mirror here.
+    Mirror(MirrorName),
 }
 
 impl Greeting {
@@ -88,9 +91,11 @@ impl Greeting {
         match self {
             Self::Counterpart { .. } => matches!(kind, LinkKind::Counterpart | LinkKind::Archive),
             Self::Mpc { .. } => kind == LinkKind::Mpc,
-            Self::Sibling | Self::Bequest { .. } | Self::Records { .. } | Self::Stream { .. } => {
-                kind == LinkKind::Sibling
-            }
+            Self::Sibling
+            | Self::Bequest { .. }
+            | Self::Records { .. }
+            | Self::Stream { .. }
+            | Self::Mirror(_) => kind == LinkKind::Sibling,
             Self::Carry(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
         }
     }

@@ -1,4 +1,4 @@
-//! A shard's move to a spare that has its mirror: rules Y1 to Y4 of `docs/protocol.md`.
+//! A shard's move to a spare that has its mirror: rules Z1 to Z4 of `docs/protocol.md`.
 //!
 //! One operator has an owner and a spare. The owner promises things, such as receipts and grants, and
 //! answers questions about grants. The spare may take the shard at any moment, also while the owner
@@ -148,7 +148,9 @@ impl Model for Mirroring {
             Property::always(KEPT, |_, state: &State| {
                 state.inherited.is_none_or(|it| it >= state.promised)
             }),
-            Property::always(SILENT, |_, state: &State| !state.has_answered_beside_successor),
+            Property::always(SILENT, |_, state: &State| {
+                !state.has_answered_beside_successor
+            }),
             Property::sometimes("a later mirror serves", |_, state: &State| {
                 state.inherited == Some(PROMISES_MAX) && state.dropped > 0
             }),

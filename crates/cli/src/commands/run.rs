@@ -55,6 +55,15 @@ pub struct Options {
     #[arg(long, value_name = "N", conflicts_with = "cluster")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub workers: Option<u16>,
+    /// Further workers for each operator, which stand by to take the shard of one that is lost
+    #[arg(
+        long,
+        value_name = "N",
+        default_value_t = 0,
+        conflicts_with = "cluster"
+    )]
+    #[arg(value_parser = clap::value_parser!(u16).range(0..=1024))]
+    pub spares: u16,
     /// Whether the local cluster's links use QUIC. Only the lab asks for that.
     // It gains a local test of the transport that real clusters use, which with 1% lost took 2.0 s
     // for TCP's 12.0. It is off because loopback loses nothing, and a worker's round then takes 9
@@ -178,6 +187,7 @@ impl Options {
                 let policy = Policy {
                     cold: self.cold,
                     memory_mib: UNLIMITED_MIB,
+                    spares: self.spares.into(),
                     ..Policy::default()
                 };
                 let address = if self.quic {
@@ -187,7 +197,7 @@ impl Options {
                 };
                 let venue = Venue::Local {
                     address,
-                    workers: staff.workers,
+                    workers: staff.workers + self.spares,
                     policy,
                 };
                 (venue, staff.workers.into())

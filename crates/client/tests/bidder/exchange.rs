@@ -380,6 +380,7 @@ fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, settings:
         memory_bytes: policy.memory_bytes(),
         disk_bytes: policy.disk_bytes(),
         circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
+        has_spares: false,
         retention: settings.retention.clone(),
     };
     let worker = bulkhead_worker::run(host.clone(), config, operator_key(operator));

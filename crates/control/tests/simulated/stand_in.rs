@@ -95,9 +95,9 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
                     }
                     _ => {}
                 }
-                ticks += u64::from(matches!(feed, Feed::Tick));
+                ticks += u64::from(matches!(feed, Feed::Tick | Feed::Spares(_)));
                 let acts = matches!(feed, Feed::Close(_))
-                    || matches!(feed, Feed::Tick) && ticks.is_multiple_of(2);
+                    || matches!(feed, Feed::Tick | Feed::Spares(_)) && ticks.is_multiple_of(2);
                 told.lock().take(feed);
                 if acts {
                     told.lock().report(me, &link.sender);
@@ -149,6 +149,7 @@ impl Told {
             }
             Feed::Seat { .. }
             | Feed::Tick
+            | Feed::Spares(_)
             | Feed::Homes(_)
             | Feed::Unpublished(_)
             | Feed::WantResult(_)

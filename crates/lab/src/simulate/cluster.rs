@@ -282,6 +282,7 @@ impl Cluster {
                 disk_bytes: policy.disk_bytes(),
                 circuits_hash,
                 retention: self.retention(operator),
+                has_spares: policy.spares > 0,
             };
             return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });
         }

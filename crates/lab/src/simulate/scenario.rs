@@ -25,6 +25,8 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 /// From this seed on, the odd ones charge for work.
 const CHARGING_FIRST_SEED: u64 = 3_000_000;
+/// From this seed on, an operator with several workers keeps one as a spare.
+const SPARES_FIRST_SEED: u64 = 9_700_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Size {
@@ -99,6 +101,7 @@ impl Scenario {
                 epoch_s: pick(&[4, 10, 86_400], random),
                 // It follows from the seed without a draw, for the same reason.
                 checkpoint_rounds: [1, 1, 2, 32][(seed % 4) as usize].try_into()?,
+                spares: (seed >= SPARES_FIRST_SEED).into(),
                 ..Policy::default()
             },
             cheats: draw_cheats(committee, seed, random),

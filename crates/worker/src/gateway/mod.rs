@@ -168,6 +168,9 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
                 server.take_offer_of_records(link).await;
             }
         }
+        (Greeting::Mirror(name), true) => {
+            worker.keep_mirror(name, link).await;
+        }
         (Greeting::Carry(shard), _) => {
             if let Some(server) = worker.server(shard.window.deployment, shard.index) {
                 server.send_carry(operator, shard.window, link).await;

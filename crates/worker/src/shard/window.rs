@@ -169,6 +169,10 @@ impl WindowTask {
         let worker = &self.server.worker;
         let shard = self.server.shard(self.window);
         let journal = driver::open_journal(worker, shard).await?;
+        if worker.config.has_spares {
+            let (spool, records) = journal.1.parts();
+            server.mirroring.open(self.window, spool, records).await;
+        }
         // Only now has the witness compared this window's journal.
         let start = match start {
             Start::Restarted { .. } if server.evidence().is_complete() => Start::CURRENT,
@@ -195,6 +199,7 @@ impl WindowTask {
         attempts.destroy().await?;
         self.mailbox.intake_driver.send(IntakeEvent::Finish).ok();
         intake_driver.await;
+        server.mirroring.forget(self.window);
         stock::park_leftovers(&self);
         server.live.update(|live| live.remove(&self.window));
         Ok(())

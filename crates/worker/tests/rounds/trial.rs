@@ -257,6 +257,7 @@ impl Site {
             memory_bytes: self.trial.policy.memory_bytes(),
             disk_bytes: self.trial.policy.disk_bytes(),
             circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
+            has_spares: false,
             retention: None,
         }
     }

@@ -133,6 +133,7 @@ impl Node {
         worker.has_been_fed = true;
         worker.serving.clear();
         worker.holding.clear();
+        worker.mirrors.clear();
         worker.counters.awaits = None;
 
         let start = self.encoded_start();

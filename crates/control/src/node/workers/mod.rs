@@ -5,6 +5,7 @@
 mod feeding;
 mod placing;
 mod reports;
+mod spares;
 
 pub(super) use placing::Placing;
 
@@ -51,6 +52,8 @@ struct Worker {
     serving: BTreeSet<ShardKey>,
     /// Those, and the shards that it would serve if its counterparts answered.
     holding: BTreeSet<ShardKey>,
+    /// The shards of others that it could go on with from their mirrors.
+    mirrors: Vec<ShardKey>,
     /// Whether we have had its copy of the homes, since we started.
     has_been_fed: bool,
     counters: Counters,
@@ -109,6 +112,7 @@ impl Workers {
             heard: now,
             serving: BTreeSet::new(),
             holding: BTreeSet::new(),
+            mirrors: Vec::new(),
             has_been_fed: false,
             counters: Counters::default(),
             computing: Computing::default(),
@@ -236,6 +240,7 @@ impl Node {
         // find out.
         if !self.is_cut_off() {
             self.workers.feed(&Feed::Tick);
+            self.feed_spares();
             self.seat_workers();
         }
         let is_open = |window: &Window| {

@@ -236,6 +236,7 @@ impl Node {
             is_at_home: &|_| true,
             demand: &|deployment| demands.get(&deployment).copied().unwrap_or_default(),
             room: self.room_of_a_worker(),
+            spares: self.context.config.policy.spares,
         };
         let are_heard = self.are_workers_heard();
 
@@ -376,11 +377,22 @@ impl Node {
             is_at_home: &is_at_home,
             demand: &|deployment| demands.get(&deployment).copied().unwrap_or_default(),
             room: self.room_of_a_worker(),
+            spares: self.context.config.policy.spares,
         };
-        self.placing.mover.step(
+        let mut moved = Vec::new();
+        if survey.spares > 0 {
+            for shard in Vec::from_iter(homes.keys().copied()) {
+                if let Some(spare) = self.spare_for(shard, &survey) {
+                    self.vault.contents.layout.homes.insert(shard, spare);
+                    moved.push(shard);
+                }
+            }
+        }
+        moved.extend(self.placing.mover.step(
             &mut self.vault.contents.layout,
             &survey,
             &mut self.context.host.rng(),
-        )
+        ));
+        moved
     }
 }

@@ -44,6 +44,7 @@ impl Node {
                 }
             }
             Some(Report::Links(links)) => worker.links = links,
+            Some(Report::Mirrors(shards)) => worker.mirrors = shards,
             Some(Report::Serving { shards, unreached }) => {
                 self.take_serving(index, shards, unreached).await?;
             }

@@ -11,7 +11,7 @@ use bulkhead_protocol::{
     folder::Folder,
     genesis::{NewEpoch, SignedEpoch},
     incarnation::{NewIncarnation, Scope},
-    ledger::{Entry, Ledger},
+    ledger::{Entry, Ledger, MirrorDrop, MirrorName},
     motion::{ApprovedMotion, Change, Motion},
     posting::{PostingsPage, PostingsVote},
     record::RecordSize,
@@ -90,7 +90,11 @@ fn vary(entry: &mut Entry, serial: u64) {
             page.bytes = bytes.into();
             return;
         }
-        Entry::Evidence(_) | Entry::Seat(_) | Entry::Continuation(_) | Entry::PartySeal(_) => None,
+        Entry::Evidence(_)
+        | Entry::Seat(_)
+        | Entry::MirrorDrop(_)
+        | Entry::Continuation(_)
+        | Entry::PartySeal(_) => None,
     };
     if let Some(Signature(bytes)) = last_signature {
         bytes[32..40].copy_from_slice(&serial.to_le_bytes());
@@ -271,5 +275,12 @@ fn restarts(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Vec<By
         })?;
         entries.push(codec::encode(&Entry::Incarnation(announcement)));
     }
+    let drop = insider.sign(MirrorDrop(MirrorName {
+        deployment: window.deployment,
+        index: 0,
+        incarnation: next + ENTRIES_A_HEARTBEAT as u32 - 1,
+        serial: 0,
+    }))?;
+    entries.push(codec::encode(&Entry::MirrorDrop(drop)));
     Some(entries)
 }

@@ -125,10 +125,18 @@ impl IntakeEvent {
 /// What a window's journal held when it was opened.
 pub struct Records {
     records: Vec<Spooled>,
-    _spool: Spool,
+    spool: Spool,
 }
 
 impl Records {
+    pub fn new(spool: Spool, records: Vec<Spooled>) -> Self {
+        Self { records, spool }
+    }
+
+    pub fn parts(&self) -> (Spool, Vec<Spooled>) {
+        (self.spool.clone(), self.records.clone())
+    }
+
     /// The records from `start` on, up to the one that brings them to `bytes`.
     pub fn read_from(&self, start: usize, bytes: usize) -> Result<Vec<Bytes>, DiskError> {
         let mut records = Vec::new();
@@ -152,13 +160,7 @@ pub async fn open_journal(worker: &Worker, shard: Shard) -> Result<(Journal, Rec
         .host
         .replay_journal(&name, |record| records.push(spool.keep(record)))
         .await?;
-    Ok((
-        journal,
-        Records {
-            records,
-            _spool: spool,
-        },
-    ))
+    Ok((journal, Records { records, spool }))
 }
 
 enum JournalState {
@@ -295,7 +297,10 @@ impl IntakeDriver {
         let known = view.clone();
         let spool = live.server.worker.spool();
         let open = move || {
-            let Records { records, _spool } = records;
+            let Records {
+                records,
+                spool: _spool,
+            } = records;
             let records = records.into_iter().map(|record| record.read().ok());
             Intake::open_with(spool, context, start, records, &known.ledger)
         };
@@ -487,9 +492,17 @@ impl IntakeDriver {
                 for record in commit.records() {
                     journal.append(record.clone());
                 }
-                return JournalState::Syncing(
-                    async move { journal.sync().await.map(|()| (journal, commit)) }.boxed(),
-                );
+                let mirrored = self
+                    .live
+                    .server
+                    .mirroring
+                    .append(self.live.window, commit.records());
+                let syncing = async move {
+                    journal.sync().await?;
+                    mirrored.await;
+                    Ok((journal, commit))
+                };
+                return JournalState::Syncing(syncing.boxed());
             }
             self.intake.committed(commit, &self.view.ledger);
         }

@@ -3,7 +3,7 @@
 //! A grant may be all that shows a bidder's process that another has taken higher versions. So none is
 //! told of before it is synced. What an old or empty disk lacks comes back by `grant_recovery`.
 
-use crate::{Error, gateway::Account, latest::Latest};
+use crate::{Error, gateway::Account, latest::Latest, shard::seat::mirror::owner::Mirroring};
 use bulkhead_host::{Condition, DiskError, Host, Journal};
 use bulkhead_primitives::{DeploymentId, Instant, OperatorId, Party, Window, codec};
 use bulkhead_protocol::{
@@ -54,11 +54,12 @@ impl KnownGrants {
     pub fn keep_in(
         self: Arc<Self>,
         journal: GrantJournal,
+        mirroring: Mirroring,
     ) -> impl Future<Output = Result<(), Error>> {
         *self.all.lock() = journal.saved.clone();
         let (sender, waiters) = mpsc::unbounded_channel();
         self.waiters.set(sender).ok();
-        self.keep_syncing(journal, waiters)
+        self.keep_syncing(journal, mirroring, waiters)
     }
 
     pub fn read<R>(&self, read: impl FnOnce(&HighestGrants) -> R) -> R {
@@ -111,6 +112,7 @@ impl KnownGrants {
     async fn keep_syncing(
         self: Arc<Self>,
         mut journal: GrantJournal,
+        mirroring: Mirroring,
         mut waiters: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
     ) -> Result<(), Error> {
         loop {
@@ -119,7 +121,10 @@ impl KnownGrants {
             let waiting: Vec<_> = std::iter::from_fn(|| waiters.try_recv().ok()).collect();
             let batch = mem::take(&mut *self.next.lock());
             *self.sync_began.lock() = Some(journal.host.now());
+            mirroring.add_grants(&batch.grants);
+            let confirmed = mirroring.confirm();
             journal.save(&batch.grants).await?;
+            confirmed.await;
             *self.sync_began.lock() = None;
             if batch.closes_journal {
                 journal.journal = None;

@@ -30,6 +30,7 @@ use crate::{
         records::archive::{intake_journal, shard_named},
         seat::{
             incarnation::{DiskEvidence, DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
+            mirror::spare::Mirror,
             record_handover::{self, receive},
         },
         window::Mailbox,
@@ -41,6 +42,8 @@ use bulkhead_host::{DiskError, Host, Link};
 use bulkhead_intake::Estate;
 use bulkhead_primitives::{DeploymentId, Party, Window, codec};
 use bulkhead_protocol::{
+    incarnation::Incarnation,
+    ledger::MirrorName,
     record::PIECE_BYTES,
     timing,
     versions::{GrantPage, HighestGrants},
@@ -320,10 +323,10 @@ impl Heir<'_> {
                 return Some(());
             }
             start += records.len() as u64;
-            let (back, read) = oneshot::channel();
-            let event = IntakeEvent::ReadEstate(Box::new(estate), records, back);
-            mailbox.intake_driver.send(event).ok();
-            match self.keeping_alive(read).await {
+            match self
+                .keeping_alive(read_more(mailbox, estate, records))
+                .await
+            {
                 Ok(read) => estate = read,
                 // An intake that has stopped rebuilding never starts again.
                 Err(_) => return Some(()),
@@ -386,6 +389,30 @@ impl Heir<'_> {
     }
 }
 
+fn read_more(mailbox: &Mailbox, estate: Estate, records: Vec<Bytes>) -> oneshot::Receiver<Estate> {
+    let (back, read) = oneshot::channel();
+    let event = IntakeEvent::ReadEstate(Box::new(estate), records, back);
+    mailbox.intake_driver.send(event).ok();
+    read
+}
+
+/// `None` if the intake needs no more.
+async fn read_estate(mailbox: &Mailbox, journal: Records) -> Result<Option<Estate>, DiskError> {
+    let mut estate = Estate::default();
+    let mut start = 0;
+    loop {
+        let records = journal.read_from(start, PIECE_BYTES)?;
+        if records.is_empty() {
+            return Ok(Some(estate));
+        }
+        start += records.len();
+        let Ok(read) = read_more(mailbox, estate, records).await else {
+            return Ok(None);
+        };
+        estate = read;
+    }
+}
+
 impl ShardServer {
     /// An incarnation has begun on a disk with this history.
     pub(in crate::shard) fn await_disks(&self, own: &DiskHistory, incarnation: IncarnationId) {
@@ -436,6 +463,58 @@ impl ShardServer {
         let Content::Standing(standing) = heir.ask(Part::Standing).await? else {
             return None;
         };
+        self.take_estates(incarnation, estates, standing)
+    }
+
+    /// Goes on from the mirror that we kept as a spare, as from a whole disk that is current.
+    pub(in crate::shard) async fn inherit_mirror(
+        self: Arc<Self>,
+        name: MirrorName,
+        mirror: Mirror,
+        incarnation: Incarnation,
+    ) -> Result<(), Error> {
+        if !self
+            .worker
+            .view()
+            .ledger
+            .may_go_on_from(self.worker.me, name, incarnation)
+        {
+            return Ok(());
+        }
+        let wanted = match &*self.handover.lock() {
+            Handover::Gathering(chain) => chain.wanted,
+            Handover::Idle | Handover::Needless => return Ok(()),
+        };
+        let mut estates = Estates::new();
+        for (window, (spool, records)) in mirror.journals {
+            if let Some(mailbox) = self.mailbox(window)
+                && let Some(estate) = read_estate(&mailbox, Records::new(spool, records)).await?
+            {
+                estates.insert(window, estate);
+            }
+        }
+        let known_grants = &self.intake.known_grants;
+        for (party, grant) in mirror.grants.iter() {
+            known_grants.add(party, grant);
+        }
+        if known_grants.sync().await.is_some() {
+            tracing::info!(path = "mirror-inherited", ?name, "went on from a mirror");
+            let standing = Standing {
+                gap: Gap::Nothing,
+                is_current: true,
+            };
+            self.take_estates(wanted, estates, standing);
+        }
+        Ok(())
+    }
+
+    /// Adds one disk to the chain. If that ends it, the intakes inherit what all of them have promised.
+    fn take_estates(
+        &self,
+        incarnation: IncarnationId,
+        estates: Estates,
+        standing: Standing,
+    ) -> Option<()> {
         let mut chain = self.extend_chain(incarnation, estates, standing)?;
         let estates = &mut chain.estates;
         // Our own journals may not have been opened yet, so each window asks the witness itself.

@@ -1,0 +1,45 @@
+//! Spare workers, which have no shard until a sibling is lost.
+//!
+//! A spare has cores of its own, so a move to it slows no clearing and need not wait for one. If it has
+//! the shard's mirror it needs only four peers, so the move need not wait for five others either.
+
+use crate::{
+    node::Node,
+    placement::{Health, ShardKey, Survey},
+};
+use bulkhead_protocol::feed::Feed;
+use std::time::Duration;
+
+impl Node {
+    pub(super) fn feed_spares(&mut self) {
+        let count = self.context.config.policy.spares;
+        if count == 0 {
+            return;
+        }
+        let health = self.workers.health(self.context.host.now(), Duration::ZERO);
+        let spares = self.vault.contents.layout.spares(&health, count);
+        let spares = spares.into_iter().map(String::from).collect();
+        self.workers.feed(&Feed::Spares(spares));
+    }
+
+    /// Where the shard is to go at once, if its worker has been silent for the least time that counts.
+    pub(super) fn spare_for(&self, shard: ShardKey, survey: &Survey) -> Option<String> {
+        let layout = &self.vault.contents.layout;
+        let health = self.workers.health(survey.now, Duration::ZERO);
+        if !health.contains(&(layout.homes.get(&shard)?, Health::Lost)) {
+            return None;
+        }
+        let mut alive = self.workers.all.iter().filter(|it| it.is_alive(survey.now));
+        let chosen = if (survey.may_move)(shard) {
+            let spares = layout.spares(&health, survey.spares);
+            let idle = alive.filter(|it| spares.contains(&it.address.as_str()));
+            idle.max_by_key(|it| it.mirrors.contains(&shard))
+        } else {
+            // Nobody else can bring the shard back, so this one does even if it has taken another.
+            alive.find(|it| {
+                it.mirrors.contains(&shard) && layout.has_room(&it.address, shard, survey)
+            })
+        };
+        Some(chosen?.address.clone())
+    }
+}
