@@ -271,6 +271,7 @@ impl Founding<'_> {
         let genesis = Genesis {
             format: FORMAT,
             keys,
+            roots: self.context.config.cluster.roots(),
             nonces: outcome.nonces.clone(),
             seeds: outcome.commitments.clone(),
             predecessor: None,

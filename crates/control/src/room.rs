@@ -53,6 +53,7 @@ impl Room<'_> {
             Change::Revoke { .. }
             | Change::Reschedule { .. }
             | Change::Retire { .. }
+            | Change::Roster(_)
             | Change::MoveCircuits { .. } => return Ok(()),
         };
         if capacity == Capacity::UNLIMITED {
@@ -131,6 +132,7 @@ impl Room<'_> {
                 Change::Revoke { .. }
                 | Change::Reschedule { .. }
                 | Change::Retire { .. }
+                | Change::Roster(_)
                 | Change::MoveCircuits { .. } => {}
             }
         }

@@ -60,6 +60,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         .collect();
     let mut ledger = Ledger::new(Genesis {
         format: FORMAT,
+        roots: Vec::new(),
         predecessor: None,
         keys,
         nonces: Vec::new(),

@@ -22,6 +22,8 @@ pub struct Cluster {
 #[serde(deny_unknown_fields)]
 pub struct Contact {
     pub key: PublicKey,
+    /// The offline key with which it replaces `key`. Only a founding reads this: see [`Genesis::roots`].
+    pub root: Option<PublicKey>,
     /// Where its control node listens, as `host:port`.
     pub control: String,
     /// Some of its workers. A bidder needs only one of them.
@@ -29,6 +31,11 @@ pub struct Contact {
 }
 
 impl Cluster {
+    pub fn roots(&self) -> Vec<Option<PublicKey>> {
+        let roots = self.operators.iter().map(|contact| contact.root.clone());
+        roots.collect()
+    }
+
     pub fn keys(&self) -> Vec<PublicKey> {
         self.operators
             .iter()
@@ -44,6 +51,9 @@ pub struct Genesis {
     /// The founders' [`FORMAT`]. It comes first, so that every release can read it.
     pub format: u32,
     pub keys: Vec<PublicKey>,
+    /// The operators' first root keys, as far as they had any. [`Ledger::root`](crate::ledger::Ledger::root)
+    /// gives the present ones.
+    pub roots: Vec<Option<PublicKey>>,
     /// One from each operator. An operator that still remembers its own has never been restarted.
     pub nonces: Vec<Digest>,
     /// The commitments to the seeds of epoch 0.
@@ -173,6 +183,7 @@ mod tests {
             .collect();
         let ours = Genesis {
             format: FORMAT,
+            roots: Vec::new(),
             keys,
             nonces: Vec::new(),
             seeds: Vec::new(),

@@ -46,6 +46,7 @@ pub mod receipt;
 pub mod record;
 pub mod result_view;
 pub mod results;
+pub mod roster;
 pub mod seal;
 pub mod shards;
 pub mod sheet;

@@ -8,6 +8,7 @@ use crate::{
     incarnation::Incarnation,
     input_schema::InputSchema,
     limits::{Capacity, Quota},
+    roster::RosterChange,
 };
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{
@@ -133,7 +134,9 @@ pub enum Change {
         schedule: Schedule,
     },
     /// The rounds that are open are the last.
-    Retire { deployment: DeploymentId },
+    Retire {
+        deployment: DeploymentId,
+    },
     /// Every window that is not stored is computed under these circuits, which must have the next
     /// serial.
     MoveCircuits {
@@ -151,6 +154,7 @@ pub enum Change {
         successor: DeploymentId,
         bidders: Vec<Bidder>,
     },
+    Roster(Box<RosterChange>),
 }
 
 /// The deployment that has a rule's next version.
@@ -161,10 +165,10 @@ pub struct Successor {
 }
 
 impl Change {
-    /// The deployment that it changes. `None` if it makes one.
+    /// The deployment that it changes. `None` if it makes one, or is about the whole cluster.
     pub fn deployment(&self) -> Option<DeploymentId> {
         match self {
-            Self::Deploy { .. } => None,
+            Self::Deploy { .. } | Self::Roster(_) => None,
             Self::Admit { deployment, .. }
             | Self::Limit { deployment, .. }
             | Self::Revoke { deployment, .. }

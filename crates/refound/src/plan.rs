@@ -115,6 +115,7 @@ impl Plan {
             };
             let genesis = Genesis {
                 format: FORMAT,
+                roots: Vec::new(),
                 keys: site.genesis.keys.clone(),
                 nonces: site.genesis.nonces.clone(),
                 seeds: site.genesis.seeds.clone(),

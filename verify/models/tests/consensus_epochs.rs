@@ -116,6 +116,7 @@ fn genesis() -> Ledger {
         .collect();
     Ledger::new(Genesis {
         format: FORMAT,
+        roots: Vec::new(),
         predecessor: None,
         keys,
         nonces: Vec::new(),

@@ -1,5 +1,6 @@
 mod limits;
 mod listing;
+mod roster;
 mod successor;
 mod time;
 
@@ -165,6 +166,7 @@ enum Action {
         #[command(flatten)]
         quota: limits::QuotaOptions,
     },
+    Root(roster::Root),
     /// Make the rounds that are open the last
     Retire {
         /// The name under which the program is deployed
@@ -324,6 +326,7 @@ impl AdminSession {
                 self.warn_of_overrun(&successor).await?;
                 Ok(done)
             }
+            Action::Root(root) => self.give_root(root).await,
             Action::Retire { deployment: name } => {
                 let (deployment, _) = self.find(&name).await?;
                 let retirement = Change::Retire {

@@ -30,6 +30,10 @@ pub struct Arguments {
     /// Each operator's public key, in order
     #[arg(long = "key", value_name = "KEY")]
     keys: Vec<PublicKey>,
+    /// The public half of each operator's root key, in order. That key stays offline, and replaces a
+    /// stolen or lost identity key. `bulkhead admin root` adds one later
+    #[arg(long = "root", value_name = "KEY")]
+    roots: Vec<PublicKey>,
     /// Each operator's administrator's public key, in order
     #[arg(long = "admin", value_name = "KEY")]
     admins: Vec<PublicKey>,
@@ -87,6 +91,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         workers_per_host,
         port,
         keys,
+        roots,
         admins,
         cold,
         memory,
@@ -99,6 +104,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         fits(&keys) && fits(&admins),
         "give --key and --admin once for each operator, or not at all"
     );
+    ensure!(
+        fits(&roots),
+        "give --root once for each operator, or not at all"
+    );
+    for (index, root) in roots.iter().enumerate() {
+        let mut others = roots[..index].iter().chain(&keys).chain(&admins);
+        ensure!(
+            others.all(|other| other != root),
+            "the root key {root} is given twice; each must be a key of its own"
+        );
+    }
     let layout = Layout(dir);
     let launcher = local::launcher(&std::env::current_exe()?);
     ensure!(
@@ -144,6 +160,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         };
         sites.push(Site {
             key,
+            root: roots.get(operator.index()).cloned(),
             admin,
             control,
             workers,

@@ -175,6 +175,7 @@ impl Exchange {
     ) -> Self {
         let settings = Settings { policy, retention };
         let contact = |operator: OperatorId| Contact {
+            root: None,
             key: operator_key(operator).public().clone(),
             control: format!("{operator}:100"),
             gateways: (1..=WORKERS)

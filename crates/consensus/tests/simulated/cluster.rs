@@ -63,6 +63,7 @@ fn genesis() -> Genesis {
     let keys = (0..SIZE).map(|index| key(index).public().clone()).collect();
     Genesis {
         format: FORMAT,
+        roots: Vec::new(),
         predecessor: None,
         keys,
         nonces: Vec::new(),

@@ -27,6 +27,7 @@ pub struct Layout(pub PathBuf);
 /// One operator. Addresses are `host:port`.
 pub struct Site {
     pub key: PublicKey,
+    pub root: Option<PublicKey>,
     pub admin: PublicKey,
     pub control: String,
     pub workers: Vec<String>,
@@ -88,6 +89,7 @@ impl Layout {
         }
         let contact = |site: &Site| Contact {
             key: site.key.clone(),
+            root: site.root.clone(),
             control: site.control.clone(),
             gateways: site.workers.clone(),
         };

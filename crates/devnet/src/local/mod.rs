@@ -138,6 +138,7 @@ impl LocalCluster {
         for (operator, ports) in size.committee.operators().zip(ports.chunks(each)) {
             sites.push(Site {
                 key: make_key(&launcher, &layout.key_file(operator))?,
+                root: None,
                 admin: admin.clone(),
                 control: address_of(&ports[0]),
                 workers: ports[1..].iter().map(address_of).collect(),

@@ -97,6 +97,7 @@ impl Cluster {
             .map(|_| SecretKey::generate(random))
             .collect();
         let contact = |(operator, key): (OperatorId, &SecretKey)| Contact {
+            root: None,
             key: key.public().clone(),
             control: address(operator, None),
             gateways: (0..scenario.workers)

@@ -149,6 +149,7 @@ impl Trial {
 impl Site {
     async fn start(world: World, trial: Trial, engine: &Engine) -> Self {
         let contact = |operator| Contact {
+            root: None,
             key: operator_key(OperatorId(operator)).public().clone(),
             control: format!("control-{operator}:1"),
             gateways: (0..trial.workers)
