@@ -259,7 +259,7 @@ fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyH
                 round: shard.window.round,
                 stage: shard.window.stage,
                 shard: shard.index,
-                sheet: sheet.id(ledger.roster().genesis()),
+                sheet: sheet.id_in(ledger.roster()),
                 party: engine.interface().party_name(sheet.header.party),
                 books: holders.iter().map(OperatorId::to_string).collect(),
             });
@@ -278,7 +278,7 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
         "its seals are not the first in the log"
     );
     let is_struck = |sheet: &Sheet| {
-        let id = sheet.id(ledger.roster().genesis());
+        let id = sheet.id_in(ledger.roster());
         ledger.strikes(shard, sheet.header.party, &id)
     };
     ensure!(

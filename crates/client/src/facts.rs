@@ -137,7 +137,8 @@ impl Client {
     ) -> Arc<OwnOutputKeys> {
         // The operators did not know the party's identity key then, so they used the seeds alone.
         if self.0.welcome.since > window {
-            return self.early_output_keys().await;
+            let keys = Arc::unwrap_or_clone(self.early_output_keys().await);
+            return Arc::new(keys.in_window(window, self.roster()));
         }
         self.output_keys(epoch).await
     }

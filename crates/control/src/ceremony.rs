@@ -93,21 +93,11 @@ impl Ceremony {
         }
     }
 
-    /// For the epoch after that of these seeds.
-    pub fn following(previous: &Seeds, participants: Vec<OperatorId>, draw: Draw) -> Self {
-        let seeds = previous
-            .iter()
-            .map(|(holders, seed)| (holders, seed.clone()));
-        Self {
-            previous: seeds.collect(),
-            ..Self::new(
-                previous.committee(),
-                previous.operator(),
-                participants,
-                previous.epoch() + 1,
-                draw,
-            )
-        }
+    /// The new seeds take over the lasting parts of these, which are of an earlier epoch.
+    pub fn following(mut self, previous: Option<&Seeds>) -> Self {
+        let seeds = previous.into_iter().flat_map(Seeds::iter);
+        self.previous = seeds.map(|(holders, it)| (holders, it.clone())).collect();
+        self
     }
 
     /// The other participants.

@@ -17,6 +17,9 @@
 //! something there. Its journals would then only be longer than this witness knows them. So each
 //! start leaves a journal under a new name, which every other witness finds unknown.
 //!
+//! A refounding writes the journals anew while the node is stopped, and leaves a journal that says so.
+//! A witness that has never seen that one starts afresh, as after a reboot.
+//!
 //! No witness is no evidence: a node without one knows only what its own process has seen.
 
 use crate::{DiskError, Host, backend::WitnessFile};
@@ -32,6 +35,8 @@ const SLOT_BYTES: usize = 128;
 
 /// Of the journal that names the latest start. It is always watched.
 const START_PREFIX: &str = "start-";
+/// Of the journal that says that all others have been written anew.
+const REWRITTEN_PREFIX: &str = "rewritten-";
 
 /// The records of a journal so far, as the witness knows them.
 #[derive(Clone, Default)]
@@ -76,6 +81,7 @@ enum Kind {
     Journal = 1,
     Attestation = 2,
     Refutation = 3,
+    Rewriting = 4,
 }
 
 /// The kind of an entry, and the hash of its name.
@@ -135,9 +141,16 @@ impl Host {
         name.update(operator.expose_seed()).update(node.as_bytes());
         let disk = &self.backends().disk;
         let found = disk.witness_file(name.finalize().into()).await;
-        let mut journals = self.journals().await?;
-        journals.retain(|journal| is_watched(watches, journal));
-        self.shared.witness.take_up(found, watches, &journals)
+        let journals = self.journals().await?;
+        self.shared.witness.take_up(found, watches, journals)
+    }
+
+    /// Has the next process on this disk begin a new witness, and so know nothing of the disk.
+    pub async fn note_rewriting(&self) -> Result<(), DiskError> {
+        let name = format!("{REWRITTEN_PREFIX}{:032x}", self.rng().random::<u128>());
+        let (mut journal, _) = self.open_journal(&name).await?;
+        journal.append(Bytes::from_static(b"rewritten"));
+        journal.sync().await
     }
 
     /// Leaves the journal by which other witnesses know that they have missed this process. It must
@@ -203,7 +216,7 @@ impl Witness {
         &self,
         found: io::Result<(Box<dyn WitnessFile>, Vec<u8>)>,
         watches: fn(&str) -> bool,
-        journals: &[String],
+        mut journals: Vec<String>,
     ) -> Result<(), DiskError> {
         let mut state = self.0.lock();
         state.watches = Some(watches);
@@ -215,7 +228,14 @@ impl Witness {
                 "this node has no witness for its disk, so its next start will count as a reboot"
             ),
         }
-        state.compare_list(journals).map_err(failure)
+        for journal in journals
+            .iter()
+            .filter(|it| it.starts_with(REWRITTEN_PREFIX))
+        {
+            state.see_rewriting(journal).map_err(failure)?;
+        }
+        journals.retain(|journal| is_watched(watches, journal));
+        state.compare_list(&journals).map_err(failure)
     }
 
     /// `None` if the journal is not watched.
@@ -306,6 +326,20 @@ impl State {
     fn keys(&self, kind: Kind) -> Vec<Key> {
         let keys = self.entries.keys().copied();
         keys.filter(|key| key.0 == kind).collect()
+    }
+
+    /// Only once, or a backup from just after the rewriting would never be refuted.
+    fn see_rewriting(&mut self, journal: &str) -> io::Result<()> {
+        let rewriting = key(Kind::Rewriting, journal);
+        if self.entries.contains_key(&rewriting) {
+            return Ok(());
+        }
+        for kind in [Kind::Attestation, Kind::Refutation, Kind::Journal] {
+            for key in self.keys(kind) {
+                self.remove(key)?;
+            }
+        }
+        self.set(rewriting, Value::default())
     }
 
     fn compare_list(&mut self, journals: &[String]) -> io::Result<()> {
@@ -416,7 +450,12 @@ fn encode((kind, name): Key, value: Value) -> Vec<u8> {
 /// `None` for a free slot.
 fn decode(bytes: &[u8]) -> Option<(Key, Value)> {
     let (&tag, rest) = bytes.split_first()?;
-    let kinds = [Kind::Journal, Kind::Attestation, Kind::Refutation];
+    let kinds = [
+        Kind::Journal,
+        Kind::Attestation,
+        Kind::Refutation,
+        Kind::Rewriting,
+    ];
     let kind = kinds.into_iter().find(|kind| *kind as u8 == tag)?;
     let (name, rest) = rest.split_first_chunk()?;
     let (number, rest) = rest.split_first_chunk()?;

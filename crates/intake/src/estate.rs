@@ -45,8 +45,8 @@ impl Intake {
     fn read_record(&mut self, estate: &mut Estate, record: Record, ledger: &Ledger) -> Option<()> {
         match record {
             Record::Sheet(sheet) => {
-                let sheet =
-                    CheckedSheet::from_own_disk(sheet.into_owned(), ledger.roster().genesis());
+                let genesis = ledger.roster().genesis_of(self.seat.shard.window);
+                let sheet = CheckedSheet::from_own_disk(sheet.into_owned(), genesis);
                 estate.sheets.push(self.keep(sheet));
             }
             Record::Sightings { index, sightings } => {

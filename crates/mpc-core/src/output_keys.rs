@@ -34,7 +34,35 @@ pub struct HeldOutputKeys(pub(crate) HeldPadKeys);
 #[derive(Clone, PartialEq, Eq)]
 pub struct OwnOutputKeys(pub(crate) PadKeys);
 
+/// Early keys are the same in every epoch. So in a window that an earlier cluster may have run, each
+/// gives way to a key that is derived from it and from the genesis that opened the window again.
+fn reopen(keys: &mut [Key], genesis: Option<&Digest>) {
+    let Some(genesis) = genesis else {
+        return;
+    };
+    for key in keys {
+        let derived = Digest::of("reopened output key", &(genesis, key.0));
+        key.0 = std::array::from_fn(|index| derived.0[index]);
+    }
+}
+
+impl HeldOutputKeys {
+    /// What these early keys are in one window.
+    #[must_use]
+    pub fn in_window(mut self, window: Window, roster: &Roster) -> Self {
+        reopen(&mut self.0.0, roster.reopened_under(window));
+        self
+    }
+}
+
 impl OwnOutputKeys {
+    /// What these early keys are in one window.
+    #[must_use]
+    pub fn in_window(mut self, window: Window, roster: &Roster) -> Self {
+        reopen(&mut self.0.0, roster.reopened_under(window));
+        self
+    }
+
     /// As [`PadKeys::agreed`], for the early keys, which come from the operators.
     pub fn agreed<'a>(
         committee: Committee,

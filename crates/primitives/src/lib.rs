@@ -9,6 +9,7 @@ mod digest;
 pub mod golden;
 pub mod key_agreement;
 mod keys;
+mod lineage;
 pub mod link;
 pub mod merkle;
 mod names;
@@ -19,6 +20,7 @@ pub mod work;
 
 pub use digest::Digest;
 pub use keys::{BadKey, PublicKey, SecretKey, Signature, verify_together};
+pub use lineage::{Ancestor, Lineage};
 pub use names::{AuctionId, Committee, DeploymentId, OperatorId, Party, SeedEpoch, Shard, Window};
 pub use outcome::Outcome;
 pub use signed::{Certificate, Roster, Signed, Statement};

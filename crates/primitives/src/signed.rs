@@ -1,6 +1,6 @@
 //! Statements that operators sign, alone and as a quorum.
 
-use crate::{Committee, Digest, OperatorId, PublicKey, SecretKey, Signature};
+use crate::{Committee, Digest, Lineage, OperatorId, PublicKey, SecretKey, Signature, Window};
 use serde::{Deserialize, Serialize};
 
 /// Something that can be signed. Its domain keeps it from being taken for any other kind of
@@ -12,6 +12,19 @@ pub trait Statement: Serialize {
     fn digest(&self, genesis: &Digest) -> Digest {
         Digest::of(Self::DOMAIN, &(genesis, self))
     }
+
+    /// The window that it is about, if it must hold for as long as that window is kept.
+    fn window(&self) -> Option<Window> {
+        None
+    }
+
+    /// Its [digest](Self::digest), under the genesis that it belongs to in this cluster.
+    fn digest_in(&self, roster: &Roster) -> Digest {
+        match self.window() {
+            Some(window) => self.digest(roster.genesis_of(window)),
+            None => self.digest(roster.genesis()),
+        }
+    }
 }
 
 /// One cluster's operators: all that it takes to check what they sign.
@@ -19,6 +32,7 @@ pub trait Statement: Serialize {
 pub struct Roster {
     genesis: Digest,
     origin: Digest,
+    lineage: Lineage,
     committee: Committee,
     keys: Vec<PublicKey>,
 }
@@ -38,6 +52,7 @@ impl Roster {
         Some(Self {
             genesis,
             origin: genesis,
+            lineage: Lineage::default(),
             committee,
             keys,
         })
@@ -49,12 +64,31 @@ impl Roster {
 
     /// The roster of a cluster that has been refounded.
     #[must_use]
-    pub fn with_origin(self, origin: Digest) -> Self {
-        Self { origin, ..self }
+    pub fn descended_from(self, origin: Digest, lineage: Lineage) -> Self {
+        Self {
+            origin,
+            lineage,
+            ..self
+        }
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    /// The genesis under which a window's sheets, receipts, head and vouchers are signed.
+    pub fn genesis_of(&self, window: Window) -> &Digest {
+        self.lineage.genesis_of(window).unwrap_or(&self.genesis)
+    }
+
+    /// That genesis, if an earlier cluster may have run a window of the same name.
+    pub fn reopened_under(&self, window: Window) -> Option<&Digest> {
+        let first = &self.lineage.0.first()?.genesis;
+        Some(self.genesis_of(window)).filter(|genesis| *genesis != first)
     }
 
     /// The id of the cluster's first genesis. It names the cluster in whatever outlasts a refounding:
-    /// masks, pads and a party's files. Signatures never do, so they name the present genesis.
+    /// masks, pads and a party's files. Signatures name a genesis.
     pub fn origin(&self) -> &Digest {
         &self.origin
     }
@@ -94,7 +128,7 @@ pub struct Signed<T> {
 
 impl<T: Statement> Signed<T> {
     pub fn new(statement: T, roster: &Roster, signer: OperatorId, key: &SecretKey) -> Self {
-        let signature = key.sign(&statement.digest(roster.genesis()));
+        let signature = key.sign(&statement.digest_in(roster));
         Self {
             statement,
             signer,
@@ -106,7 +140,7 @@ impl<T: Statement> Signed<T> {
     pub fn verify(&self, roster: &Roster) -> bool {
         roster.verify(
             self.signer,
-            &self.statement.digest(roster.genesis()),
+            &self.statement.digest_in(roster),
             &self.signature,
         )
     }
@@ -150,7 +184,7 @@ impl<T: Statement> Certificate<T> {
 
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
-        let digest = self.statement.digest(roster.genesis());
+        let digest = self.statement.digest_in(roster);
         // The order is strict, so that no operator can be counted twice.
         let are_distinct = self
             .signatures

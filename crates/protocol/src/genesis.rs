@@ -1,7 +1,9 @@
 //! How a cluster is founded, and how its seeds are renewed.
 
 use crate::{incarnation::Incarnation, snapshot::SnapshotId};
-use bulkhead_primitives::{Digest, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement};
+use bulkhead_primitives::{
+    Digest, Lineage, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement,
+};
 use serde::{Deserialize, Serialize};
 
 /// Names the encodings of all that is stored, signed or sent. It is raised by any release that
@@ -56,7 +58,7 @@ pub struct Genesis {
     pub roots: Vec<Option<PublicKey>>,
     /// One from each operator. An operator that still remembers its own has never been restarted.
     pub nonces: Vec<Digest>,
-    /// The commitments to the seeds of epoch 0.
+    /// The commitments to the seeds of epoch 0. It has none if those are left to the log.
     pub seeds: Vec<Digest>,
     /// `None` unless the cluster was refounded.
     pub predecessor: Option<Box<Predecessor>>,
@@ -72,8 +74,10 @@ pub struct Predecessor {
     pub origin: Digest,
     /// The ledger from which the new log starts.
     pub start: SnapshotId,
-    /// Of all else that is carried over: the published windows, and the open ones' sheets.
+    /// Of the rest of the plan: what it carries over from format 11, or what it declares lost.
     pub carried: Digest,
+    /// The clusters that were given up after a disaster. One of format 11 is not among them.
+    pub ancestors: Lineage,
 }
 
 impl Genesis {
@@ -86,15 +90,25 @@ impl Genesis {
         Some(self.predecessor.as_ref()?.start)
     }
 
+    /// Whether its founders have agreed on their nonces alone.
+    pub fn leaves_seeds_to_the_log(&self) -> bool {
+        self.seeds.is_empty() && !self.nonces.is_empty()
+    }
+
     /// `None` if the keys are no committee's, or if the cluster was founded in another format than
     /// this release's.
     pub fn roster(&self) -> Option<Roster> {
         if self.format != FORMAT {
             return None;
         }
+        self.roster_in_any_format()
+    }
+
+    /// The same for whoever only checks signatures.
+    pub fn roster_in_any_format(&self) -> Option<Roster> {
         let roster = Roster::new(self.id(), self.keys.clone())?;
         Some(match &self.predecessor {
-            Some(predecessor) => roster.with_origin(predecessor.origin),
+            Some(it) => roster.descended_from(it.origin, it.ancestors.clone()),
             None => roster,
         })
     }
@@ -151,12 +165,13 @@ pub struct SignedGenesis {
 }
 
 impl SignedGenesis {
-    /// A first genesis takes every operator's signature, and a refounding a quorum's.
+    /// The outcome of the first ceremony takes every operator's signature. A genesis that
+    /// administrators have agreed on takes a quorum's.
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
         let signers = match self.statement.predecessor {
-            Some(_) => roster.committee().quorum(),
-            None => roster.committee().size(),
+            None if !self.statement.leaves_seeds_to_the_log() => roster.committee().size(),
+            _ => roster.committee().quorum(),
         };
         // The order is strict, so that no operator can be counted twice.
         let are_distinct = self

@@ -13,7 +13,7 @@ use crate::{
     sheet::SheetId,
 };
 use bulkhead_primitives::{
-    Digest, OperatorId, Roster, SecretKey, Shard, Signed, Statement, merkle,
+    Digest, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Window, merkle,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -28,6 +28,10 @@ pub struct Promise {
 
 impl Statement for Promise {
     const DOMAIN: &'static str = "promise";
+
+    fn window(&self) -> Option<Window> {
+        Some(self.shard.window)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -241,7 +241,7 @@ impl Record {
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) -> Result<Vec<SheetId>, Flaw> {
-        let genesis = ledger.roster().genesis();
+        let genesis = ledger.roster().genesis_of(self.shard().window);
         // Otherwise a copy could move a sheet from the one list to the other.
         if self.struck_sheets.len() != self.struck.sheets as usize {
             return Err(Flaw::Sheets);

@@ -11,7 +11,8 @@ use crate::{
     terms::Terms,
 };
 use bulkhead_primitives::{
-    AuctionId, Digest, Party, PublicKey, SecretKey, SeedEpoch, Shard, Signature, verify_together,
+    AuctionId, Digest, Party, PublicKey, Roster, SecretKey, SeedEpoch, Shard, Signature,
+    verify_together,
 };
 use bytes::Bytes;
 use rand_core::CryptoRng;
@@ -258,6 +259,11 @@ impl Sheet {
         identify(&self.header.digest(genesis), &self.sealed)
     }
 
+    /// Its id in this cluster.
+    pub fn id_in(&self, roster: &Roster) -> SheetId {
+        self.id(roster.genesis_of(self.header.shard.window))
+    }
+
     /// About the size of the sheet itself, which is what counts in a frame or a queue.
     pub fn weight_bytes(&self) -> u64 {
         let bids_bytes = size_of::<Bid>() * self.header.bids.len();
@@ -273,12 +279,13 @@ impl Sheet {
     /// forgotten.
     pub fn inspect(self, ledger: &Ledger) -> Result<InspectedSheet, Refusal> {
         let key = self.admission(ledger)?.key.clone();
-        Ok(self.with_key(key, ledger.roster().genesis()))
+        let genesis = ledger.roster().genesis_of(self.header.shard.window);
+        Ok(self.with_key(key, genesis))
     }
 
     /// The same for a caller that must tell the party which sheet it refuses.
     pub fn inspect_or_name(self, ledger: &Ledger) -> Result<InspectedSheet, (SheetId, Refusal)> {
-        let genesis = ledger.roster().genesis();
+        let genesis = ledger.roster().genesis_of(self.header.shard.window);
         match self.admission(ledger) {
             Ok(admission) => Ok(self.with_key(admission.key.clone(), genesis)),
             Err(refusal) => Err((self.id(genesis), refusal)),

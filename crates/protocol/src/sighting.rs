@@ -9,7 +9,7 @@
 
 use crate::sheet::{Sheet, SheetId};
 use bulkhead_primitives::{
-    Digest, OperatorId, Roster, SecretKey, Shard, Signature, Signed, Statement, merkle,
+    Digest, OperatorId, Roster, SecretKey, Shard, Signature, Signed, Statement, Window, merkle,
     verify_together,
 };
 use rand_core::CryptoRng;
@@ -32,6 +32,10 @@ pub struct Sighting {
 
 impl Statement for Sighting {
     const DOMAIN: &'static str = "sighting";
+
+    fn window(&self) -> Option<Window> {
+        Some(self.shard.window)
+    }
 }
 
 /// A sighting as its signer sends it to a counterpart, who knows the signer and the shard.
@@ -79,7 +83,7 @@ impl GroupSighting {
         }
         let tree = merkle::Tree::new(self.ids.clone());
         let sheets = tree.root();
-        let digest = Sighting { shard, sheets }.digest(roster.genesis());
+        let digest = Sighting { shard, sheets }.digest_in(roster);
         if !roster.verify(signer, &digest, &self.signature) {
             return None;
         }
@@ -174,7 +178,7 @@ pub fn are_all_sighted<'a>(
             // our peers would take us for the forger.
             claims
                 .entry((sighting.signer, root, sighting.signature))
-                .or_insert_with(|| (key, statement.digest(roster.genesis()), sighting.signature));
+                .or_insert_with(|| (key, statement.digest_in(roster), sighting.signature));
         }
     }
     let claims: Vec<_> = claims.into_values().collect();

@@ -40,6 +40,10 @@ pub struct Voucher {
 
 impl Statement for Voucher {
     const DOMAIN: &'static str = "voucher";
+
+    fn window(&self) -> Option<Window> {
+        Some(self.cleared.shard.window)
+    }
 }
 
 /// Unlike [`Program::hash`], it covers the name and the text of the source.

@@ -112,6 +112,7 @@ impl Plan {
                 origin,
                 start: image.id(),
                 carried,
+                ancestors: Default::default(),
             };
             let genesis = Genesis {
                 format: FORMAT,

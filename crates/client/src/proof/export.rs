@@ -111,7 +111,7 @@ impl Client {
 
     /// The receipts that came until the sheet was saved. `None` if it never was.
     fn receipts_for(&self, sheet: &Sheet, records: &[JournalRecord]) -> Option<Vec<Receipt>> {
-        let id = sheet.id(self.roster().genesis());
+        let id = sheet.id_in(self.roster());
         let mut receipts = Vec::new();
         for record in records {
             if let JournalRecord::Receipt(receipt) = record

@@ -179,7 +179,7 @@ impl Proof {
         if genesis.keys != operators {
             return Err(Unproven::OtherCluster);
         }
-        let roster = Roster::new(genesis.id(), genesis.keys.clone());
+        let roster = genesis.roster_in_any_format();
         let roster = roster.ok_or(Unproven::OtherCluster)?;
         match &self.claim {
             Claim::Award { result, disclosure } => {
@@ -267,7 +267,7 @@ impl Proof {
                     // A version may have more digits than a number in JavaScript.
                     "version": bid.version.to_string(),
                     "withdrawn": bid.withdrawn,
-                    "sheet": sheet.id(roster.genesis()),
+                    "sheet": sheet.id_in(roster),
                     "receipts_of": signers,
                 }));
             }
@@ -355,7 +355,7 @@ impl VouchedResult {
 
 /// The operators whose receipts for the sheet stand together, if they are a quorum: rule R5.
 fn saved_by(roster: &Roster, sheet: &Sheet, receipts: &[Receipt]) -> Option<Vec<String>> {
-    let id = sheet.id(roster.genesis());
+    let id = sheet.id_in(roster);
     let mut tally = ReceiptTally::default();
     for receipt in receipts {
         let is_for_sheet = receipt.promise.statement.shard == sheet.header.shard

@@ -296,7 +296,7 @@ impl Node {
                 self.incarnated(&latest).await?;
             }
         }
-        if self.ledger.epoch() > before.epoch() {
+        if self.ledger.next_epoch() > before.next_epoch() {
             self.epoch_began(self.ledger.epoch());
         }
         self.open_series();

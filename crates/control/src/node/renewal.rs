@@ -27,6 +27,8 @@ use std::{collections::BTreeMap, time::Duration};
 /// How long all operators are waited for, which is enough for one to reboot. That is worth it, since
 /// a seed that a quorum has made is on fewer disks at first.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(600);
+/// The same while nobody can bid for want of seeds.
+const WAIT_WITHOUT_SEEDS: Duration = Duration::from_secs(10);
 
 pub(super) struct Renewal {
     /// When this process first saw the log's epoch.
@@ -51,7 +53,7 @@ struct Attempt {
 /// Of the attempt that these operators would make now.
 fn name_of_attempt(ledger: &Ledger, operators: &[OperatorId]) -> Digest {
     let participants = ledger.participants(operators.iter().copied());
-    Digest::of("ceremony attempt", &(ledger.epoch() + 1, participants))
+    Digest::of("ceremony attempt", &(ledger.next_epoch(), participants))
 }
 
 impl Renewal {
@@ -144,14 +146,17 @@ impl Node {
     fn renewal_due_since(&mut self) -> Option<Instant> {
         let committee = self.context.committee;
         let now = self.context.host.now();
-        let next = self.ledger.epoch() + 1;
+        let next = self.ledger.next_epoch();
         let age = self.age_of_seeds();
         let renewal = &mut self.renewal;
         let lifetime = Duration::from_secs(self.context.config.policy.epoch_s);
         let among_all = name_of_attempt(&self.ledger, &Vec::from_iter(committee.operators()));
         let callers = renewal.callers.values().filter(|it| **it == among_all);
         // One of t + 1 callers is honest, so cheaters alone cannot start a ceremony.
-        if age >= lifetime || callers.count() >= committee.one_honest() {
+        if self.ledger.awaits_seeds()
+            || age >= lifetime
+            || callers.count() >= committee.one_honest()
+        {
             renewal.called = Some(next);
         }
         if renewal.called != Some(next) {
@@ -169,13 +174,21 @@ impl Node {
             return;
         }
         // The new seeds take over a part of the present ones, so a node that lacks those waits.
-        let Some(present) = self.epochs.held.get(&self.ledger.epoch()) else {
+        // That part is the same in every epoch.
+        let epoch = self.ledger.next_epoch();
+        let present = self.epochs.held.values().next_back();
+        if present.is_none() && epoch > 0 {
             return;
-        };
+        }
         let committee = self.context.committee;
         let me = self.context.me;
         let mut groups = vec![Vec::from_iter(committee.operators())];
-        if self.context.host.now().since(due_since) >= WAIT_FOR_ALL {
+        let wait = if self.ledger.awaits_seeds() {
+            WAIT_WITHOUT_SEEDS
+        } else {
+            WAIT_FOR_ALL
+        };
+        if self.context.host.now().since(due_since) >= wait {
             // The holders of a seed are a quorum, and each quorum holds one.
             let quorums = Holders::including(committee, me);
             groups.extend(quorums.map(|quorum| quorum.members().collect()));
@@ -187,7 +200,8 @@ impl Node {
             }
             let draw = Draw::new(committee, me, &mut self.context.host.rng());
             let attempt = Attempt {
-                ceremony: Ceremony::following(present, participants.clone(), draw),
+                ceremony: Ceremony::new(committee, me, participants.clone(), epoch, draw)
+                    .following(present),
                 participants,
                 has_shown_commitments: false,
                 signed: None,
@@ -218,7 +232,7 @@ impl Node {
         let mut has_news = attempt.ceremony.hear(from, part) && !attempt.has_shown_commitments;
         attempt.has_shown_commitments |= has_news;
         if let Some(outcome) = attempt.ceremony.outcome() {
-            let epoch = self.ledger.epoch() + 1;
+            let epoch = self.ledger.next_epoch();
             let roster = self.ledger.roster().clone();
             // Our signature says that we hold the new seeds, so they are synced before we sign.
             let signed_seeds = &mut self.vault.contents.signed_seeds;

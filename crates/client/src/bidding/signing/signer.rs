@@ -111,8 +111,9 @@ impl Signer<'_> {
             json.push(value.map(|value| value.json.clone()));
         }
         header.clear = plaintext.into();
+        let genesis = self.me.roster.genesis_of(header.shard.window);
         // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
-        pad_keys.encrypt(&header.digest(self.me.roster.genesis()), &mut secret);
+        pad_keys.encrypt(&header.digest(genesis), &mut secret);
         self.sign(header, secret.into(), json, origin)
     }
 
@@ -123,7 +124,7 @@ impl Signer<'_> {
         values: Vec<Option<String>>,
         origin: Origin,
     ) -> SheetId {
-        let genesis = self.me.roster.genesis();
+        let genesis = self.me.roster.genesis_of(header.shard.window);
         let sheet = Sheet::sign(header, sealed, genesis, &self.me.key);
         let id = sheet.id(genesis);
         let sheet = SheetWithValues {

@@ -1,19 +1,107 @@
 //! The ledger from which a refounded cluster starts.
+//!
+//! After a disaster that is the old ledger, whole, but for what is named here. That of format 11 has
+//! another form, and so is put together from its parts.
 
-use super::Deployment;
+use super::{Deployment, OPEN_ROUNDS};
 use crate::{
-    circuits::Circuits,
-    close::Cause,
-    ledger::{Admission, State},
+    circuits::{Circuits, CircuitsSerial},
+    close::{Cause, Moves},
+    incarnation::Scope,
+    ledger::{Admission, Ledger, State},
     limits::{Capacity, Quota},
     motion::{Program, Schedule, Serials},
     snapshot::Image,
 };
-use bulkhead_primitives::{Digest, OperatorId, Party, PublicKey, SeedEpoch, Time, Window, codec};
+use bulkhead_primitives::{
+    Ancestor, Digest, OperatorId, Party, PublicKey, SeedEpoch, Time, Window, codec,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What a refounding keeps of a ledger. Incarnations and seats begin anew, as the log does.
+/// More motions than the old cluster can have enacted beyond the log that we were shown.
+const SERIALS_SKIPPED: u32 = 1 << 16;
+
+impl Ledger {
+    /// The image from which the successor starts, once this cluster has become that ancestor: rule G7.
+    /// `None` if it voids a round that an image does not remember, or keeps one that is not agreed.
+    pub fn image_after_disaster(&self, ancestor: &Ancestor) -> Option<Image> {
+        let mut next = self.clone();
+        next.forget_old_windows();
+        // The old cluster may have cleared a void round, and so have spent its pads.
+        next.state.awaits_seeds = true;
+        let epoch = next.epoch();
+        let state = &mut next.state;
+        for deployment in &mut state.deployments {
+            let round = ancestor.first_void_round(deployment.id);
+            if !(deployment.first_remembered.round..=deployment.first_open.round).contains(&round) {
+                return None;
+            }
+            deployment.void_from(round, epoch);
+        }
+        // The log and the folders begin anew. A shard's incarnations count on, since they name the
+        // books of the windows that are yet to be computed.
+        state.checkpoints = 0;
+        state.worker_seats.clear();
+        state
+            .incarnations
+            .retain(|(scope, _), _| *scope != Scope::Control);
+        Some(Image::new(codec::encode(state)))
+    }
+}
+
+impl Deployment {
+    /// Opens this round again, under another epoch and with no bids.
+    fn void_from(&mut self, round: u64, epoch: SeedEpoch) {
+        // The windows that are kept have their old seeds, and may have been computed under circuits
+        // that we were not shown.
+        let serial = self.circuits.serial.0.saturating_add(SERIALS_SKIPPED);
+        self.circuits.serial = CircuitsSerial(serial);
+        let first = Window {
+            deployment: self.id,
+            round,
+            stage: 0,
+        };
+        self.first_open = first;
+        self.first_remembered = self.first_remembered.min(first);
+        self.first_future_round = self.first_future_round.min(round + OPEN_ROUNDS);
+        self.epochs.retain(|from, _| *from < round);
+        self.epochs.insert(round, epoch);
+        self.seals.retain(|shard, _| shard.window < first);
+        self.party_seals.retain(|shard, _| shard.window < first);
+        self.continuations.clear();
+        let last_kept = first.previous(self.program.form.stages);
+        self.vouched.retain(|_, window| {
+            *window = last_kept.unwrap_or(first).min(*window);
+            last_kept.is_some()
+        });
+        if let Some(refounded) = &mut self.refounded {
+            refounded.first_open = refounded.first_open.min(first);
+        }
+        // A revoked party stays only in the rounds in which it may have saved bids.
+        for party in Vec::from_iter(self.admissions.revoked()) {
+            self.admissions.amend(party, |admission| {
+                admission.until_round = admission.until_round.min(Some(round));
+            });
+        }
+
+        // A posted auction must not run without its poster's terms, which were in a void round.
+        self.groups.retain(|of, _| *of < round);
+        for (of, listing) in self.listings.split_off(&round) {
+            let posted = self.posted_auctions(of);
+            let listed = (0..).zip(listing.iter());
+            let stays = listed.filter(|(auction, _)| !posted.contains(auction));
+            self.list(of, &Vec::from_iter(stays.map(|(_, words)| words.clone())));
+        }
+        self.void_postings_from(round);
+
+        // Nothing closes until the administrators say so, since bidders must have time to bid again.
+        self.schedule = Schedule::BY_HAND;
+        self.moves = Moves::default();
+    }
+}
+
+/// What a refounding keeps of a ledger of format 11. Incarnations and seats begin anew, as the log does.
 pub struct CarriedLedger {
     /// Above any that the old ledger had, since versions are ordered by heights.
     pub height: u64,

@@ -102,8 +102,12 @@ impl OutputKeys {
             }
             keys.derived.of(party, &admission.key)
         };
+        let roster = view.ledger.roster().clone();
         move |party| {
-            by_identity(party).unwrap_or_else(|| seeds.early_output_keys(window.deployment, party))
+            by_identity(party).unwrap_or_else(|| {
+                let early = seeds.early_output_keys(window.deployment, party);
+                early.in_window(window, &roster)
+            })
         }
     }
 }

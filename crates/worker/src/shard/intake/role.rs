@@ -48,7 +48,7 @@ impl ShardServer {
     /// Takes a beat's sheets of one window.
     pub fn submit(&self, window: Window, batch: Vec<Submission>) {
         if self.archive.is_stored(window) {
-            let genesis = self.worker.roster.genesis();
+            let genesis = self.worker.roster.genesis_of(window);
             for Submission {
                 account,
                 sheets,

@@ -141,7 +141,8 @@ impl LoadedRecord {
         let decode = move || {
             let mut sheets = BTreeMap::new();
             let rest = record.read(|sheet| {
-                let sheet = CheckedSheet::from_own_disk(sheet, server.worker.roster.genesis());
+                let genesis = server.worker.roster.genesis_of(sheet.header.shard.window);
+                let sheet = CheckedSheet::from_own_disk(sheet, genesis);
                 sheets.insert(
                     sheet.id(),
                     KeptSheet::new(sheet, server.program.clearing_shards(), &spool),

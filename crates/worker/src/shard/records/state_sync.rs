@@ -297,7 +297,7 @@ pub async fn check(server: &Arc<ShardServer>, encoded: EncodedRecord) -> Option<
         let view = server.worker.view();
         let mut sheets = Vec::new();
         let mut struck = Vec::new();
-        let genesis = server.worker.roster.genesis();
+        let genesis = server.worker.roster.genesis_of(shard.window);
         let record = encoded
             .read_with_struck(
                 |sheet| sheets.push(SignedId::of(&sheet, genesis)),
