@@ -44,17 +44,28 @@ impl Client {
     /// and those that a lost disk held are known again. No bid waits for this: [`Self::submit`]
     /// fetches whatever it still lacks.
     pub async fn stay_ready(&self) -> Infallible {
-        let mut calendar = self.calendar().await;
-        while calendar.retired_before(calendar.open.round).is_none() {
-            let prepared = calendar.open;
+        self.stay_ready_after(self.prepare_now().await).await
+    }
+
+    /// The first step of [`Self::stay_ready`]. Gives the window that was open.
+    pub async fn prepare_now(&self) -> Window {
+        let calendar = self.calendar().await;
+        if calendar.retired_before(calendar.open.round).is_none() {
             self.prepare(&calendar).await;
+        }
+        calendar.open
+    }
+
+    /// The other steps.
+    pub async fn stay_ready_after(&self, mut prepared: Window) -> Infallible {
+        loop {
+            let mut calendar = self.calendar().await;
             while calendar.open == prepared {
                 calendar = self.calendar_after(&calendar).await;
             }
             self.0.host.sleep(self.delay(&calendar)).await;
-            calendar = self.known_calendar().unwrap_or(calendar);
+            prepared = self.prepare_now().await;
         }
-        std::future::pending().await
     }
 
     /// How long to wait before preparing for the next window. One has just closed, so the operators

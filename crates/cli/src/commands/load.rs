@@ -227,22 +227,24 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         }),
     };
 
-    let mut report = SliceReport {
-        load,
-        index,
-        rounds: Vec::new(),
-        cost: Default::default(),
-    };
+    let mut rounds = Vec::new();
     let keep = |round: PlayedRound| {
         eprintln!(
-            "round {}: close to result: {}",
+            "round {}: close to result: {}; receipts: {}",
             round.round,
-            round.figures.close_to_result.percentiles()
+            round.figures.close_to_result.percentiles(),
+            round.figures.receipt.percentiles(),
         );
-        report.rounds.push(script.sum_up(round));
+        rounds.push(round);
     };
     let played = runtime.block_on(play(setting, script.clone(), keep))?;
-    report.cost = runtime.block_on(played.cost());
+    let report = SliceReport {
+        load,
+        index,
+        cost: runtime.block_on(played.cost()),
+        // Not before now, since it would take the cores from the next round's bidders.
+        rounds: rounds.into_iter().map(|it| script.sum_up(it)).collect(),
+    };
     let written = fs::write(&arguments.out, serde_json::to_string(&report)? + "\n");
     written.with_context(|| format!("cannot write {}", arguments.out.display()))?;
     runtime.block_on(played.retire())?;

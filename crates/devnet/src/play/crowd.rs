@@ -41,6 +41,13 @@ const ROUNDS_IN_FLIGHT: usize = 8;
 const CONNECTING_AT_ONCE: usize = 256;
 /// More visitors at once would only queue for the processor.
 const TURNS_MAX: usize = 256;
+/// More parties than this in one process do not all ask for the next round's auctions at once, but
+/// over [`ASKING_TIME`]. No real ones would.
+const ASKING_AT_ONCE: usize = 1_000;
+const ASKING_TIME: Duration = Duration::from_secs(4);
+/// So many also leave the processor alone for this long once they have their results, since other
+/// processes' parties may still be waiting for theirs.
+const REST: Duration = Duration::from_secs(2);
 
 pub(super) struct Crowd {
     play: Arc<Play>,
@@ -133,12 +140,23 @@ impl Crowd {
     /// Has every resident follow the calendar and the listings as an agent does, while the tasks
     /// are held.
     fn stay_ready(&self) -> Vec<Task<Infallible>> {
+        let prepared = self.first_window_of(self.play.first_round());
         let follow = |client: Client| {
-            self.play
-                .host
-                .spawn(async move { client.stay_ready().await })
+            let staying = async move { client.stay_ready_after(prepared).await };
+            self.play.host.spawn(staying)
         };
         self.residents().cloned().map(follow).collect()
+    }
+
+    fn first_window_of(&self, round: u64) -> Window {
+        Window {
+            round,
+            ..Window::first(self.deployment)
+        }
+    }
+
+    fn is_large(&self) -> bool {
+        self.play.window.is_some() && self.members.len() > ASKING_AT_ONCE
     }
 
     /// Has every resident fetch what is public about a round, and its pad keys. No bid is touched
@@ -166,6 +184,11 @@ impl Crowd {
             }
         }
         let mut tasks = Vec::new();
+        let mut spacing = Duration::ZERO;
+        if self.is_large() {
+            spacing = ASKING_TIME / self.members.len() as u32;
+        }
+        let mut turn = host.now();
         for (member, hand) in self.members.iter().zip(&dealt.hands) {
             let Some(client) = member.resident().cloned() else {
                 continue;
@@ -175,17 +198,20 @@ impl Crowd {
             }
             let auctions = hand.auctions.clone();
             // An agent runs before it bids. In later rounds `stay_ready` sees to this.
-            let takes_stock = self.play.chooses_versions && round == self.play.first_round();
-            let window = Window {
-                round,
-                ..Window::first(self.deployment)
-            };
+            let is_agent = self.play.window.is_some() || self.play.chooses_versions;
+            let is_starting = is_agent && round == self.play.first_round();
+            let window = self.first_window_of(round);
             tasks.push(host.spawn(async move {
-                while !client.get_ready(round, &auctions).await {}
-                if takes_stock {
-                    client.take_stock(window).await;
+                if is_starting {
+                    await_open(&client, window).await;
+                    client.prepare_now().await;
                 }
+                while !client.get_ready(round, &auctions).await {}
             }));
+            turn = turn + spacing;
+            if turn > host.now() {
+                host.sleep_until(turn).await;
+            }
         }
         join_all(tasks).await;
         Ok(dealt)
@@ -212,7 +238,12 @@ impl Crowd {
         let script = self.script.clone();
         let host = &self.play.host;
         let auctions = host.compute(move || script.market(window.round)).await;
-        posting::post(&self.play, &self.members, window, auctions).await
+        // The first round is closed by hand, once all is posted.
+        let mut span = Duration::ZERO;
+        if self.is_large() && window.round > 0 {
+            span = self.play.window.unwrap_or_default() * 9 / 10;
+        }
+        posting::post(&self.play, &self.members, window, auctions, span).await
     }
 
     fn deal(
@@ -331,6 +362,9 @@ impl Crowd {
             .await?;
         let (bidding, heard): (Vec<_>, Vec<Heard>) = stages.into_iter().unzip();
 
+        if self.is_large() {
+            host.sleep(REST).await;
+        }
         if let Some(Heard { results, .. }) = heard.last() {
             let head = &results[0].published.head.statement;
             let marks: Vec<_> = self
@@ -473,6 +507,13 @@ impl Crowd {
                 .await
                 .with_context(|| format!("in round {}, stage {}", window.round, window.stage))
         }
+    }
+}
+
+async fn await_open(client: &Client, window: Window) {
+    let mut calendar = client.calendar().await;
+    while calendar.open < window {
+        calendar = client.calendar_after(&calendar).await;
     }
 }
 

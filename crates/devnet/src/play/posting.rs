@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 /// For each of the script's auctions in a round, its number in the ledger.
@@ -72,13 +73,14 @@ impl Round {
     }
 }
 
-/// Has each of these members post those of the auctions that are its own, and waits until all are
-/// saved.
+/// Has each of these members post those of the auctions that are its own, one after another over
+/// `span`, and waits until all are saved.
 pub(super) async fn post(
     play: &Play,
     members: &[Arc<Member>],
     window: Window,
     auctions: Vec<Listing>,
+    span: Duration,
 ) -> Result<()> {
     let poster = play.program.form.poster.as_ref();
     let poster = poster.context("the program does not say who posts its auctions")?;
@@ -90,10 +92,17 @@ pub(super) async fn post(
         posts.push(post);
     }
     let mut tasks = Vec::new();
-    for member in members {
-        if let Some(posts) = posts_of.remove(&member.party.to_word()) {
-            tasks.push(play.host.spawn(post_own(member.clone(), window, posts)));
+    let own =
+        |member: &Arc<Member>| Some((member.clone(), posts_of.remove(&member.party.to_word())?));
+    let posters: Vec<_> = members.iter().filter_map(own).collect();
+    let spacing = span / posters.len().max(1) as u32;
+    let mut turn = play.host.now();
+    for (member, posts) in posters {
+        if turn > play.host.now() {
+            play.host.sleep_until(turn).await;
         }
+        turn = turn + spacing;
+        tasks.push(play.host.spawn(post_own(member, window, posts)));
     }
     try_join_all(tasks).await?;
     Ok(())
