@@ -85,7 +85,10 @@ impl PublicRecord {
         let (record, replay) = Self::read(folder)?;
         let program = &record.deployed(&replay.ledger)?.program;
         // Another release's compiler may rightly have made another program of the source.
-        let engine = if program.first_circuits.hash == bulkhead_deployment::CIRCUITS_HASH {
+        let ours = bulkhead_deployment::this_release();
+        let is_ours =
+            program.first_circuits.hash == ours.circuits && replay.ledger.has_only_run(ours);
+        let engine = if is_ours {
             bulkhead_deployment::recompile(program)?
         } else {
             bulkhead_deployment::load(program)?

@@ -98,6 +98,7 @@ impl PublicRecord {
         for next in &self.log {
             verifier.extend(next)?;
             replay.apply(next);
+            replay.check_protocol()?;
         }
         Ok(replay)
     }

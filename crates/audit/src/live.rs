@@ -226,6 +226,7 @@ impl LiveAudit {
     }
 
     fn deployment(&self) -> Result<&Deployment> {
+        self.replay.check_protocol()?;
         self.record.deployed(&self.replay.ledger)
     }
 }

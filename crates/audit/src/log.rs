@@ -10,6 +10,7 @@ use bulkhead_protocol::{
     genesis::SignedGenesis,
     ledger::{Deployment, Entry, Ledger},
     log::{Answer, Question},
+    release::{LacksProtocol, PROTOCOLS},
     snapshot::Image,
     timing,
     voucher::Voucher,
@@ -25,6 +26,7 @@ pub async fn fetch_ledger(admin: &Admin) -> Result<Ledger> {
     let (mut replay, mut verifier) = Replay::latest(admin, &genesis).await?;
     let roster = replay.ledger.roster().clone();
     read(admin, &roster, &mut verifier, |next| replay.apply(&next)).await;
+    replay.check_protocol()?;
     Ok(replay.into_ledger())
 }
 
@@ -72,6 +74,7 @@ impl Replay {
         let statement = genesis.statement.clone();
         let ledger = match image {
             Some(image) => {
+                PROTOCOLS.require(image.protocol())?;
                 Ledger::from_image(statement, image).context("the snapshot is no ledger")?
             }
             None => Ledger::new(statement).context("the genesis has no committee")?,
@@ -96,6 +99,9 @@ impl Replay {
     pub fn apply(&mut self, next: &Final) {
         let ledger = Arc::make_mut(&mut self.ledger);
         for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
+            if !PROTOCOLS.has(ledger.protocol()) {
+                return;
+            }
             if ledger.apply(&entry).is_ok()
                 && let Entry::Voucher(logged) = entry
             {
@@ -103,6 +109,11 @@ impl Replay {
                 self.vouchers.insert(voucher.cleared.shard, digest(voucher));
             }
         }
+    }
+
+    /// Fails if the replay has stopped at a raise to a protocol that this release lacks.
+    pub fn check_protocol(&self) -> Result<(), LacksProtocol> {
+        PROTOCOLS.require(self.ledger.protocol())
     }
 
     /// The first window that is agreed in the part of the log that this replays.

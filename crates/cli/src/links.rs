@@ -191,6 +191,7 @@ pub mod tests {
             megabits_per_second: 1_000,
         };
         let deployment = DeploymentStatus {
+            circuits_since: 0,
             id: 0,
             name: "lane".into(),
             shards: 1,
@@ -212,6 +213,7 @@ pub mod tests {
             shards_without_quorum: Vec::new(),
         };
         let worker = WorkerStatus {
+            release: None,
             address: "a:7001".into(),
             folder: None,
             alive: true,

@@ -108,6 +108,7 @@ impl LedgerJudge {
         match entry {
             Entry::Incarnation(announcement) => Effect::Unilateral(announcement.signer),
             Entry::Seat(claim) => Effect::Unilateral(claim.signer),
+            Entry::Release(new) => Effect::Unilateral(new.signer),
             Entry::MirrorDrop(drop) => Effect::Unilateral(drop.signer),
             // Each operator has one for each shard of each window, but could make it as long as it
             // likes.

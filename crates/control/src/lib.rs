@@ -43,6 +43,7 @@ use bulkhead_protocol::{
     admin::{Hindrance, Status},
     genesis::Cluster,
     operator::{Operator, Policy},
+    release::{LacksProtocol, Release},
     timing,
 };
 use std::{convert::Infallible, io, time::Duration};
@@ -56,6 +57,8 @@ pub struct Config {
     /// The addresses of the workers to expect. Others may come and go without being listed.
     pub workers: Vec<String>,
     pub policy: Policy,
+    /// This build's, unless it is simulated.
+    pub release: Release,
 }
 
 impl Config {
@@ -70,6 +73,7 @@ impl Config {
                 .map(|worker| worker.address.clone())
                 .collect(),
             policy: operator.policy,
+            release: bulkhead_deployment::this_release().clone(),
         }
     }
 }
@@ -90,6 +94,8 @@ pub enum Error {
         "this disk is in another format ({0}) than this release reads; keep it, and run the release that wrote it"
     )]
     OtherFormat(u32),
+    #[error(transparent)]
+    Protocol(#[from] LacksProtocol),
     #[error(transparent)]
     Log(#[from] bulkhead_consensus::Error),
     #[error(transparent)]

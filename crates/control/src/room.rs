@@ -54,6 +54,8 @@ impl Room<'_> {
             | Change::Reschedule { .. }
             | Change::Retire { .. }
             | Change::Roster(_)
+            | Change::SwitchCircuits { .. }
+            | Change::RaiseProtocol { .. }
             | Change::MoveCircuits { .. } => return Ok(()),
         };
         if capacity == Capacity::UNLIMITED {
@@ -133,6 +135,8 @@ impl Room<'_> {
                 | Change::Reschedule { .. }
                 | Change::Retire { .. }
                 | Change::Roster(_)
+                | Change::SwitchCircuits { .. }
+                | Change::RaiseProtocol { .. }
                 | Change::MoveCircuits { .. } => {}
             }
         }

@@ -10,6 +10,7 @@ use crate::{
     folder::Generation,
     log,
     motion::{Motion, Serials},
+    release::{ProtocolVersion, Release},
 };
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, SeedEpoch, Window, link::LinkStatus};
 use serde::{Deserialize, Serialize};
@@ -145,6 +146,12 @@ pub struct Status {
     pub hindrance: Option<Hindrance>,
     /// `None` until the ceremony is over.
     pub genesis: Option<Digest>,
+    /// The control node's own. `None` until the ceremony is over.
+    pub release: Option<Release>,
+    /// The one that the cluster is on.
+    pub protocol: ProtocolVersion,
+    /// What each operator, this one included, last told the log that all its processes run.
+    pub releases: Vec<(OperatorId, Release)>,
     /// The number of the folder that holds the control node's seat.
     pub folder: Option<Generation>,
     pub epoch: SeedEpoch,
@@ -240,6 +247,7 @@ pub struct WorkerStatus {
     pub serving: u64,
     pub counters: Counters,
     pub computing: Computing,
+    pub release: Option<Release>,
     pub links: Vec<LinkStatus>,
 }
 
@@ -249,6 +257,8 @@ pub struct DeploymentStatus {
     pub name: String,
     pub shards: u16,
     pub circuits: Circuits,
+    /// The rounds before this one keep earlier circuits.
+    pub circuits_since: u64,
     /// The earliest window whose inputs are not agreed.
     pub open: Window,
     /// When it closes, in microseconds of Unix time; `None` if it is closed by hand.
@@ -272,6 +282,12 @@ pub struct DeploymentStatus {
 }
 
 impl DeploymentStatus {
+    /// Whether a round with earlier circuits than the latest may be unpublished.
+    pub fn is_switching_circuits(&self) -> bool {
+        let reached = self.published.map_or(0, |window| window.round);
+        reached < self.circuits_since && !self.is_over()
+    }
+
     /// Whether it is retired, and the inputs of its last round are agreed.
     pub fn is_over(&self) -> bool {
         self.last_round.is_some_and(|last| last < self.open.round)

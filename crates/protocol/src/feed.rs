@@ -13,6 +13,7 @@ use crate::{
     erasure::ErasedEpochs,
     folder::{Folder, FolderId},
     ledger::{Entry, Snapshot},
+    release::{ProtocolVersion, Release},
     results::{Attestation, Publication, ShardResult},
     seal::CertifiedSeal,
 };
@@ -32,6 +33,8 @@ pub enum Feed {
         /// The cluster whose ledger says so.
         genesis: Digest,
         holder: Option<Folder>,
+        /// A worker that lacks it stops here, since it could not read `Start`.
+        protocol: ProtocolVersion,
     },
     Start {
         me: OperatorId,
@@ -182,6 +185,8 @@ pub enum Report {
     /// The shards that this worker could go on with from their mirrors. Once a second, if the operator
     /// keeps spares.
     Mirrors(Vec<(DeploymentId, u16)>),
+    /// What this worker runs. Once a second.
+    Release(Release),
 }
 
 /// What a worker process has done since it started.

@@ -44,6 +44,7 @@ pub mod party_seal;
 pub mod posting;
 pub mod receipt;
 pub mod record;
+pub mod release;
 pub mod result_view;
 pub mod results;
 pub mod roster;

@@ -8,6 +8,7 @@ use crate::{
     incarnation::Incarnation,
     input_schema::InputSchema,
     limits::{Capacity, Quota},
+    release::ProtocolVersion,
     roster::RosterChange,
 };
 use bulkhead_mpc_core::TripleLayout;
@@ -155,6 +156,16 @@ pub enum Change {
         bidders: Vec<Bidder>,
     },
     Roster(Box<RosterChange>),
+    /// As `MoveCircuits` on the same network, but only for the rounds that are not open yet. A quorum
+    /// must have logged a release that has these circuits.
+    SwitchCircuits {
+        deployment: DeploymentId,
+        circuits: Circuits,
+    },
+    /// For good. A quorum must have logged a release that has this version.
+    RaiseProtocol {
+        version: ProtocolVersion,
+    },
 }
 
 /// The deployment that has a rule's next version.
@@ -175,7 +186,9 @@ impl Change {
             | Self::List { deployment, .. }
             | Self::Reschedule { deployment, .. }
             | Self::Retire { deployment }
+            | Self::SwitchCircuits { deployment, .. }
             | Self::MoveCircuits { deployment, .. } => Some(*deployment),
+            Self::RaiseProtocol { .. } => None,
             // The old version may be retired, and an approval lapses only as rounds go by.
             Self::Succeed { successor, .. } => Some(*successor),
         }

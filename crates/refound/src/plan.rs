@@ -6,7 +6,7 @@ use crate::{
     history::readdress,
 };
 use anyhow::{Context, Result, anyhow, ensure};
-use bulkhead_deployment::CIRCUITS_HASH;
+use bulkhead_deployment::this_release;
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Window, merkle};
 use bulkhead_protocol::{
@@ -217,7 +217,9 @@ fn carry(old: &eleven::Deployment, compiled: &[u8]) -> Result<CarriedDeployment>
         moved_close: closes.max().filter(|close| *close > scheduled),
         serials: old.serials,
         // The old release has made triples for the open windows, under other circuits.
-        circuits: old.circuits.next(CIRCUITS_HASH, old.circuits.network),
+        circuits: old
+            .circuits
+            .next(this_release().circuits, old.circuits.network),
         auction_bids_max: old.auction_bids_max,
         capacity: old.capacity,
         spare_sheets: old.spare_sheets(),

@@ -1,4 +1,4 @@
-//! Rules Y1 to Y5: five honest operators and two liars go back and forth between two releases.
+//! Rules I1 to I5: five honest operators and two liars go back and forth between two releases.
 //!
 //! The old release has the old circuits and the old protocol. The new one has both of each. Any honest
 //! operator restarts on either at any time, its word reaches the log late, and its worker may read any

@@ -16,6 +16,7 @@ use bulkhead_primitives::{
 use bulkhead_protocol::{
     fixtures::{ledger_of, sign},
     ledger::Ledger,
+    release::{PROTOCOLS, Release},
     results::{Head, Publication, ShardResult},
 };
 use bulkhead_worker::lifecycle::{
@@ -233,7 +234,12 @@ impl Process {
         let context = Context {
             shard: Window::first(0).shard(0),
             committee: Committee::Four,
-            circuits_hash: our_circuits(),
+            release: Release {
+                name: String::new(),
+                protocols: PROTOCOLS,
+                circuits: our_circuits(),
+                previous_circuits: None,
+            },
             memory_bytes: MEMORY_BYTES,
         };
         Self {

@@ -1,5 +1,6 @@
 mod limits;
 mod listing;
+mod release;
 mod roster;
 mod successor;
 mod time;
@@ -14,7 +15,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
-use bulkhead_deployment::{CIRCUITS_HASH, sizing};
+use bulkhead_deployment::{sizing, this_release};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Party, Time};
@@ -153,6 +154,12 @@ enum Action {
         #[command(flatten)]
         tuning: Tuning,
     },
+    /// Move the cluster to this binary's release, with no pause
+    ///
+    /// That happens by itself once all operators run a new release. This command is for when only
+    /// five or six do. Run with the previous binary, it goes back to that one's circuits. Rounds that
+    /// are open keep theirs.
+    Release,
     /// Offer a deployment's parties a later deployment as the rule's new version
     ///
     /// They are admitted to it with the names and keys that they have. Each party's agent shows what
@@ -314,6 +321,7 @@ impl AdminSession {
                 round,
                 stage,
             } => self.close(&deployment, round, stage).await,
+            Action::Release => self.move_to_release().await,
             Action::Circuits { deployment, tuning } => {
                 self.move_circuits(&deployment, &tuning).await
             }
@@ -357,7 +365,8 @@ impl AdminSession {
         let rule = compilation.compile_file(file)?;
         let name = name.unwrap_or_else(|| rule.interface().name.clone());
         let workers = access::most_workers(self.admin.cluster());
-        let program = compilation.describe(&name, &rule, workers);
+        let mut program = compilation.describe(&name, &rule, workers);
+        program.first_circuits.hash = release::first_circuits(&self.ledger().await?, &name);
         let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
         ensure!(
             most_bids > 0,
@@ -531,8 +540,15 @@ impl AdminSession {
         if let Some(megabits) = tuning.for_mbit {
             network.megabits_per_second = megabits;
         }
+        // In mid-upgrade, a retuning must not leave behind the operators on the previous release.
+        let keeps_hash = network != current.network && this_release().has_circuits(current.hash);
+        let hash = if keeps_hash {
+            current.hash
+        } else {
+            this_release().circuits
+        };
         // An administrator who comes after the others have moved it must not start another motion.
-        if current.hash == CIRCUITS_HASH && current.network == network {
+        if current.hash == hash && current.network == network && deployment.circuits_since() == 0 {
             return Ok(format!(
                 "`{name}` is on these circuits already: {}",
                 describe_circuits(&current)
@@ -551,7 +567,7 @@ impl AdminSession {
                 .settle(&self.host, &self.admin, &mut declared, IfUndeclared::Refuse)
                 .await?;
         }
-        let circuits = current.next(CIRCUITS_HASH, network);
+        let circuits = current.next(hash, network);
         let change = time::move_to(&deployment, circuits)?;
         let after = self.enact(&deployment, change).await?;
         ensure!(

@@ -111,6 +111,10 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
             ),
         );
         line("peers", list(status.peers.iter().map(peer)));
+        line("protocol", status.protocol.to_string());
+        for text in releases(status) {
+            line("release", text);
+        }
     }
     let measured = status.round_trip_us.map(Duration::from_micros);
     if let Some(measured) = measured {
@@ -134,6 +138,15 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
             "circuits",
             format!("{}: {}", program.name, describe_circuits(&program.circuits)),
         );
+        if program.is_switching_circuits() {
+            line(
+                "SWITCHING",
+                format!(
+                    "{}: rounds before {} keep their circuits; go back to no earlier release until they are published",
+                    program.name, program.circuits_since
+                ),
+            );
+        }
         if let Some(advice) = measured.and_then(|measured| retuning(program, measured)) {
             line("MISTUNED", advice);
         }
@@ -237,6 +250,34 @@ fn grace(status: &Status, now: Time) -> String {
         "{setting}; USED by {}, trusting a disk that nobody could vouch for",
         list(uses)
     )
+}
+
+/// A line for each release that the log has, and for each process of ours that runs another.
+fn releases(status: &Status) -> Vec<String> {
+    let mut operators = BTreeMap::<_, Vec<_>>::new();
+    let mut logged_for_us = None;
+    for (operator, release) in &status.releases {
+        operators
+            .entry(release.to_string())
+            .or_default()
+            .push(operator.0);
+        if Some(*operator) == status.operator {
+            logged_for_us = Some(release);
+        }
+    }
+    let mut lines = Vec::new();
+    for (release, operators) in operators {
+        lines.push(format!("{}: {release}", list(operators)));
+    }
+    let workers = status.workers.iter().map(|it| (&*it.address, &it.release));
+    for (process, release) in workers.chain([("control", &status.release)]) {
+        if let Some(release) = release
+            && Some(release) != logged_for_us
+        {
+            lines.push(format!("{process}: {release}; not in the log yet"));
+        }
+    }
+    lines
 }
 
 fn peer(peer: &PeerStatus) -> String {
@@ -383,6 +424,26 @@ mod tests {
             text.contains("STOPPED   lane: rounds wait, since too few operators serve shard 0."),
             "{text}"
         );
+    }
+
+    #[test]
+    fn it_says_who_runs_which_release_and_which_process_of_ours_is_ahead() {
+        let old = bulkhead_deployment::this_release().clone();
+        let mut new = old.clone();
+        new.name = "99.0.0".into();
+        let logged = [old.clone(), new.clone(), old.clone()];
+        let status = Status {
+            operator: Some(OperatorId(0)),
+            release: Some(new.clone()),
+            releases: (0..3).map(OperatorId).zip(logged).collect(),
+            ..Status::default()
+        };
+        let expected = [
+            format!("0, 2: {old}"),
+            format!("1: {new}"),
+            format!("control: {new}; not in the log yet"),
+        ];
+        assert_eq!(releases(&status), expected);
     }
 
     #[test]

@@ -360,6 +360,7 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, settings: &Setti
     let cluster = cluster.clone();
     let admin = admin_key().public().clone();
     let config = bulkhead_control::Config {
+        release: bulkhead_deployment::this_release().clone(),
         cluster,
         listen: control,
         admin,
@@ -380,8 +381,8 @@ fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, settings:
         grace: policy.grace(),
         memory_bytes: policy.memory_bytes(),
         disk_bytes: policy.disk_bytes(),
-        circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
         has_spares: false,
+        release: bulkhead_deployment::this_release().clone(),
         retention: settings.retention.clone(),
     };
     let worker = bulkhead_worker::run(host.clone(), config, operator_key(operator));

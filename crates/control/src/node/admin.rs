@@ -103,12 +103,21 @@ impl Node {
             voting: peer.voting,
             log_tip: peer.tip,
         };
+        let release = |operator| Some((operator, self.ledger.release(operator)?.clone()));
         Status {
             operator: Some(self.context.me),
             phase: self.phase(),
             hindrance: self.hindrance(),
             genesis: Some(*self.ledger.roster().genesis()),
             folder: Some(self.ledger.control_folder(self.context.me).generation),
+            release: Some(self.context.config.release.clone()),
+            protocol: self.ledger.protocol(),
+            releases: self
+                .context
+                .committee
+                .operators()
+                .filter_map(release)
+                .collect(),
             epoch: self.ledger.epoch(),
             seeds: self.epochs.held.keys().copied().collect(),
             ceremony_awaits: self.renewal.awaited(),
@@ -163,6 +172,7 @@ impl Node {
             name: deployment.program.name.clone(),
             shards: deployment.program.shards,
             circuits: deployment.circuits(),
+            circuits_since: deployment.circuits_since(),
             open,
             closes,
             period_ms: deployment.schedule.period.as_millis() as u64,

@@ -274,6 +274,8 @@ impl Node {
     /// Takes the snapshot's ledger, and does what the entries before it would have had us do.
     async fn skip_to(&mut self, snapshot: Certified) -> Result<(), Error> {
         let summary = snapshot.summary.statement;
+        let protocols = self.context.config.release.protocols;
+        protocols.require(snapshot.image.protocol())?;
         let ledger = Ledger::from_image(self.ledger.genesis().clone(), &snapshot.image)
             .ok_or(Error::Damaged("snapshot"))?;
         // First, since a log with a gap cannot start without it.

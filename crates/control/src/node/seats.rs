@@ -115,7 +115,11 @@ impl Node {
         for mut link in waiting {
             let holder = self.worker_folder(&link.address);
             let genesis = *self.ledger.roster().genesis();
-            link.send(&Feed::Seat { genesis, holder });
+            link.send(&Feed::Seat {
+                genesis,
+                holder,
+                protocol: self.ledger.protocol(),
+            });
             if link.is_on(holder) {
                 self.start_feed(link);
             } else {

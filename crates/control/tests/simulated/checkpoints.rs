@@ -19,13 +19,13 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use std::{num::NonZeroU64, ops::Range, sync::Arc, time::Duration};
 
-async fn start(cluster: &mut Cluster, checkpoint_rounds: u64) {
+pub async fn start(cluster: &mut Cluster, checkpoint_rounds: u64) {
     cluster.policy.checkpoint_rounds = NonZeroU64::new(checkpoint_rounds).unwrap();
     cluster.losses = Some(Arc::new(Mutex::new(Box::new(|_| false))));
     cluster.start().await;
 }
 
-async fn play(cluster: &Cluster, operators: &[u8], rounds: Range<u64>) {
+pub async fn play(cluster: &Cluster, operators: &[u8], rounds: Range<u64>) {
     for round in rounds {
         cluster.clear(operators, round).await;
     }
@@ -55,7 +55,7 @@ async fn latest_snapshot(cluster: &Cluster, operator: u8) -> Summary {
 
 /// A test's log is so short that following it is quicker than fetching a snapshot. From now on
 /// nobody can follow it from before the latest one. `is_lost` picks further messages.
-async fn force_skipping(cluster: &Cluster, is_lost: fn(&LogMessage) -> bool) {
+pub async fn force_skipping(cluster: &Cluster, is_lost: fn(&LogMessage) -> bool) {
     let view = latest_snapshot(cluster, 2).await.view;
     *cluster.losses.as_ref().unwrap().lock() = Box::new(move |message| match message {
         LogMessage::Since(tip)

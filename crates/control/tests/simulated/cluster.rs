@@ -15,6 +15,7 @@ use bulkhead_protocol::{
     genesis::{self, Contact},
     motion::{Change, Motion, Program, Schedule},
     operator::Policy,
+    release::Release,
 };
 use bulkhead_simulator::{Machine, World};
 use futures::future::{join_all, select_all};
@@ -50,6 +51,8 @@ pub struct Cluster {
     pub policy: Policy,
     /// Of the operators that have another, from their next boot on.
     pub own_policies: Mutex<BTreeMap<u8, Policy>>,
+    /// What each control node runs, from its next boot on.
+    pub releases: Mutex<[Release; 7]>,
     /// How many workers each operator's file names, from its next boot on.
     pub configured_workers: Mutex<u8>,
     /// Which of the log's messages are lost, from each node's next boot on.
@@ -98,6 +101,7 @@ impl Cluster {
             world,
             policy,
             own_policies: Mutex::default(),
+            releases: Mutex::new(ALL.map(|_| bulkhead_deployment::this_release().clone())),
             configured_workers: Mutex::new(1),
             losses: None,
             statuses,
@@ -169,6 +173,7 @@ impl Cluster {
             gateways: Vec::new(),
         };
         let config = Config {
+            release: self.releases.lock()[usize::from(operator)].clone(),
             cluster: genesis::Cluster {
                 operators: ALL.map(contact).into(),
             },

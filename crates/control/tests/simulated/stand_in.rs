@@ -175,6 +175,9 @@ impl Told {
             ..Counters::default()
         }));
         send(self.serving());
+        let mut release = bulkhead_deployment::this_release().clone();
+        release.protocols.newest = crate::releases::NEXT;
+        send(Report::Release(release));
         send(Report::Room {
             memory_bytes: self.memory_bytes,
             disk_bytes: self.disk_bytes,

@@ -8,13 +8,14 @@ use crate::cheaters::Credulity;
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
 use bulkhead_cold_store::{ColdStore, fixtures::Memory};
-use bulkhead_deployment::CIRCUITS_HASH;
+use bulkhead_deployment::this_release;
 use bulkhead_devnet::local::Node;
 use bulkhead_host::Host;
-use bulkhead_primitives::{Digest, OperatorId, SecretKey};
+use bulkhead_primitives::{OperatorId, SecretKey};
 use bulkhead_protocol::{
     admin::{Phase, Request, Status, Waiting},
     genesis::{Cluster as Contacts, Contact},
+    release::Release,
 };
 use bulkhead_simulator::{Machine, World};
 use bulkhead_worker::Retention;
@@ -41,7 +42,7 @@ pub struct Cluster {
     pub bidders: Mutex<Vec<Arc<Bidder>>>,
     /// For each operator that has changed its release, the hash of the circuits with which its
     /// workers boot.
-    pub releases: Mutex<BTreeMap<OperatorId, Digest>>,
+    pub releases: Mutex<BTreeMap<OperatorId, Release>>,
     /// How many of the scenario's exchanges have been proposed for deployment.
     pub proposed: Mutex<usize>,
     /// Whether a script has a clock wrong, or is yet to. No other honest clock jumps meanwhile.
@@ -262,17 +263,13 @@ impl Cluster {
         }
         let control = address(operator, None);
         let listen = address(operator, worker);
+        let release = self.releases.lock().get(&operator).cloned();
+        let release = release.unwrap_or_else(|| this_release().clone());
         if worker.is_some() {
             let address = listen.clone();
             let cold = policy.cold;
             let grace = policy.grace();
             let memory_bytes = policy.memory_bytes();
-            let circuits_hash = self
-                .releases
-                .lock()
-                .get(&operator)
-                .copied()
-                .unwrap_or(CIRCUITS_HASH);
             let config = bulkhead_worker::Config {
                 control,
                 listen,
@@ -281,7 +278,7 @@ impl Cluster {
                 grace,
                 memory_bytes,
                 disk_bytes: policy.disk_bytes(),
-                circuits_hash,
+                release,
                 retention: self.retention(operator),
                 has_spares: policy.spares > 0,
             };
@@ -290,6 +287,7 @@ impl Cluster {
         let admin = self.admin_key.public().clone();
         let workers = cluster.operators[operator.index()].gateways.clone();
         let config = bulkhead_control::Config {
+            release,
             cluster,
             listen,
             admin,

@@ -1,5 +1,6 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
+mod circuits;
 mod refounding;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
@@ -22,6 +23,7 @@ use bulkhead_primitives::{
     AuctionId, Committee, DeploymentId, OperatorId, Party, PublicKey, SeedEpoch, Shard, Signed,
     Time, Window,
 };
+use circuits::CircuitsByRound;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -47,7 +49,7 @@ pub struct Deployment {
     pub program: Program,
     pub schedule: Schedule,
     pub(super) serials: Serials,
-    circuits: Circuits,
+    circuits: CircuitsByRound,
     auction_bids_max: u64,
     moves: Moves,
     pub(super) capacity: Capacity,
@@ -101,7 +103,7 @@ impl Deployment {
             id,
             capacity: program.capacity,
             former_capacities: BTreeMap::new(),
-            circuits: program.first_circuits,
+            circuits: CircuitsByRound::new(program.first_circuits),
             auction_bids_max: program.max_auction_bids.unwrap_or(u64::MAX),
             admissions: Members::new(&program),
             program,
@@ -263,9 +265,9 @@ impl Deployment {
         later.chain([self.epoch_of(round)])
     }
 
-    /// Those under which every window is computed from now on, whenever it was agreed.
+    /// The latest. A window is computed under [those of its round](Self::circuits_of).
     pub fn circuits(&self) -> Circuits {
-        self.circuits
+        self.circuits.latest
     }
 
     /// The most bids that one input may have in one auction, under the present circuits.
@@ -441,15 +443,15 @@ impl Deployment {
     ) -> Result<(), Rejection> {
         require(circuits.network.is_usable(), UNUSABLE_NETWORK)?;
         require(
-            circuits.serial > self.circuits.serial,
+            circuits.serial > self.circuits().serial,
             "the deployment has moved to other circuits since",
         )?;
-        if *circuits != self.circuits.next(circuits.hash, circuits.network) {
+        if *circuits != self.circuits().next(circuits.hash, circuits.network) {
             return Err(Rejection::OutOfTurn);
         }
         // The ledger cannot price an auction, and the old bound holds only on the old network. A
         // rehearsal has no quotas to bound.
-        let needs_bound = circuits.network != self.circuits.network
+        let needs_bound = circuits.network != self.circuits().network
             && self.program.max_auction_bids.is_some()
             && self.capacity() != Capacity::UNLIMITED;
         require_now(
@@ -464,7 +466,7 @@ impl Deployment {
     }
 
     pub(super) fn move_circuits(&mut self, circuits: Circuits, auction_bids_max: Option<u64>) {
-        self.circuits = circuits;
+        self.circuits.move_all_rounds(circuits);
         if let Some(most) = auction_bids_max {
             // The prices in memory and on disk rest on the program's own bound.
             self.auction_bids_max = most.min(self.program.max_auction_bids.unwrap_or(u64::MAX));

@@ -27,6 +27,7 @@ pub(super) enum Kind {
     Voucher,
     Checkpoint,
     MirrorDrop,
+    Release,
 }
 
 impl Kind {
@@ -52,7 +53,7 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Voucher) => 5,
         // One signature, but an operator may restart at will, and each restart goes to every
         // worker.
-        Some(Kind::Incarnation | Kind::Seat | Kind::MirrorDrop) => 16,
+        Some(Kind::Incarnation | Kind::Seat | Kind::Release | Kind::MirrorDrop) => 16,
         // Up to seven signatures, and for evidence some algebra. They are rare, so a high price
         // costs nothing.
         Some(Kind::Epoch | Kind::MoveClose | Kind::Evidence | Kind::Checkpoint) => 32,

@@ -1,4 +1,3 @@
-
 use super::*;
 use crate::{
     appeal::{Answer, Appeal, standing_quorum},

@@ -31,9 +31,10 @@ pub use super::clearing::{
     failure::CannotCompute,
 };
 
-use bulkhead_primitives::{Certificate, Committee, Digest, Shard, Signed};
+use bulkhead_primitives::{Certificate, Committee, Shard, Signed};
 use bulkhead_protocol::{
     circuits::Circuits,
+    release::Release,
     results::{Attestation, Publication, ShardResult},
     timing,
 };
@@ -48,8 +49,7 @@ pub const LULL: Duration = Duration::from_millis(300);
 pub struct Context {
     pub shard: Shard,
     pub committee: Committee,
-    /// The hash of this release's circuits.
-    pub circuits_hash: Digest,
+    pub release: Release,
     /// The worker's memory.
     pub memory_bytes: u64,
 }
@@ -398,10 +398,10 @@ impl<Set, Results: Clone, Record> Lifecycle<Set, Results, Record> {
     }
 
     fn start_clearing(&mut self) {
-        let ours = self.context.circuits_hash;
+        let ours = self.context.release.circuits;
         let wanted = self.standing.circuits.hash;
         // Under this serial, our own circuits would put the peers' masks on other values.
-        if wanted != ours {
+        if !self.context.release.has_circuits(wanted) {
             return self.stall_for(CannotCompute::OtherCircuits { ours, wanted });
         }
         if let Some(pause) = self.next_attempt().pause(&self.failed_attempts) {

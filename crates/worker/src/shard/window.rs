@@ -115,7 +115,7 @@ pub fn open(
     let context = Context {
         shard: server.shard(window),
         committee: worker.roster.committee(),
-        circuits_hash: worker.config.circuits_hash,
+        release: worker.config.release.clone(),
         memory_bytes: worker.config.memory_bytes,
     };
     let (intake_driver, events) = mpsc::unbounded_channel();
@@ -147,7 +147,7 @@ fn standing(view: &FeedState, window: Window) -> Standing {
     let deployment = view.deployment(window.deployment);
     Standing {
         is_agreed: deployment.stand(window) != WindowState::Open,
-        circuits: deployment.circuits(),
+        circuits: deployment.circuits_of(window.round),
     }
 }
 

@@ -221,6 +221,7 @@ impl Site {
 
     pub fn start_control(&self, operator: u8) {
         let config = bulkhead_control::Config {
+            release: bulkhead_deployment::this_release().clone(),
             cluster: self.cluster.clone(),
             listen: address(&self.control(operator)),
             admin: admin_key().public().clone(),
@@ -243,7 +244,7 @@ impl Site {
             operator,
             index,
             memory_bytes,
-            bulkhead_deployment::CIRCUITS_HASH,
+            bulkhead_deployment::this_release().circuits,
         );
     }
 
@@ -257,8 +258,8 @@ impl Site {
             grace: self.trial.policy.grace(),
             memory_bytes: self.trial.policy.memory_bytes(),
             disk_bytes: self.trial.policy.disk_bytes(),
-            circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
             has_spares: false,
+            release: bulkhead_deployment::this_release().clone(),
             retention: None,
         }
     }
@@ -267,7 +268,10 @@ impl Site {
         let machine = self.worker(operator, index);
         let config = bulkhead_worker::Config {
             memory_bytes,
-            circuits_hash,
+            release: bulkhead_protocol::release::Release {
+                circuits: circuits_hash,
+                ..bulkhead_deployment::this_release().clone()
+            },
             ..self.worker_config(operator, index)
         };
         let host = machine.boot();

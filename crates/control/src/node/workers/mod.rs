@@ -25,6 +25,7 @@ use bulkhead_protocol::{
     circuits::Computing,
     feed::{Counters, Feed},
     ledger::{Deployment, WindowState},
+    release::Release,
     timing,
 };
 use std::{collections::BTreeSet, time::Duration};
@@ -58,6 +59,7 @@ struct Worker {
     has_been_fed: bool,
     counters: Counters,
     computing: Computing,
+    release: Option<Release>,
     links: Vec<LinkStatus>,
 }
 
@@ -116,6 +118,7 @@ impl Workers {
             has_been_fed: false,
             counters: Counters::default(),
             computing: Computing::default(),
+            release: None,
             links: Vec::new(),
         });
         self.all.len() - 1
@@ -306,6 +309,14 @@ impl Node {
         room
     }
 
+    /// What each usable worker runs. `None` until all of them have said.
+    pub(super) fn workers_releases(&self) -> Option<Vec<&Release>> {
+        let usable = self.usable_workers();
+        let workers = self.workers.all.iter();
+        let workers = workers.filter(|worker| usable.contains(&worker.address.as_str()));
+        workers.map(|worker| worker.release.as_ref()).collect()
+    }
+
     pub(super) fn is_cut_off(&self) -> bool {
         self.context.host.now().since(self.workers.last_in_touch) >= timing::GIVE_UP_AFTER
     }
@@ -353,6 +364,7 @@ impl Node {
                 shards,
                 counters: worker.counters,
                 computing: worker.computing.clone(),
+                release: worker.release.clone(),
                 links: worker.links.clone(),
             }
         };

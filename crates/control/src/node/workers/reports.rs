@@ -43,6 +43,7 @@ impl Node {
                     self.vault.save().await?;
                 }
             }
+            Some(Report::Release(release)) => worker.release = Some(release),
             Some(Report::Links(links)) => worker.links = links,
             Some(Report::Mirrors(shards)) => worker.mirrors = shards,
             Some(Report::Serving { shards, unreached }) => {

@@ -75,6 +75,7 @@ fn vary(entry: &mut Entry, serial: u64) {
             .reports
             .last_mut()
             .map(|report| &mut report.signature),
+        Entry::Release(new) => Some(&mut new.signature),
         Entry::PostingsVote(vote) => Some(&mut vote.signature),
         Entry::Voucher(voucher) => voucher
             .signatures

@@ -173,7 +173,7 @@ impl Deployment {
     fn carried(old: CarriedDeployment) -> Self {
         let mut new = Self {
             serials: old.serials,
-            circuits: old.circuits,
+            circuits: super::CircuitsByRound::new(old.circuits),
             auction_bids_max: old.auction_bids_max,
             capacity: old.capacity,
             epochs: old.epochs,

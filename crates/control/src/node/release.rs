@@ -1,0 +1,52 @@
+//! Tells the log which release this operator runs (rule I1).
+
+use super::Node;
+use bulkhead_protocol::{ledger::Entry, release::Release};
+
+impl Node {
+    /// Its bytes are the same each time, so the log's pool keeps one.
+    pub(super) fn announce_release(&self) {
+        if !self.rejoin.is_caught_up() {
+            return;
+        }
+        let Some(mut running) = self.workers_releases() else {
+            return;
+        };
+        running.push(&self.context.config.release);
+        let me = self.context.me;
+        if let Some(release) = news(self.ledger.release(me), &running) {
+            let statement = self.ledger.next_release(me, release.clone());
+            self.submit(&Entry::Release(self.sign(statement)));
+        }
+    }
+}
+
+/// The oldest of the releases that our processes run, unless the log has it.
+fn news<'a>(logged: Option<&Release>, running: &[&'a Release]) -> Option<&'a Release> {
+    let is_covered = |release: &&Release| running.iter().all(|other| other.covers(release));
+    let mut oldest = running.iter().copied().filter(is_covered);
+    if oldest.clone().any(|release| Some(release) == logged) {
+        return None;
+    }
+    oldest.next()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::Digest;
+
+    #[test]
+    fn an_operator_is_as_old_as_its_oldest_process() {
+        let old = bulkhead_deployment::this_release();
+        let new = &Release {
+            circuits: Digest([7; 32]),
+            previous_circuits: Some(old.circuits),
+            ..old.clone()
+        };
+        assert_eq!(news(None, &[new, old]), Some(old));
+        assert_eq!(news(Some(old), &[new, old]), None);
+        assert_eq!(news(Some(old), &[new, new]), Some(new));
+        assert_eq!(news(Some(new), &[new, old]), Some(old));
+    }
+}
