@@ -8,6 +8,9 @@
 //! keep everybody out. It displaces an old one, by max-min fairness: of the [`Class`] that has the
 //! most sockets, the key that has the most loses its oldest. So a class keeps a third of the share
 //! against any flood, and a key as many as any other of its class.
+//!
+//! But a bidder that lost its only link would dial again, and displace the next. So when bidders with one
+//! link each have filled all but the room for handshakes, a further one is refused once its key is known.
 
 use super::{
     delivery::{self, Delivery},
@@ -59,6 +62,17 @@ struct Table {
     /// Each owner's sockets by serial number, and so from the oldest.
     owned: BTreeMap<Owner, BTreeMap<u64, Weak<Socket>>>,
     counts: BTreeMap<Class, usize>,
+    /// The last of each class is the next to lose a socket.
+    ranking: BTreeMap<Rank, Owner>,
+}
+
+/// An owner's class, how many sockets it has, and its oldest. Among keys that have equally many, the
+/// earliest goes, so that a newcomer has time to do its business.
+type Rank = (Class, usize, Reverse<u64>);
+
+/// What bidders leave for callers that are not recognised yet.
+fn room_for_handshakes(sockets_max: usize) -> usize {
+    STRANGERS_MAX.min(sockets_max.div_ceil(8))
 }
 
 impl Table {
@@ -66,25 +80,56 @@ impl Table {
         self.counts.get(&class).copied().unwrap_or(0)
     }
 
+    fn rank(&self, owner: &Owner) -> Option<Rank> {
+        let sockets = self.owned.get(owner)?;
+        Some((owner.0, sockets.len(), Reverse(*sockets.keys().next()?)))
+    }
+
+    fn change<T>(
+        &mut self,
+        owner: &Owner,
+        change: impl FnOnce(&mut BTreeMap<u64, Weak<Socket>>) -> T,
+    ) -> T {
+        if let Some(rank) = self.rank(owner) {
+            self.ranking.remove(&rank);
+        }
+        let count = self.counts.entry(owner.0).or_default();
+        let sockets = self.owned.entry(owner.clone()).or_default();
+        *count -= sockets.len();
+        let outcome = change(sockets);
+        *count += sockets.len();
+        match self.rank(owner) {
+            Some(rank) => drop(self.ranking.insert(rank, owner.clone())),
+            None => drop(self.owned.remove(owner)),
+        }
+        outcome
+    }
+
     fn insert(&mut self, owner: Owner, serial: u64, socket: Weak<Socket>) {
-        *self.counts.entry(owner.0).or_default() += 1;
-        self.owned.entry(owner).or_default().insert(serial, socket);
+        self.change(&owner, |sockets| sockets.insert(serial, socket));
     }
 
     /// `None` if it has been displaced already.
     fn remove(&mut self, owner: &Owner, serial: u64) -> Option<Weak<Socket>> {
-        let sockets = self.owned.get_mut(owner)?;
-        let socket = sockets.remove(&serial)?;
-        if sockets.is_empty() {
-            self.owned.remove(owner);
-        }
-        *self.counts.entry(owner.0).or_default() -= 1;
-        Some(socket)
+        self.change(owner, |sockets| sockets.remove(&serial))
+    }
+
+    /// The owner in the class that has the most sockets, how many, and the oldest's serial number.
+    fn richest(&self, class: Class) -> Option<(Owner, usize, u64)> {
+        let ranks = (class, 0, Reverse(0))..=(class, usize::MAX, Reverse(0));
+        let (&(_, count, Reverse(oldest)), owner) = self.ranking.range(ranks).next_back()?;
+        Some((owner.clone(), count, oldest))
+    }
+
+    fn has_spare_bidder_link(&self) -> bool {
+        self.richest(Class::Bidder)
+            .is_some_and(|(_, count, _)| count > 1)
     }
 
     /// Takes out the socket that has to go before another caller may come, if one has to.
     fn displace(&mut self, sockets_max: usize) -> Option<Weak<Socket>> {
-        let class = if self.count(Class::Stranger) >= STRANGERS_MAX {
+        let strangers = self.count(Class::Stranger);
+        let mut class = if strangers >= STRANGERS_MAX {
             Class::Stranger
         } else if self.counts.values().sum::<usize>() >= sockets_max {
             [Class::Node, Class::Bidder, Class::Stranger]
@@ -93,16 +138,36 @@ impl Table {
         } else {
             return None;
         };
-        // Among keys that have equally many, the earliest goes, so that a newcomer has time to do
-        // its business.
-        let of_class = self
-            .owned
-            .range((class, None)..)
-            .take_while(|(owner, _)| owner.0 == class);
-        let (owner, sockets) =
-            of_class.max_by_key(|(_, sockets)| (sockets.len(), Reverse(sockets.keys().next())))?;
-        let oldest = *sockets.keys().next()?;
-        self.remove(&owner.clone(), oldest)
+        // With fewer strangers than that, operators' links have taken the room since the bidders came.
+        if class == Class::Bidder
+            && !self.has_spare_bidder_link()
+            && strangers >= room_for_handshakes(sockets_max).div_ceil(2)
+        {
+            class = Class::Stranger;
+        }
+        let (owner, _, oldest) = self.richest(class)?;
+        self.remove(&owner, oldest)
+    }
+
+    /// Takes out the socket that has to go now that this bidder's is recognised, if one has to: a spare
+    /// one, or else the newcomer itself.
+    fn limit_bidders(
+        &mut self,
+        newcomer: &Owner,
+        serial: u64,
+        sockets_max: usize,
+    ) -> Option<Weak<Socket>> {
+        let known = self.counts.values().sum::<usize>() - self.count(Class::Stranger);
+        // An operator that floods must not keep bidders out. Its links are displaced in their turn.
+        if known + room_for_handshakes(sockets_max) <= sockets_max
+            || self.count(Class::Bidder) <= self.count(Class::Node).max(sockets_max / 3)
+        {
+            return None;
+        }
+        match self.richest(Class::Bidder)? {
+            (owner, 2.., oldest) => self.remove(&owner, oldest),
+            _ => self.remove(newcomer, serial),
+        }
     }
 }
 
@@ -253,9 +318,31 @@ impl Socket {
     pub fn recognise(&self, class: Class, key: &PublicKey) {
         let mut table = self.sockets.table.lock();
         let mut owner = self.owner.lock();
-        if let Some(socket) = table.remove(&owner, self.serial) {
-            *owner = (class, Some(key.clone()));
-            table.insert(owner.clone(), self.serial, socket);
+        let Some(socket) = table.remove(&owner, self.serial) else {
+            return;
+        };
+        *owner = (class, Some(key.clone()));
+        table.insert(owner.clone(), self.serial, socket);
+        if class != Class::Bidder {
+            return;
+        }
+        let surplus = table.limit_bidders(&owner, self.serial, self.sockets.sockets_max);
+        // As in `Sockets::open`.
+        drop((table, owner));
+        if let Some(surplus) = surplus.and_then(|surplus| surplus.upgrade()) {
+            tracing::debug!("closing a bidder's connection, since there is no room for more");
+            surplus.close();
+        }
+    }
+
+    /// Whether the connection is over, with nothing left to read.
+    pub fn has_ended(&self) -> bool {
+        let Some(stream) = &*self.stream.read() else {
+            return true;
+        };
+        match stream.fd.get_ref().peek(&mut [0]) {
+            Ok(bytes) => bytes == 0,
+            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
         }
     }
 
@@ -411,6 +498,25 @@ mod tests {
             class,
             Some(SecretKey::from_seed(&[number; 32]).public().clone()),
         )
+    }
+
+    #[test]
+    fn a_bidder_gives_up_a_spare_link_for_a_newcomer_but_not_its_only_one() {
+        const SOCKETS_MAX: usize = 80;
+        let stranger = (Class::Stranger, None);
+        let mut table = Table::default();
+        for (serial, number) in (0..).zip([0, 0].into_iter().chain(1..200)) {
+            table.displace(SOCKETS_MAX);
+            table.insert(stranger.clone(), 2 * serial, Weak::new());
+            let bidder = owner(Class::Bidder, number);
+            table.displace(SOCKETS_MAX);
+            table.insert(bidder.clone(), 2 * serial + 1, Weak::new());
+            table.limit_bidders(&bidder, 2 * serial + 1, SOCKETS_MAX);
+        }
+        for number in 0..200 {
+            let links = table.owned.get(&owner(Class::Bidder, number));
+            assert_eq!(links.map_or(0, BTreeMap::len), usize::from(number < 70));
+        }
     }
 
     #[test]
