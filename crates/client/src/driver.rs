@@ -9,6 +9,7 @@ use crate::{
         Bidding, Call, CallId, Context, Effect, Identity, Input, Job, JobId, OrdersBySheet,
         Outcome, Rejection, SentTerms, Status, Work,
     },
+    facts_appeal::paced_as_appeal,
     journal::JournalHandle,
     observer::{Event, Reporter},
     own_sheets::OwnSheets,
@@ -227,7 +228,7 @@ impl Driver {
             me: Arc::new(me),
             now: host.now(),
             wall_clock: host.wall_clock(),
-            round_trip: ports.rpc.round_trip(),
+            round_trip: ports.rpc.answer_time(),
             random: host.rng(),
             effects: Vec::new(),
         };
@@ -491,8 +492,10 @@ impl Driver {
             Work::Ask(request) => {
                 // The answers come as news, so the inquiry only repeats the question.
                 let mut inquiry = rpc.ask_all(&request, |_| false);
-                if let Request::Appeal(_) = request {
-                    inquiry = inquiry.pausing(timing::APPEAL_PAUSES);
+                if let Request::Appeal(appeal) = request {
+                    let subscription = self.ports.subscription.clone();
+                    inquiry =
+                        paced_as_appeal(inquiry, appeal.shard.window, subscription, host.clone());
                 }
                 host.spawn(async move { drop(inquiry.next().await) })
             }

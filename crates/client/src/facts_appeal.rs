@@ -1,8 +1,9 @@
 //! Having the workers ask for a calendar or pad keys that too few operators give us: rule A5 of
 //! `docs/protocol.md`.
 
-use crate::Client;
-use bulkhead_primitives::Shard;
+use crate::{Client, quorum_rpc::Inquiry, subscription::Subscription};
+use bulkhead_host::Host;
+use bulkhead_primitives::{Shard, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     facts_appeal::{AgreedFacts, FactsAppeal},
@@ -10,7 +11,26 @@ use bulkhead_protocol::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
+
+/// Has an appeal of either kind repeated more and more rarely, yet before the workers take it for abandoned.
+/// Near the close it keeps to [`timing::APPEAL_PAUSES`], since it may have to move that.
+pub(crate) fn paced_as_appeal(
+    inquiry: Inquiry<Reply>,
+    window: Window,
+    subscription: Arc<Subscription>,
+    host: Host,
+) -> Inquiry<Reply> {
+    let (first, near_close) = timing::APPEAL_PAUSES.into_inner();
+    let longest = timing::SUSPECT_AFTER;
+    inquiry.pausing(first..=longest).capping_pauses(move || {
+        if subscription.stays_open_until(window, host.wall_clock() + timing::NEAR_CLOSE) {
+            longest
+        } else {
+            near_close
+        }
+    })
+}
 
 impl Client {
     /// Runs beside the plain question, and waits a little for that to be settled. Then it appeals in
@@ -45,7 +65,8 @@ impl Client {
         };
         let is_answer = move |reply: &Reply| matches!(reply, Reply::FactsRuling(ruling) if ruling.appeal == appeal);
         let inquiry = self.0.rpc.ask_all(&Request::FactsAppeal(appeal), is_answer);
-        let mut inquiry = inquiry.pausing(timing::APPEAL_PAUSES);
+        let subscription = self.0.subscription.clone();
+        let mut inquiry = paced_as_appeal(inquiry, shard.window, subscription, self.0.host.clone());
         loop {
             let (_, reply) = inquiry.next().await;
             if let Reply::FactsRuling(ruling) = &*reply

@@ -4,7 +4,7 @@
 //! that only listens would never find out. But thousands of bidders wait at any time, so they must
 //! not all keep asking every operator. A waiting bidder therefore asks just one operator for its
 //! calendar every two seconds, each in turn. If that one does not answer, the bidder calls the roll
-//! of all operators, once a second, until a quorum do. How long an operator has to answer follows
+//! of all operators, more and more rarely, until a quorum do. How long an operator has to answer follows
 //! the measured round trip. If it hears that a window which it waits for has closed, it asks again
 //! for the results. No more than that, since the operators are then at their busiest.
 //!
@@ -37,6 +37,8 @@ use std::{
 use tokio::sync::Notify;
 
 const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Duration::from_secs(2);
+/// A roll call is put on each new link anyway, and a link that is up loses next to nothing.
+const ROLL_CALL_PAUSES: RangeInclusive<Duration> = timing::HEARTBEAT..=Duration::from_secs(4);
 const IDLE_PROBE_PAUSE: Duration = Duration::from_secs(15);
 
 /// The operators that are silent while the bidder cannot do without them. Their
@@ -229,7 +231,7 @@ impl Prober {
         let mut roll = self
             .rpc
             .probe(silent.clone(), &Request::Calendar, is_calendar)
-            .pausing(timing::HEARTBEAT..=timing::HEARTBEAT);
+            .pausing(ROLL_CALL_PAUSES);
         let called = self.host.now();
         *self.unresponsive.called.lock() = Some(called);
         let late = called + self.rpc.timeout(timing::HEARTBEAT);

@@ -3,7 +3,11 @@
 //! A question is asked again on every new connection, and at growing intervals, until its asker
 //! drops it. Each operator has its own room for unread answers of each kind, usually for one, so no
 //! operator can crowd out another.
+//!
+//! Operators that are merely [slow](AnswerTimes) are given their time, and one that has answered is not
+//! asked again for the sake of those that have not.
 
+use crate::answer_times::AnswerTimes;
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
 use bulkhead_primitives::{Committee, Instant, OperatorId, Window, codec};
 use bulkhead_protocol::timing;
@@ -25,6 +29,8 @@ pub(crate) struct QuorumRpc<Reply> {
     committee: Committee,
     state: Mutex<State<Reply>>,
     link_lost: Notify,
+    /// Woken whenever something has to be sent again, or a link is lost.
+    shortage: Notify,
 }
 
 struct State<Reply> {
@@ -39,7 +45,8 @@ struct State<Reply> {
     /// Those that have been sent something again on their present links, since that was last asked.
     reminded: BTreeSet<OperatorId>,
     round_trips: timing::RoundTrips,
-    /// It follows from those, and every step of bidding asks for it.
+    answer_times: AnswerTimes,
+    /// It follows from the round trips, and every step of bidding asks for it.
     to_quorum: Duration,
     /// The longest pause before a sheet is sent again. A question is small, and waits half as long.
     resend_max: Duration,
@@ -51,6 +58,8 @@ struct Question<Reply> {
     is_answer: Box<dyn Fn(&Reply) -> bool + Send>,
     /// Who is asked.
     awaited: BTreeSet<OperatorId>,
+    /// Those that have not answered on their present links, and when they were first asked there.
+    silent: BTreeMap<OperatorId, Instant>,
     /// Oldest first.
     unread: Vec<(OperatorId, Arc<Reply>)>,
     room: UnreadRoom<Reply>,
@@ -98,6 +107,7 @@ impl<Reply> QuorumRpc<Reply> {
             awaits_receipts: false,
             reminded: BTreeSet::new(),
             round_trips: Default::default(),
+            answer_times: AnswerTimes::default(),
             to_quorum: Duration::ZERO,
             resend_max: timing::RESEND_MAX,
             random: host.rng(),
@@ -107,6 +117,7 @@ impl<Reply> QuorumRpc<Reply> {
             committee,
             state: Mutex::new(state),
             link_lost: Notify::new(),
+            shortage: Notify::new(),
         })
     }
 
@@ -117,6 +128,7 @@ impl<Reply> QuorumRpc<Reply> {
                 continue;
             }
             link.send(question.frame.clone());
+            question.silent.insert(operator, self.host.now());
             question.has_reconnected = true;
             question.answered.notify_one();
         }
@@ -127,6 +139,15 @@ impl<Reply> QuorumRpc<Reply> {
     /// For a frame that is no question, and is sent again because nothing came of it.
     pub fn note_reminder(&self, operator: OperatorId) {
         self.state.lock().reminded.insert(operator);
+        self.shortage.notify_waiters();
+    }
+
+    /// Waits for a sign that the links that we have may not be enough.
+    pub async fn until_short_of_answers(&self) {
+        let shortage = self.shortage.notified();
+        if self.reachable().len() >= self.committee.quorum() {
+            shortage.await;
+        }
     }
 
     /// Whether the operator has had to be sent something again on its present link, since the last
@@ -138,6 +159,7 @@ impl<Reply> QuorumRpc<Reply> {
     pub fn disconnected(&self, operator: OperatorId) {
         self.state.lock().links.remove(&operator);
         self.link_lost.notify_waiters();
+        self.shortage.notify_waiters();
     }
 
     /// Waits until one of our links has ended.
@@ -185,12 +207,21 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// Lengthens a pause, so that no question is repeated before its answer can be back.
     fn after_answer(&self, pause: Duration) -> Duration {
-        pause.max(self.round_trip() * 5 / 4)
+        pause.max(self.round_trip() * 5 / 4).max(2 * self.lag())
+    }
+
+    fn lag(&self) -> Duration {
+        self.state.lock().answer_times.lag(self.host.now())
+    }
+
+    /// [`Self::round_trip`], or longer while the operators are busy.
+    pub fn answer_time(&self) -> Duration {
+        self.round_trip().max(self.lag())
     }
 
     /// See [`timing::timeout`].
     pub fn timeout(&self, least: Duration) -> Duration {
-        timing::timeout(least, self.round_trip())
+        timing::timeout(least, self.answer_time())
     }
 
     pub fn reachable(&self) -> Vec<OperatorId> {
@@ -248,6 +279,7 @@ impl<Reply> QuorumRpc<Reply> {
                 // Until now a repeat was no sign that a gateway leaves us waiting.
                 state.reminded.extend(&question.awaited);
                 state.repeat(*number);
+                self.shortage.notify_waiters();
             }
         }
     }
@@ -268,8 +300,15 @@ impl<Reply> QuorumRpc<Reply> {
     /// Hands a reply to those who wait for it. If nobody does, it is dropped.
     pub fn deliver(&self, from: OperatorId, reply: Reply) {
         let reply = Arc::new(reply);
-        for question in self.state.lock().questions.values_mut() {
+        let state = &mut *self.state.lock();
+        for question in state.questions.values_mut() {
             if question.awaited.contains(&from) && (question.is_answer)(&reply) {
+                if let Some(asked) = question.silent.remove(&from)
+                    && question.due_after.is_none()
+                {
+                    let now = self.host.now();
+                    state.answer_times.add(from, asked, now, self.committee);
+                }
                 question.keep(from, reply.clone());
                 question.answered.notify_one();
             }
@@ -291,10 +330,13 @@ impl<Reply> QuorumRpc<Reply> {
         is_answer: impl Fn(&Reply) -> bool + Send + 'static,
     ) -> Inquiry<Reply> {
         let answered = Arc::new(Notify::new());
+        let awaited = BTreeSet::from_iter(operators);
+        let now = self.host.now();
         let question = Question {
             frame: codec::encode(request),
             is_answer: Box::new(is_answer),
-            awaited: operators.into_iter().collect(),
+            silent: awaited.iter().map(|operator| (*operator, now)).collect(),
+            awaited,
             unread: Vec::new(),
             room: UnreadRoom {
                 answers: 1,
@@ -320,6 +362,7 @@ impl<Reply> QuorumRpc<Reply> {
             pauses: pause..=self.resend_max() / 2,
             pause,
             quiet_until: Instant::LONG_AGO,
+            pause_cap: None,
             reminder,
         }
     }
@@ -335,13 +378,28 @@ impl<Reply> State<Reply> {
     }
 
     fn repeat(&self, number: u64) {
+        if let Some(question) = self.questions.get(&number) {
+            self.put(question, &question.awaited);
+        }
+    }
+
+    /// While an honest operator is among the silent, we wait for them, and not for better answers.
+    fn repeat_sparingly(&self, number: u64, committee: Committee) {
         let Some(question) = self.questions.get(&number) else {
             return;
         };
-        for operator in &question.awaited {
-            if let Some(link) = self.links.get(operator) {
-                link.send(question.frame.clone());
-            }
+        let is_reachable = |operator: &&OperatorId| self.links.contains_key(operator);
+        let silent = Vec::from_iter(question.silent.keys().filter(is_reachable));
+        if silent.len() >= committee.one_honest() {
+            self.put(question, silent);
+        } else {
+            self.put(question, &question.awaited);
+        }
+    }
+
+    fn put<'a>(&self, question: &Question<Reply>, to: impl IntoIterator<Item = &'a OperatorId>) {
+        for link in to.into_iter().filter_map(|it| self.links.get(it)) {
+            link.send(question.frame.clone());
         }
     }
 }
@@ -353,6 +411,8 @@ pub(crate) struct Inquiry<Reply> {
     answered: Arc<Notify>,
     pauses: RangeInclusive<Duration>,
     pause: Duration,
+    /// See [`Self::capping_pauses`].
+    pause_cap: Option<Box<dyn Fn() -> Duration + Send + Sync>>,
     quiet_until: Instant,
     reminder: Sleep,
 }
@@ -371,15 +431,31 @@ impl<Reply> Inquiry<Reply> {
                 return answer;
             }
             tokio::select! {
-                biased;
-                () = self.answered.notified() => {}
-                () = &mut self.reminder => {
-                    self.rpc.state.lock().note_reminder(self.number);
-                    self.repeat();
-                    self.remind_in(self.pause * 2);
-                }
-            }
+                            biased;
+                            () = self.answered.notified() => {}
+                            () = &mut self.reminder => {
+            self.remind();
+                                self.remind_in(self.pause * 2);
+                            }
+                        }
         }
+    }
+
+    fn remind(&self) {
+        let mut state = self.rpc.state.lock();
+        state.note_reminder(self.number);
+        if self.pause < *self.pauses.end() {
+            state.repeat_sparingly(self.number, self.rpc.committee);
+        } else {
+            state.repeat(self.number);
+        }
+        self.rpc.shortage.notify_waiters();
+    }
+
+    /// No interval is longer than what this gives as it begins.
+    pub fn capping_pauses(mut self, cap: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        self.pause_cap = Some(Box::new(cap));
+        self
     }
 
     /// Sets the first and the longest interval between repeats.
@@ -425,6 +501,9 @@ impl<Reply> Inquiry<Reply> {
     /// The interval is blurred, so that bidders that started together do not go on asking together.
     fn remind_in(&mut self, pause: Duration) {
         self.pause = pause.clamp(*self.pauses.start(), *self.pauses.end());
+        if let Some(cap) = &self.pause_cap {
+            self.pause = self.pause.min(cap());
+        }
         let spread = self.pause * 3 / 4..=self.pause * 5 / 4;
         let blurred = self.rpc.state.lock().random.random_range(spread);
         self.reminder = self.rpc.host.sleep(self.rpc.after_answer(blurred));
@@ -439,6 +518,7 @@ impl<Reply> Inquiry<Reply> {
     pub fn excuse(&mut self, operator: OperatorId) {
         if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
             question.awaited.remove(&operator);
+            question.silent.remove(&operator);
             question.unread.retain(|(from, _)| *from != operator);
         }
     }

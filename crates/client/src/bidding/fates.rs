@@ -176,14 +176,16 @@ impl Fates {
     ) {
         self.resends
             .clear(|window, to| to == operator && is_wanted(window));
-        let mut positions = Vec::new();
+        let mut lacking = BTreeMap::<Window, Vec<Position>>::new();
         for (position, pending) in &self.pending {
             let window = pending.sheet.window();
             if is_wanted(window) && pending.lacks(operator) {
-                self.resends
-                    .note_sent((window, operator), *position, context);
-                positions.push(*position);
+                lacking.entry(window).or_default().push(*position);
             }
+        }
+        let mut positions = Vec::new();
+        for (window, all) in lacking {
+            positions.extend(self.resends.begin_afresh((window, operator), all, context));
         }
         self.resend(operator, positions, context);
     }

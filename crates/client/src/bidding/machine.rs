@@ -153,6 +153,9 @@ impl Bidding {
         };
         self.calls.advance(&mut parts, context);
         self.release(context);
+        self.fates
+            .resends
+            .set_unanswered_max(self.outgoing.limit(context));
         self.fates.resend_due(context);
     }
 

@@ -75,6 +75,11 @@ impl Outgoing {
         self.allowances.insert(operator, (sheets, now));
     }
 
+    /// How many sheets of one window may be on their way now.
+    pub fn limit(&self, context: &Context) -> usize {
+        limit(&self.allowances, context.now, context)
+    }
+
     /// For a sheet that waits in too few operators' queues to matter.
     pub fn note_answered(&mut self, id: &SheetId, window: Window) {
         if let Some(queue) = self.queues.get_mut(&window) {

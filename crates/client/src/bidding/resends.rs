@@ -10,6 +10,9 @@
 //! soon, and the others follow once the operator gives any other answer in that window.
 //!
 //! Every pause doubles with each repeat, since a cheater can ask for ever.
+//!
+//! While the operators are busy, none is sent a sheet again if that would leave more unanswered than they
+//! allow. Such a sheet is *deferred* until answers make room. A probe always goes.
 
 use super::context::Context;
 use bulkhead_primitives::{Instant, OperatorId, Window};
@@ -38,6 +41,8 @@ pub(super) enum Repeat {
 pub(super) struct Resends {
     lines: BTreeMap<(Window, OperatorId), Line>,
     pause_max: Duration,
+    /// How many sheets each line may have on their way.
+    unanswered_max: usize,
     /// Nothing is due before this.
     next_due: Instant,
 }
@@ -48,6 +53,7 @@ struct Line {
     unanswered: BTreeSet<Position>,
     put_off: BTreeSet<Position>,
     due: BTreeMap<Position, Instant>,
+    deferred: BTreeSet<Position>,
     /// How often each has been sent again.
     repeats: BTreeMap<Position, u32>,
     probe_due: Option<Instant>,
@@ -78,6 +84,7 @@ impl Default for Resends {
         Self {
             lines: BTreeMap::new(),
             pause_max: timing::RESEND_MAX,
+            unanswered_max: usize::MAX,
             next_due: Instant::NEVER,
         }
     }
@@ -86,6 +93,10 @@ impl Default for Resends {
 impl Resends {
     pub fn set_pause_max(&mut self, pause: Duration) {
         self.pause_max = pause;
+    }
+
+    pub fn set_unanswered_max(&mut self, sheets: usize) {
+        self.unanswered_max = sheets;
     }
 
     /// `change` gives the earliest time that it has set.
@@ -107,6 +118,26 @@ impl Resends {
             line.unanswered.insert(position);
             line.probe_by(clock.probe_after(0))
         });
+    }
+
+    /// Of sheets that are to go as if for the first time, gives those that may go now, and defers the rest.
+    pub fn begin_afresh(
+        &mut self,
+        to: (Window, OperatorId),
+        mut positions: Vec<Position>,
+        context: &Context,
+    ) -> Vec<Position> {
+        let deferred = positions.split_off(self.unanswered_max.min(positions.len()));
+        for position in &positions {
+            self.note_sent(to, *position, context);
+        }
+        if !deferred.is_empty() {
+            self.change(to, context, |line, _| {
+                line.deferred.extend(deferred);
+                context.now + timing::BACKOFF_MIN
+            });
+        }
+        positions
     }
 
     pub fn note_answer(
@@ -194,7 +225,13 @@ impl Resends {
         };
         let mut earliest = Instant::NEVER;
         for ((_, operator), line) in &mut self.lines {
-            all.push((*operator, line.take_due(&is_pending, clock)));
+            all.push((
+                *operator,
+                line.take_due(&is_pending, self.unanswered_max, clock),
+            ));
+            if !line.deferred.is_empty() {
+                earliest = context.now;
+            }
             let dues = line.due.values().chain(&line.probe_due);
             earliest = dues.copied().fold(earliest, Instant::min);
         }
@@ -244,6 +281,7 @@ impl Line {
 
         // It may have been taken for lost.
         self.due.remove(&position);
+        self.deferred.remove(&position);
         let mut soon = BTreeSet::new();
         if repeat == Repeat::WhenReady {
             self.put_off.insert(position);
@@ -268,6 +306,7 @@ impl Line {
     /// It stays among the unanswered, since an answer to it still shows which earlier ones are lost.
     fn note_settled(&mut self, position: Position, clock: Clock) -> Instant {
         self.due.remove(&position);
+        self.deferred.remove(&position);
         self.repeats.remove(&position);
         if self.put_off.remove(&position)
             && let Some(&successor) = self.put_off.last()
@@ -281,14 +320,19 @@ impl Line {
     fn take_due(
         &mut self,
         is_pending: impl Fn(&Position) -> bool,
+        unanswered_max: usize,
         clock: Clock,
     ) -> BTreeSet<Position> {
         let now = clock.context.now;
         let due = self.due.extract_if(.., |_, due| *due <= now);
-        let mut sheets: BTreeSet<Position> = due
-            .map(|(position, _)| position)
-            .filter(&is_pending)
-            .collect();
+        self.deferred.extend(due.map(|(position, _)| position));
+        let unanswered = self.unanswered.iter().filter(|it| is_pending(it));
+        let mut sheets = BTreeSet::new();
+        if !self.deferred.is_empty() {
+            let room = unanswered_max.saturating_sub(unanswered.count());
+            let deferred = std::iter::from_fn(|| self.deferred.pop_first());
+            sheets.extend(deferred.filter(&is_pending).take(room));
+        }
         if self.probe_due.take_if(|due| *due <= now).is_some() {
             let put_off = self
                 .put_off

@@ -154,3 +154,49 @@ fn a_held_sheet_that_a_copy_of_the_folder_has_sent_is_not_called_late() {
         assert_eq!(swamped.fates_once_relieved().await, [Fate::Saved; SHEETS]);
     });
 }
+
+#[test]
+fn a_new_link_brings_busy_operators_no_more_sheets_than_they_allow() {
+    test(async |exchange| {
+        let is_busy = Arc::new(AtomicBool::new(false));
+        let is_swamped = Arc::new(AtomicBool::new(true));
+        let answered = Arc::new(AtomicUsize::new(0));
+        let (busy, swamped, count) = (is_busy.clone(), is_swamped.clone(), answered.clone());
+        let lie: Flood = Arc::new(move |operator, reply| {
+            let warning = busy.load(Relaxed).then_some(Reply::Busy { sheets: 1 });
+            let sheets = match &reply {
+                Reply::Receipt(receipt) => receipt.sheets.len(),
+                Reply::Refused { sheets, .. } => sheets.len(),
+                _ => 0,
+            };
+            if operator.0 == 0 {
+                count.fetch_max(sheets, Relaxed);
+            }
+            let is_heard = sheets == 0 || !swamped.load(Relaxed);
+            Vec::from_iter(warning.into_iter().chain(is_heard.then_some(reply)))
+        });
+        let carrier = exchange.client_flooded(CARRIER, lie).await;
+        let mut tickets = Vec::new();
+        for _ in 0..SHEETS {
+            tickets.append(&mut carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap());
+        }
+        exchange.world.sleep(Duration::from_secs(1)).await;
+        is_busy.store(true, Relaxed);
+        exchange.world.sleep(Duration::from_millis(1500)).await;
+        answered.store(0, Relaxed);
+        for worker in [1, 2] {
+            let worker = exchange.node(0, worker);
+            worker.kill();
+            exchange.restart_worker(bulkhead_primitives::OperatorId(0), &worker);
+        }
+        exchange.world.sleep(Duration::from_secs(2)).await;
+        let at_once = answered.load(Relaxed);
+        assert!((1..=8).contains(&at_once), "{at_once} sheets at once");
+
+        is_busy.store(false, Relaxed);
+        is_swamped.store(false, Relaxed);
+        for ticket in tickets {
+            assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+        }
+    });
+}

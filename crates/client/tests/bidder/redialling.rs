@@ -1,0 +1,123 @@
+//! What a bidder's attempts to connect cost an operator that has tens of thousands like it.
+
+use crate::{A_WHILE, exchange::*, test};
+use bulkhead_client::{Client, Fate};
+use bulkhead_host::{
+    Host, LinkKind,
+    backend::{Acceptor, Attempt, Connection, Network},
+};
+use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
+use parking_lot::Mutex;
+use std::{io::ErrorKind, mem, sync::Arc, time::Duration};
+
+/// Watches the calls to operator 0.
+struct Calls {
+    network: Arc<dyn Network>,
+    /// How they all end, if they fail.
+    failure: Mutex<Option<ErrorKind>>,
+    addresses: Mutex<Vec<String>>,
+}
+
+impl Network for Calls {
+    fn listen<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+    ) -> Attempt<'a, Box<dyn Acceptor>> {
+        self.network.listen(address, key)
+    }
+
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+        kind: LinkKind,
+    ) -> Attempt<'a, Connection> {
+        if peer == operator_key(OperatorId(0)).public() {
+            self.addresses.lock().push(address.into());
+            if let Some(failure) = *self.failure.lock() {
+                return Box::pin(async move { Err(failure.into()) });
+            }
+        }
+        self.network.connect(address, key, peer, kind)
+    }
+}
+
+impl Calls {
+    fn take(&self) -> Vec<String> {
+        mem::take(&mut self.addresses.lock())
+    }
+}
+
+/// The carrier has settled at its home, whose address is given too. Then operator 0's workers restart, and
+/// calls to them fail in this way.
+async fn after_a_restart(exchange: &Exchange, failure: ErrorKind) -> (Client, Arc<Calls>, String) {
+    let mut backends = exchange.machine(CARRIER).boot().backends().clone();
+    let calls = Arc::new(Calls {
+        network: backends.network.clone(),
+        failure: Mutex::default(),
+        addresses: Mutex::default(),
+    });
+    backends.network = calls.clone();
+    let carrier = Client::start(Host::new(backends), exchange.config(CARRIER)).await;
+    exchange.world.sleep(A_WHILE).await;
+    let home = calls.take().pop().unwrap();
+    *calls.failure.lock() = Some(failure);
+    for worker in [1, 2].map(|number| exchange.node(0, number)) {
+        worker.kill();
+        exchange.restart_worker(OperatorId(0), &worker);
+    }
+    (carrier.unwrap(), calls, home)
+}
+
+#[test]
+fn a_bidder_comes_back_to_its_home_with_one_handshake() {
+    for seconds in 5..9 {
+        test(async move |exchange| {
+            let (carrier, calls, home) =
+                after_a_restart(&exchange, ErrorKind::ConnectionRefused).await;
+            exchange.world.sleep(Duration::from_secs(seconds)).await;
+            calls.take();
+            *calls.failure.lock() = None;
+            exchange.world.sleep(A_WHILE).await;
+            assert_eq!(calls.take(), [home]);
+            assert_eq!(carrier.reachable().len(), 7);
+        });
+    }
+}
+
+#[test]
+fn a_bidder_that_is_turned_away_backs_off_and_only_then_tries_a_sibling() {
+    test(async |exchange| {
+        let (carrier, calls, home) = after_a_restart(&exchange, ErrorKind::UnexpectedEof).await;
+        exchange.world.sleep(A_WHILE).await;
+        let made = calls.take();
+        assert!(made.len() <= 15, "{made:?}");
+        assert!(made[..3].iter().all(|address| *address == home), "{made:?}");
+        assert!(made.iter().any(|address| *address != home), "{made:?}");
+        *calls.failure.lock() = None;
+        exchange.world.sleep(Duration::from_secs(10)).await;
+        assert_eq!(carrier.reachable().len(), 7);
+    });
+}
+
+#[test]
+fn an_operator_that_has_long_been_away_is_dialled_rarely_until_it_is_needed() {
+    test(async |exchange| {
+        let (carrier, calls, _) = after_a_restart(&exchange, ErrorKind::ConnectionRefused).await;
+        exchange.world.sleep(6 * A_WHILE).await;
+        calls.take();
+        exchange.world.sleep(6 * A_WHILE).await;
+        let made = calls.take().len();
+        assert!((3..=12).contains(&made), "{made} calls");
+
+        *calls.failure.lock() = None;
+        for (operator, worker) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+            exchange.node(operator, worker).crash_silently();
+        }
+        let sent = exchange.world.now();
+        assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+        assert!(exchange.world.now().since(sent) < Duration::from_secs(3));
+    });
+}
