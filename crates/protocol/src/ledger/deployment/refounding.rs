@@ -55,8 +55,9 @@ impl Deployment {
     fn void_from(&mut self, round: u64, epoch: SeedEpoch) {
         // The windows that are kept have their old seeds, and may have been computed under circuits
         // that we were not shown.
-        let serial = self.circuits.serial.0.saturating_add(SERIALS_SKIPPED);
-        self.circuits.serial = CircuitsSerial(serial);
+        let mut circuits = self.circuits();
+        circuits.serial = CircuitsSerial(circuits.serial.0.saturating_add(SERIALS_SKIPPED));
+        self.circuits.move_all_rounds(circuits);
         let first = Window {
             deployment: self.id,
             round,
