@@ -10,7 +10,7 @@ use crate::{
 };
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, OperatorId, SecretKey, Window, codec,
+    AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec,
 };
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
@@ -235,6 +235,45 @@ impl Admin {
             serial = self.until(self.enough_to_read_back(), next).await;
         }
         self.enact(Motion { serial, change }).await
+    }
+
+    /// The ids of the motions that some operators approve and the log has not enacted, each with those
+    /// operators. It is the word of whichever of ours answers first.
+    pub async fn proposals(&self) -> Vec<(Digest, Vec<OperatorId>)> {
+        let is_answer = |reply: &Reply| matches!(reply, Reply::Proposals(_));
+        let mut inquiry = self
+            .rpc
+            .ask(self.operators.clone(), &Request::Proposals, is_answer);
+        loop {
+            if let Reply::Proposals(proposals) = &*inquiry.next().await.1 {
+                return proposals.clone();
+            }
+        }
+    }
+
+    /// Waits until an operator that approves the motion with this id has shown it.
+    pub async fn proposal(&self, id: Digest) -> Motion {
+        let is_answer = move |reply: &Reply| match reply {
+            // A cheater could show a harmless motion under the id of another.
+            Reply::Proposal { motion, encoded } if *motion == id => LIMITS
+                .decode::<Motion>(encoded)
+                .is_ok_and(|it| it.id() == id),
+            _ => false,
+        };
+        let mut inquiry = self
+            .rpc
+            .ask(self.operators.clone(), &Request::Proposal(id), is_answer);
+        loop {
+            let Some((_, reply)) = self.host.timeout(timing::RETRY, inquiry.next()).await else {
+                inquiry.repeat();
+                continue;
+            };
+            if let Reply::Proposal { encoded, .. } = &*reply
+                && let Ok(motion) = LIMITS.decode(encoded)
+            {
+                return motion;
+            }
+        }
     }
 
     /// Adds auctions to a round, from number `first` on, in as many motions as it takes.

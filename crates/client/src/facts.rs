@@ -10,10 +10,11 @@ use bulkhead_mpc_core::{
     HeldPadKeys, PadKeys,
     output_keys::{self, HeldOutputKeys, OwnOutputKeys},
 };
-use bulkhead_primitives::{Committee, SeedEpoch, Shard, Window, codec};
+use bulkhead_primitives::{Committee, SecretKey, SeedEpoch, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
     facts_appeal::AgreedFacts,
+    ledger::FormerKey,
     timing,
 };
 use std::{
@@ -38,6 +39,10 @@ pub(crate) async fn welcome(
         let denials = answers.len() - welcomes.clone().count();
         if let Some(welcome) = repeated(welcomes, committee.one_honest()) {
             return Some(Ok(welcome.clone()));
+        }
+        let replaced = answers.values().filter(|it| ***it == Reply::KeyReplaced);
+        if replaced.count() >= committee.one_honest() {
+            return Some(Err(Error::KeyReplaced));
         }
         if denials >= committee.quorum() && host.now() > give_up {
             return Some(Err(Error::Unknown));
@@ -140,7 +145,10 @@ impl Client {
             let keys = Arc::unwrap_or_clone(self.early_output_keys().await);
             return Arc::new(keys.in_window(window, self.roster()));
         }
-        self.output_keys(epoch).await
+        let former = FormerKey::reading(&self.0.welcome.former_keys, window);
+        let mut ours = self.0.former_keys.iter();
+        let key = ours.find(|key| Some(key.public()) == former);
+        self.output_keys(epoch, key.unwrap_or(&self.0.key)).await
     }
 
     /// The operators have them for good, so they are not saved.
@@ -167,8 +175,9 @@ impl Client {
     }
 
     /// They take nothing but our identity key and the log's commitments, so they are not saved.
-    async fn output_keys(&self, epoch: SeedEpoch) -> Arc<OwnOutputKeys> {
-        if let Some(keys) = self.0.output_keys.lock().get(&epoch) {
+    async fn output_keys(&self, epoch: SeedEpoch, key: &SecretKey) -> Arc<OwnOutputKeys> {
+        let name = (epoch, key.public().clone());
+        if let Some(keys) = self.0.output_keys.lock().get(&name) {
             return keys.clone();
         }
         let judge = |answers: &Answers<Reply>| {
@@ -184,7 +193,7 @@ impl Client {
                 commitments,
                 self.0.welcome.deployment,
                 self.party(),
-                &self.0.key,
+                key,
             )
         };
         let is_answer = move |reply: &Reply| match reply {
@@ -194,7 +203,7 @@ impl Client {
         let request = Request::SeedCommitments { epoch };
         let inquiry = self.0.rpc.ask_all(&request, is_answer);
         let keys = Arc::new(inquiry.until(judge).await);
-        self.0.output_keys.lock().insert(epoch, keys.clone());
+        self.0.output_keys.lock().insert(name, keys.clone());
         keys
     }
 }

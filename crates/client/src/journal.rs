@@ -8,7 +8,7 @@
 use crate::bidding::{JournalRecord, drop_torn_requests};
 use bulkhead_host::{DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
-use bulkhead_primitives::{Digest, SeedEpoch, codec};
+use bulkhead_primitives::{Digest, PublicKey, SeedEpoch, codec};
 use bulkhead_protocol::bidder::Welcome;
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -39,16 +39,22 @@ pub(crate) struct JournalNames {
 }
 
 impl JournalNames {
-    pub fn new(host: Host, origin: Digest, welcome: &Welcome) -> Self {
+    pub fn new(host: Host, origin: Digest, welcome: &Welcome, key: &PublicKey) -> Self {
         let Welcome {
             deployment, party, ..
         } = *welcome;
         let cluster = &origin.to_string()[..16];
         let owner = format!("{cluster}-d{deployment}-p{}", party.to_word());
+        // Each key has pads of its own, and a thief may have those of a former one.
+        let keys_journal = if welcome.former_keys.is_empty() {
+            format!("keys-{owner}")
+        } else {
+            format!("keys-{owner}-{}", &key.to_string()[..16])
+        };
         Self {
             host,
             prefix: format!("{ROUND_PREFIX}{owner}-r"),
-            keys_journal: format!("keys-{owner}"),
+            keys_journal,
             origin,
             intake_shard: welcome.program.intake_shard(party).index(),
         }

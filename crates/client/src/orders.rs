@@ -66,6 +66,9 @@ impl Client {
     pub async fn take_stock(&self, window: Window) {
         // This waits for the round to open.
         self.listing(window.round, &[]).await;
+        if window.round < self.first_round_of_key() {
+            return;
+        }
         let driver = &self.0.driver;
         let call = match self.strict_quota(window.round) {
             Some(quota) => Call::Stock(window, quota),
@@ -81,6 +84,12 @@ impl Client {
         if !self.has_reserved(window) {
             driver.call(Call::Range(window)).await.ok();
         }
+    }
+
+    /// The first round in which our key can sign. That is 0 unless it has replaced another.
+    pub fn first_round_of_key(&self) -> u64 {
+        let former = self.0.welcome.former_keys.last();
+        former.map_or(0, |it| it.until_round)
     }
 
     /// Whether this process has reserved versions for the window, and has not had to give them up since.
@@ -166,6 +175,12 @@ impl Client {
         epoch: SeedEpoch,
         chooses: bool,
     ) -> Result<WindowKeys, Error> {
+        if self.is_key_replaced() {
+            return Err(Error::KeyReplaced);
+        }
+        if window.round < self.first_round_of_key() {
+            return Err(Error::KeyFromRound(self.first_round_of_key()));
+        }
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();
         let reserving = async {
             if needs_both {

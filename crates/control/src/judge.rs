@@ -6,6 +6,7 @@
 use bulkhead_consensus::{Block, Bulk, Effect, Final, Judge, Trial};
 use bulkhead_mpc_core::Template;
 use bulkhead_primitives::{Digest, codec};
+use bulkhead_protocol::account::AccountEntry;
 use bulkhead_protocol::ledger::{Entry, Ledger, Rejection};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
@@ -145,6 +146,8 @@ impl LedgerJudge {
             | Entry::Voucher(_) => Effect::Joint,
             // Each operator has one for each revocation and open shard, and the ledger bounds its length.
             Entry::PartySeal(_) => Effect::Joint,
+            // The ledger bounds these by the registrar's budget, and by each account's allowance of changes.
+            Entry::Account(_) => Effect::Joint,
             // There is one for each cheater, ever.
             Entry::Evidence(_) => Effect::Joint,
         }
@@ -180,7 +183,7 @@ impl Judge for LedgerJudge {
         let is_allowed = || self.ledger.allows(&entry).is_ok();
         // The cheaper test comes first, and only a quorum may make us judge a motion.
         let counts = match entry {
-            Entry::Motion(_) => is_signed() && is_allowed(),
+            Entry::Motion(_) | Entry::Account(_) => is_signed() && is_allowed(),
             _ => is_allowed() && is_signed(),
         };
         if !counts {
@@ -192,7 +195,9 @@ impl Judge for LedgerJudge {
     fn bulk(&self, bytes: &[u8]) -> Option<Bulk> {
         match codec::decode(bytes) {
             Ok(Entry::PostingsPage(_)) => Some(Bulk::Awaited),
-            Ok(Entry::PartySeal(_)) => Some(Bulk::Background),
+            Ok(Entry::PartySeal(_) | Entry::Account(AccountEntry::Accepted(_))) => {
+                Some(Bulk::Background)
+            }
             _ => None,
         }
     }

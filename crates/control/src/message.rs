@@ -78,6 +78,12 @@ pub enum Message {
         number: u32,
     },
     Piece(Piece),
+    /// My administrator would like to see this one, which you have approved.
+    WantMotion(Digest),
+    Motion {
+        motion: Digest,
+        encoded: bytes::Bytes,
+    },
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -95,6 +101,8 @@ impl Message {
             }
             Self::WantSeeds(_) | Self::Seeds { .. } | Self::Erased(_) => ("seeds", 32),
             Self::Approvals(_) => ("approvals", 256),
+            Self::WantMotion(_) => ("wanted motions", 2),
+            Self::Motion { .. } => ("motions", 8),
             Self::Cleared(_) => ("shards", 1024),
             Self::Head(_) | Self::Published(_) => ("windows", 128),
             Self::WantPublished(_) => ("questions", 8),

@@ -56,6 +56,7 @@ impl Room<'_> {
             | Change::Roster(_)
             | Change::SwitchCircuits { .. }
             | Change::RaiseProtocol { .. }
+            | Change::Registrar { .. }
             | Change::MoveCircuits { .. } => return Ok(()),
         };
         if capacity == Capacity::UNLIMITED {
@@ -137,6 +138,7 @@ impl Room<'_> {
                 | Change::Roster(_)
                 | Change::SwitchCircuits { .. }
                 | Change::RaiseProtocol { .. }
+                | Change::Registrar { .. }
                 | Change::MoveCircuits { .. } => {}
             }
         }

@@ -112,10 +112,15 @@ impl Appeals {
         self.opened.front().map(|(since, _)| *since)
     }
 
-    fn forget_abandoned(&mut self, now: Instant) {
+    fn forget_abandoned(&mut self, now: Instant, ledger: &Ledger) {
         let Self { open, opened, .. } = self;
         let count = open.len();
         open.retain(|_, open| now.since(open.wanted_at) < ABANDONED_AFTER);
+        // No honest worker answers a key that has been replaced, so its appeal would move the close.
+        open.retain(|_, open| match &open.matter {
+            Matter::Range { key, .. } => !ledger.is_replaced_key(key),
+            Matter::Facts { .. } => true,
+        });
         if open.len() < count {
             opened.retain(|(_, party)| open.contains_key(party));
         }
@@ -171,7 +176,7 @@ impl Intake {
             self.appeals = Appeals::default();
         }
         self.appeals.follow_rush(self.outages.is_rush_near());
-        self.appeals.forget_abandoned(self.outages.now());
+        self.appeals.forget_abandoned(self.outages.now(), ledger);
         if self.takes_appeals() {
             self.open_appeals(ledger);
         }

@@ -1,4 +1,4 @@
-//! Sealing a revoked party. `bulkhead_protocol::party_seal` says why.
+//! Sealing a party that is revoked, or has replaced its key. `bulkhead_protocol::party_seal` says why.
 //!
 //! From the moment at which our ledger has the revocation, the party gets no receipt from our book
 //! (`receipts.rs`). So the list needs no sync: it promises nothing of our disk, and has every sheet
@@ -16,8 +16,8 @@ use std::{collections::BTreeMap, mem};
 
 #[derive(Default)]
 pub(crate) struct OwnPartySeals {
-    /// How many motions the ledger had when we last looked for revocations.
-    motions_seen: u64,
+    /// How many motions and replaced keys the ledger had when we last looked.
+    changes_seen: u64,
     /// Those that the log may still take.
     unlogged: BTreeMap<Party, Signed<PartySeal>>,
 }
@@ -25,8 +25,8 @@ pub(crate) struct OwnPartySeals {
 impl Intake {
     /// Only once we have recovered, since the book must have all that earlier incarnations promised.
     pub(crate) fn seal_revoked_parties(&mut self, ledger: &Ledger) {
-        let motions = ledger.motions_enacted();
-        if mem::replace(&mut self.party_seals.motions_seen, motions) == motions {
+        let changes = ledger.motions_enacted() + ledger.keys_replaced();
+        if mem::replace(&mut self.party_seals.changes_seen, changes) == changes {
             return;
         }
         let shard = self.seat.shard;
@@ -34,7 +34,7 @@ impl Intake {
             return;
         };
         let mut lists: BTreeMap<Party, Vec<SheetId>> = BTreeMap::new();
-        for party in deployment.admissions().revoked() {
+        for party in deployment.admissions().barred(shard.window.round) {
             let is_new = !self.party_seals.unlogged.contains_key(&party)
                 && ledger.wants_party_seals(shard, party);
             if is_new {

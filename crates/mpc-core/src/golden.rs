@@ -59,6 +59,11 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
         PrfDomain::Random { window },
         PrfDomain::Triples { block },
         PrfDomain::ProofMasks { block, prover },
+        PrfDomain::LaterPadKey {
+            deployment,
+            party,
+            key: [7; 32],
+        },
     ] {
         // A new domain fails to compile here. Add it to the list above too.
         let name = match domain {
@@ -67,6 +72,7 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
             PrfDomain::Random { .. } => "random bits",
             PrfDomain::Triples { .. } => "triples",
             PrfDomain::ProofMasks { .. } => "proof masks",
+            PrfDomain::LaterPadKey { .. } => "later pad key",
         };
         vectors.value(&format!("PRSS keys for {name}"), &seeds.derive(&domain));
     }

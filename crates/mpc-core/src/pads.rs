@@ -56,15 +56,43 @@ pub struct PadShares(Streams);
 /// pads.
 pub struct CarryPads(Streams);
 
+/// Whose bids some pads are for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PadOwner {
+    /// A party, under the key that it was admitted with.
+    First(Party),
+    /// A party under a key that has replaced that one, whose holder may be a thief.
+    Later(Party, [u8; 32]),
+}
+
+impl From<Party> for PadOwner {
+    fn from(party: Party) -> Self {
+        Self::First(party)
+    }
+}
+
+impl PadOwner {
+    fn domain(self, deployment: DeploymentId) -> PrfDomain {
+        match self {
+            Self::First(party) => PrfDomain::PadKey { deployment, party },
+            Self::Later(party, key) => PrfDomain::LaterPadKey {
+                deployment,
+                party,
+                key,
+            },
+        }
+    }
+}
+
 impl Seeds {
     /// What to send to a party that has shown who it is, on an encrypted link. A party's number is
     /// never given to a second identity.
-    pub fn pad_keys(&self, deployment: DeploymentId, party: Party) -> HeldPadKeys {
-        HeldPadKeys(self.derive(&PrfDomain::PadKey { deployment, party }))
+    pub fn pad_keys(&self, deployment: DeploymentId, owner: impl Into<PadOwner>) -> HeldPadKeys {
+        HeldPadKeys(self.derive(&owner.into().domain(deployment)))
     }
 
-    pub fn pad_shares(&self, deployment: DeploymentId, party: Party) -> PadShares {
-        PadShares(self.streams(&PrfDomain::PadKey { deployment, party }))
+    pub fn pad_shares(&self, deployment: DeploymentId, owner: impl Into<PadOwner>) -> PadShares {
+        PadShares(self.streams(&owner.into().domain(deployment)))
     }
 
     /// These must be the seeds of the epoch of `written_in`, also when a later window reads.
@@ -246,22 +274,34 @@ impl CarryPads {
 pub struct PadCache {
     seeds: Arc<Seeds>,
     deployment: DeploymentId,
-    output_keys: Option<OutputKeysOf>,
+    source: Source,
     known: Mutex<BTreeMap<Party, Arc<PadShares>>>,
 }
 
-type OutputKeysOf = Box<dyn Fn(Party) -> HeldOutputKeys + Send + Sync>;
+enum Source {
+    Bids(Box<dyn Fn(Party) -> PadOwner + Send + Sync>),
+    Outputs(Box<dyn Fn(Party) -> HeldOutputKeys + Send + Sync>),
+}
 
 impl PadCache {
     /// A few kilobytes each. A window has two caches.
     const PARTIES_MAX: usize = 1 << 12;
 
-    /// The pads that come from the seeds alone.
+    /// The pads on the bids of parties that have never replaced their keys.
     pub fn new(seeds: Arc<Seeds>, deployment: DeploymentId) -> Self {
+        Self::for_bids(seeds, deployment, PadOwner::First)
+    }
+
+    /// The pads on one round's bids. All operators must agree on each party's key in that round.
+    pub fn for_bids(
+        seeds: Arc<Seeds>,
+        deployment: DeploymentId,
+        owners: impl Fn(Party) -> PadOwner + Send + Sync + 'static,
+    ) -> Self {
         Self {
             seeds,
             deployment,
-            output_keys: None,
+            source: Source::Bids(Box::new(owners)),
             known: Mutex::default(),
         }
     }
@@ -274,7 +314,7 @@ impl PadCache {
         output_keys: impl Fn(Party) -> HeldOutputKeys + Send + Sync + 'static,
     ) -> Self {
         Self {
-            output_keys: Some(Box::new(output_keys)),
+            source: Source::Outputs(Box::new(output_keys)),
             ..Self::new(seeds, deployment)
         }
     }
@@ -295,10 +335,10 @@ impl PadCache {
 
     fn make(&self, party: Party) -> PadShares {
         let seeds = &self.seeds;
-        let Some(keys_of) = &self.output_keys else {
-            return seeds.pad_shares(self.deployment, party);
+        let HeldOutputKeys(keys) = match &self.source {
+            Source::Bids(owner_of) => return seeds.pad_shares(self.deployment, owner_of(party)),
+            Source::Outputs(keys_of) => keys_of(party),
         };
-        let HeldOutputKeys(keys) = keys_of(party);
         PadShares(Streams::new(&keys.0, seeds.weights(seeds.operator())))
     }
 }

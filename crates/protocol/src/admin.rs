@@ -13,6 +13,7 @@ use crate::{
     release::{ProtocolVersion, Release},
 };
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, SeedEpoch, Window, link::LinkStatus};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// The largest encoded motion. Split long lists of bidders or auctions over several.
@@ -56,6 +57,10 @@ pub enum Request {
         /// Drawn anew for each command.
         nonce: u64,
     },
+    /// Which motions other operators have approved, and the log has not enacted.
+    Proposals,
+    /// The motion with this id. Each operator that has approved it may answer, or none.
+    Proposal(Digest),
 }
 
 /// What only an administrator can know about disks.
@@ -135,6 +140,13 @@ pub enum Reply {
     Log(log::Question, log::Answer),
     CaughtUp {
         nonce: u64,
+    },
+    /// Each motion's id, and those who have lately said that they approve it. They may have stopped since.
+    Proposals(Vec<(Digest, Vec<OperatorId>)>),
+    /// A peer has sent this for the motion. It is that only if it has that id.
+    Proposal {
+        motion: Digest,
+        encoded: Bytes,
     },
 }
 

@@ -58,6 +58,11 @@ impl Appeal {
         if !self.wanted.fits(Scope::of(self.shard), ledger) {
             return None;
         }
+        // Lower numbers are a former key's, and a thief may have taken the highest.
+        let replacement = deployment.replacement_key(self.party);
+        if replacement.is_some_and(|(_, first_height)| self.wanted.height() < first_height) {
+            return None;
+        }
         let key = &deployment.admission(self.party)?.key;
         let digest = appeal_digest(ledger.roster().genesis(), self.shard, &self.wanted);
         key.verify(&digest, &self.signature).then_some(key)

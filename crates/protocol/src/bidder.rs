@@ -13,7 +13,7 @@ use crate::{
     genesis::Genesis,
     incarnation::{NewIncarnation, Scope},
     input_schema::InputSchema,
-    ledger::{Deployment, OPEN_ROUNDS},
+    ledger::{Deployment, FormerKey, OPEN_ROUNDS},
     limits::Quota,
     log,
     motion::{Program, Schedule, Successor},
@@ -21,6 +21,7 @@ use crate::{
     posting::Posted,
     receipt::Receipt,
     record::Piece,
+    registry::{DirectoryReply, DirectoryRequest},
     results::SignedHead,
     sheet::{Refusal, Sheet, SheetId},
     versions::{Reservation, Reserved, VersionRange},
@@ -132,6 +133,8 @@ pub enum Request {
     },
     /// It has no reply. A machine that has lost power, and is back, resets the link.
     KeepAlive,
+    /// Parties' profiles.
+    Directory(DirectoryRequest),
 }
 
 impl Request {
@@ -312,6 +315,9 @@ pub enum Reply {
     Busy {
         sheets: u32,
     },
+    /// To `Hello`: the link's key is one that its account has replaced.
+    KeyReplaced,
+    Directory(DirectoryReply),
 }
 
 /// All honest operators give the same page, however far each has got in the log.
@@ -357,7 +363,7 @@ impl Part {
     }
 }
 
-/// What never changes about a party's membership of a deployment.
+/// What never changes about a key's membership of a deployment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     pub genesis: Genesis,
@@ -369,6 +375,8 @@ pub struct Welcome {
     pub since: Window,
     /// See [`Deployment::first_in_log`](crate::ledger::Deployment::first_in_log).
     pub first_in_log: Window,
+    /// The party's keys before this one, oldest first.
+    pub former_keys: Vec<FormerKey>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
 use crate::{
+    account::{Declaration, acceptance_digest},
     admin,
     appeal::{Grant, appeal_digest},
     bidder::{self, Selection, selection_digest},
@@ -17,6 +18,7 @@ use crate::{
     posting::{PostingsPage, PostingsVote, Resolved},
     receipt::Promise,
     record::{Carry, Record},
+    registry,
     results::{AuctionResult, Head, ShardResult},
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
     sheet::{Header, Sheet},
@@ -41,6 +43,8 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<bidder::Reply>("reply to a bidder");
     vectors.encodings::<admin::Request>("administrator's request");
     vectors.encodings::<admin::Reply>("reply to an administrator");
+    vectors.encodings::<registry::Request>("request to the registry");
+    vectors.encodings::<registry::Reply>("reply of the registry");
     vectors.encodings::<log::Question>("question about the log");
     vectors.encodings::<log::Answer>("answer about the log");
     vectors.encodings::<(u64, Feed)>("feed");
@@ -78,6 +82,11 @@ fn golden_vectors_are_unchanged() {
 
     vectors.digest("id of a genesis", sample::<Genesis>().id());
     vectors.digest("id of a motion", sample::<Motion>().id());
+    vectors.digest("declaration", sample::<Declaration>().digest());
+    vectors.digest("acceptance", acceptance_digest(&GENESIS, 1, &[sample()]));
+    vectors.digest("name of a request", sample::<registry::Request>().name());
+    vectors.digest("name of a lookup", sample::<registry::Lookup>().name());
+    vectors.digest("profiles", sample::<registry::DirectoryPage>().digest());
     vectors.digest("worker's seat", worker_seat("10.0.0.1:7000"));
     vectors.digest("name of a selection", sample::<Selection>().name());
     vectors.digest("selected auctions", selection_digest(&[sample()]));

@@ -4,6 +4,7 @@
 //!
 //! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists
 //!   auctions. A party may ask for an auction itself, by a [`posting`].
+//! - A registrar admits an [`account`], whose owner keeps it up to date in the [`registry`].
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five. An operator
 //!   gives one only on a [`sighting`] from three, which shows that the sheet came in time.
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
@@ -16,6 +17,7 @@
 //! messages on a worker's link to a bidder, a control node's to its administrator, and a control
 //! node's to a worker.
 
+pub mod account;
 pub mod admin;
 pub mod appeal;
 pub mod bidder;
@@ -44,6 +46,7 @@ pub mod party_seal;
 pub mod posting;
 pub mod receipt;
 pub mod record;
+pub mod registry;
 pub mod release;
 pub mod result_view;
 pub mod results;

@@ -4,6 +4,7 @@
 //! sequence, and cannot undo a later one, and an [`Approval`] has an end.
 
 use crate::{
+    account::Appointment,
     circuits::Circuits,
     incarnation::Incarnation,
     input_schema::InputSchema,
@@ -105,7 +106,7 @@ pub enum Change {
         program: Box<Program>,
         schedule: Schedule,
     },
-    /// A party keeps its first key for good. A bidder with a new key takes a new number.
+    /// Only an [account](crate::account) can replace a party's key.
     Admit {
         deployment: DeploymentId,
         bidders: Vec<Bidder>,
@@ -166,6 +167,11 @@ pub enum Change {
     RaiseProtocol {
         version: ProtocolVersion,
     },
+    /// Names the deployment's registrar and its budget, in the place of any earlier ones.
+    Registrar {
+        deployment: DeploymentId,
+        appointment: Appointment,
+    },
 }
 
 /// The deployment that has a rule's next version.
@@ -176,6 +182,14 @@ pub struct Successor {
 }
 
 impl Change {
+    /// Those that it admits.
+    pub fn bidders(&self) -> &[Bidder] {
+        match self {
+            Self::Admit { bidders, .. } | Self::Succeed { bidders, .. } => bidders,
+            _ => &[],
+        }
+    }
+
     /// The deployment that it changes. `None` if it makes one, or is about the whole cluster.
     pub fn deployment(&self) -> Option<DeploymentId> {
         match self {
@@ -185,6 +199,7 @@ impl Change {
             | Self::Revoke { deployment, .. }
             | Self::List { deployment, .. }
             | Self::Reschedule { deployment, .. }
+            | Self::Registrar { deployment, .. }
             | Self::Retire { deployment }
             | Self::SwitchCircuits { deployment, .. }
             | Self::MoveCircuits { deployment, .. } => Some(*deployment),

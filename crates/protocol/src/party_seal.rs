@@ -1,4 +1,5 @@
-//! Which of a revoked party's sheets count in the rounds that were open.
+//! Which of a revoked party's sheets count in the rounds that were open. A key that its account has
+//! replaced is treated in the same way.
 //!
 //! A worker that lags does not know of a revocation, so with two cheaters it can sight and book a
 //! sheet that is signed at any later time. Nothing in that sheet's sightings or books tells it from

@@ -329,7 +329,8 @@ impl Record {
                 let Some(admission) = deployment.and_then(|it| it.admission(sheet.party)) else {
                     return false;
                 };
-                signatures.push((&admission.key, sheet.id, sheet.signature));
+                let key = admission.signing_key(self.shard().window.round);
+                signatures.push((key, sheet.id, sheet.signature));
             }
             if verify_together(&signatures, random).contains(&false) {
                 return false;

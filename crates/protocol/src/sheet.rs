@@ -5,7 +5,7 @@
 //! after the close.
 
 use crate::{
-    ledger::{Admission, Ledger, WindowState},
+    ledger::{Ledger, WindowState},
     motion::Program,
     posting::Posting,
     terms::Terms,
@@ -199,7 +199,9 @@ pub enum Refusal {
     OverBidQuota(u64),
     #[error("the party has used up its quota of {0} sheets in the window")]
     OverSheetQuota(u64),
-    #[error("the party's admission has been revoked, so it gets no more receipts")]
+    #[error(
+        "the party's admission has been revoked or its key replaced, so it gets no more receipts"
+    )]
     NoMoreReceipts,
     #[error("the party has {0} slots in this round, and the sheet has a bid beyond them")]
     BeyondSlots(u16),
@@ -278,7 +280,7 @@ impl Sheet {
     /// A sheet that passes at one point of the log passes at every later one, until its window is
     /// forgotten.
     pub fn inspect(self, ledger: &Ledger) -> Result<InspectedSheet, Refusal> {
-        let key = self.admission(ledger)?.key.clone();
+        let key = self.signer(ledger)?.clone();
         let genesis = ledger.roster().genesis_of(self.header.shard.window);
         Ok(self.with_key(key, genesis))
     }
@@ -286,8 +288,8 @@ impl Sheet {
     /// The same for a caller that must tell the party which sheet it refuses.
     pub fn inspect_or_name(self, ledger: &Ledger) -> Result<InspectedSheet, (SheetId, Refusal)> {
         let genesis = ledger.roster().genesis_of(self.header.shard.window);
-        match self.admission(ledger) {
-            Ok(admission) => Ok(self.with_key(admission.key.clone(), genesis)),
+        match self.signer(ledger) {
+            Ok(key) => Ok(self.with_key(key.clone(), genesis)),
             Err(refusal) => Err((self.id(genesis), refusal)),
         }
     }
@@ -305,7 +307,7 @@ impl Sheet {
         }
     }
 
-    fn admission<'a>(&self, ledger: &'a Ledger) -> Result<&'a Admission, Refusal> {
+    fn signer<'a>(&self, ledger: &'a Ledger) -> Result<&'a PublicKey, Refusal> {
         let Header {
             shard: Shard { window, index },
             party,
@@ -409,7 +411,7 @@ impl Sheet {
         if plaintext_bytes != self.header.clear.len() || ciphertext_bytes != self.sealed.len() {
             return Err(Refusal::Malformed);
         }
-        Ok(admission)
+        Ok(admission.signing_key(window.round))
     }
 }
 

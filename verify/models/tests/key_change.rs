@@ -147,7 +147,9 @@ impl Model for KeyChange {
         let current = if knows_change { Key::New } else { Key::Old };
         let refuses_by = |safeguard| knows_change && self.has(safeguard);
         match step {
-            Step::Change if state.changed_at.is_none() => next.changed_at = Some(state.height() + 1),
+            Step::Change if state.changed_at.is_none() => {
+                next.changed_at = Some(state.height() + 1)
+            }
             Step::Agree if state.agreed_at.is_none() => next.agreed_at = Some(state.height() + 1),
             Step::Follow if height < state.height() => me.height += 1,
             Step::Book(_) if refuses_by(Safeguard::NoReceiptAfterTheChange) => return None,
@@ -167,7 +169,9 @@ impl Model for KeyChange {
                 return None;
             }
             Step::BidInRoundOne(Key::New) if !knows_change => return None,
-            Step::BidInRoundOne(key) if knows(state.agreed_at) && state.was_changed_while_open() => {
+            Step::BidInRoundOne(key)
+                if knows(state.agreed_at) && state.was_changed_while_open() =>
+            {
                 next.later_bids[key as usize] = Some(self.pads_of(key));
             }
             // A sibling that lags may relay the request, so the link's key does not keep it out.
@@ -230,13 +234,22 @@ fn a_change_of_key_keeps_saved_bids_and_shuts_the_thief_out() {
 fn each_safeguard_is_needed() {
     for (safeguard, broken) in [
         (Safeguard::PadsNameTheKey, "the thief reads no later bid"),
-        (Safeguard::OldKeyLearnsNoRound, "the thief reads no later bid"),
+        (
+            Safeguard::OldKeyLearnsNoRound,
+            "the thief reads no later bid",
+        ),
         (Safeguard::OldKeyGetsNoPads, "the thief reads no later bid"),
         (Safeguard::OpenRoundsKeepTheirPads, "saved bids stand"),
         (Safeguard::NoReceiptAfterTheChange, "saved bids stand"),
         (Safeguard::StrikesUnlistedSheets, "the thief cannot bid"),
-        (Safeguard::OutputsGoByTheAgreement, "all put one key on an output"),
-        (Safeguard::HeightsBelongToOneKey, "the new key gets versions"),
+        (
+            Safeguard::OutputsGoByTheAgreement,
+            "all put one key on an output",
+        ),
+        (
+            Safeguard::HeightsBelongToOneKey,
+            "the new key gets versions",
+        ),
     ] {
         let without = Some(safeguard);
         let checker = KeyChange { without }.checker();

@@ -58,7 +58,8 @@ impl Attempt {
         let me = &context.me;
         let mut nonce: [u8; 16] = context.random.random();
         nonce[..size_of::<Mark>()].copy_from_slice(&ranges.mark());
-        let mut reserving = Reserving::new(&me.roster, &me.key, me.scope(), nonce);
+        let mut reserving =
+            Reserving::new(&me.roster, &me.key, me.scope(), nonce).not_below(me.first_height);
         // The quorum that answers first may not know of it.
         if let Some(rival) = ranges.highest_rival(me) {
             reserving.outbid(rival);

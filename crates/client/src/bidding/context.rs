@@ -22,6 +22,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 /// What never changes while a process bids.
 pub(crate) struct Identity {
     pub key: SecretKey,
+    /// The ledger's height when the key replaced another, or 0.
+    pub first_height: u64,
     pub party: Party,
     pub deployment: DeploymentId,
     pub program: Program,

@@ -90,7 +90,7 @@ pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])
 }
 
-fn admin_key() -> SecretKey {
+pub fn admin_key() -> SecretKey {
     SecretKey::from_seed(&[99; 32])
 }
 

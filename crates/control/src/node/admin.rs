@@ -28,6 +28,8 @@ impl Node {
             }
             _ if !self.rejoin.is_caught_up() => None,
             Request::Approve { motion, attempt } => self.approve(motion, attempt, &admin),
+            Request::Proposals => Some(Reply::Proposals(self.motions.proposals(&self.ledger))),
+            Request::Proposal(motion) => self.fetch_motion(motion, &admin),
             Request::CatchUp { nonce } => {
                 self.survey_heights(nonce, admin.clone());
                 None

@@ -1,14 +1,14 @@
 //! Gathering five operators' approval of a motion.
 //!
 //! A node signs only what its own administrator has handed it, and a program only after compiling
-//! and checking it itself. Peers exchange signatures and never motions, so no peer can make a node
+//! and checking it itself. Peers exchange signatures, and a motion only [for an administrator to read](super::proposals), so no peer can make a node
 //! compile or store anything. Approvals live in memory, and the ledger counts none from before a
 //! restart. The administrator then approves again.
 //!
 //! What a node answers stays true. It *refuses* only while no approval of its own stands. Once it
 //! has signed, it *declines* only for a reason that no later entry can undo, and else keeps waiting.
 
-use super::{Node, publishing::SHARDS_IN_A_FRAME};
+use super::{Node, proposals::Wanted, publishing::SHARDS_IN_A_FRAME};
 use crate::{message::Message, room::Room};
 use bulkhead_host::{Sender, Task};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
@@ -17,8 +17,9 @@ use bulkhead_protocol::{
     ledger::{Entry, Ledger, Rejection},
     motion::{Approval, ApprovedMotion, Change, Motion},
 };
+use bytes::Bytes;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     future::poll_fn,
     pin::Pin,
     task::Poll,
@@ -32,6 +33,8 @@ const HEARTBEATS_OF_DEFERENCE: u32 = 2;
 /// An entry may have been dropped, or have come at a moment when the ledger refused it. So it is
 /// submitted again after this many heartbeats. The log ignores that while it has the entry waiting.
 const HEARTBEATS_TO_RESUBMIT: u32 = 10;
+/// An approval of a motion that we have not been handed is forgotten unless it comes again within so many.
+const HEARTBEATS_REMEMBERED: u64 = 20;
 
 type Verdict = Result<(), String>;
 
@@ -39,9 +42,16 @@ type Verdict = Result<(), String>;
 pub(super) struct Motions {
     pending: BTreeMap<Digest, Pending>,
     /// Each peer's latest approvals, unchecked, oldest first.
-    heard: BTreeMap<OperatorId, VecDeque<Signed<Approval>>>,
+    heard: BTreeMap<OperatorId, VecDeque<Heard>>,
+    heartbeats: u64,
     /// The latest attempts that we have refused, with the reasons. A repeat may be on its way.
     refused: VecDeque<(u64, String)>,
+    pub wanted: Wanted,
+}
+
+struct Heard {
+    approval: Signed<Approval>,
+    heartbeat: u64,
 }
 
 struct Pending {
@@ -111,6 +121,39 @@ impl Motions {
             .iter()
             .map(|(id, pending)| (*id, pending.approvals.keys().copied().collect()))
             .collect()
+    }
+
+    /// The motions that we approve, and those that peers have lately said they do.
+    pub fn proposals(&self, ledger: &Ledger) -> Vec<(Digest, Vec<OperatorId>)> {
+        let mut approvers = BTreeMap::<Digest, Vec<OperatorId>>::new();
+        for (peer, heard) in &self.heard {
+            let motions = BTreeSet::from_iter(heard.iter().map(|it| it.approval.statement.motion));
+            for motion in motions.into_iter().filter(|it| !ledger.has_enacted(it)) {
+                approvers.entry(motion).or_default().push(*peer);
+            }
+        }
+        approvers.extend(self.status());
+        approvers.into_iter().collect()
+    }
+
+    /// A peer repeats its approvals with each heartbeat while they stand.
+    fn forget_unrepeated(&mut self) {
+        self.heartbeats += 1;
+        for heard in self.heard.values_mut() {
+            heard.retain(|it| self.heartbeats - it.heartbeat <= HEARTBEATS_REMEMBERED);
+        }
+    }
+
+    /// Of a motion that we have not approved.
+    pub fn heard_approvers(&self, motion: &Digest) -> BTreeSet<OperatorId> {
+        let approvals = self.heard.values().flatten().map(|it| &it.approval);
+        let approvals = approvals.filter(|it| it.statement.motion == *motion);
+        approvals.map(|it| it.signer).collect()
+    }
+
+    /// One that our administrator has handed us.
+    pub fn encoded(&self, motion: &Digest) -> Option<Bytes> {
+        Some(codec::encode(&self.pending.get(motion)?.motion))
     }
 
     /// Gives the reply to an attempt that we refuse, now and whenever it is repeated.
@@ -254,7 +297,8 @@ impl Node {
             return;
         }
         for heard in self.motions.heard.values() {
-            if let Some(latest) = heard.iter().rfind(|it| it.statement.motion == id) {
+            let mut approvals = heard.iter().map(|it| &it.approval);
+            if let Some(latest) = approvals.rfind(|it| it.statement.motion == id) {
                 pending.hear(latest.clone(), &self.ledger);
             }
         }
@@ -271,7 +315,11 @@ impl Node {
                 break;
             }
             let Some(pending) = self.motions.pending.get_mut(&approval.statement.motion) else {
-                heard.push_back(approval);
+                let heartbeat = self.motions.heartbeats;
+                heard.push_back(Heard {
+                    approval,
+                    heartbeat,
+                });
                 continue;
             };
             let known = pending.approvals.len();
@@ -330,6 +378,7 @@ impl Node {
     }
 
     pub(super) fn repeat_approvals(&mut self) {
+        self.motions.forget_unrepeated();
         let mut ours = Vec::new();
         for pending in self.motions.pending.values_mut() {
             ours.extend(pending.approvals.get(&self.context.me).cloned());

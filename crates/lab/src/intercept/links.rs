@@ -109,7 +109,9 @@ impl Intercepted {
                 .any(|contact| contact.control == address)
         };
         match (is_worker, peer) {
-            _ if kind == LinkKind::Audit => (Stream::Other, Stream::Other),
+            _ if matches!(kind, LinkKind::Audit | LinkKind::Registry) => {
+                (Stream::Other, Stream::Other)
+            }
             (false, Peer::Operator(_)) => (Stream::ControlGreeting, Stream::ControlGreeting),
             (false, Peer::Own) => (Stream::Feed, Stream::Reports),
             (true, Peer::Operator(_)) => (Stream::WorkerGreeting, Stream::WorkerGreeting),

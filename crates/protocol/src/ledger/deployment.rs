@@ -6,8 +6,8 @@ mod refounding;
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
 use super::{
-    Admission, LISTED_TOO_FAR_AHEAD, Members, Rejection, UNUSABLE_NETWORK, postings::Postings,
-    require, require_now, state_keys::StateKeys,
+    Admission, LISTED_TOO_FAR_AHEAD, Members, Registrar, Rejection, UNUSABLE_NETWORK,
+    postings::Postings, require, require_now, state_keys::StateKeys,
 };
 use crate::{
     circuits::{Circuits, CircuitsSerial},
@@ -57,6 +57,7 @@ pub struct Deployment {
     /// one that they fitted. Each round that was in the backlog then counts as too large.
     pub(super) former_capacities: BTreeMap<u64, Capacity>,
     pub(super) admissions: Members,
+    pub(super) registrar: Registrar,
     pub(super) listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     /// For each round, the first auction of each group, by the group's key.
     groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
@@ -108,6 +109,7 @@ impl Deployment {
             admissions: Members::new(&program),
             program,
             schedule,
+            registrar: Registrar::default(),
             serials: Serials::default(),
             moves: Moves::default(),
             listings: BTreeMap::new(),
@@ -279,7 +281,7 @@ impl Deployment {
         self.admissions.get(party)
     }
 
-    /// Every party that has ever been admitted, with the key that it has for good.
+    /// Every party that has ever been admitted.
     pub fn admissions(&self) -> &Members {
         &self.admissions
     }

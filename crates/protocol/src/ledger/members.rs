@@ -16,6 +16,8 @@ pub struct Members {
     admissions: RedBlackTreeMapSync<Party, Admission>,
     by_key: RedBlackTreeMapSync<[u8; 32], Party>,
     revoked: RedBlackTreeSetSync<Party>,
+    /// Those that have replaced a key, each with the first round of its present one.
+    rekeyed: RedBlackTreeMapSync<Party, u64>,
     class_sizes: Arc<BTreeMap<Class, u64>>,
 }
 
@@ -58,6 +60,7 @@ impl Members {
             admissions: RedBlackTreeMapSync::new_sync(),
             by_key: RedBlackTreeMapSync::new_sync(),
             revoked: RedBlackTreeSetSync::new_sync(),
+            rekeyed: RedBlackTreeMapSync::new_sync(),
             class_sizes: Arc::default(),
         }
     }
@@ -85,7 +88,33 @@ impl Members {
     }
 
     pub(super) fn with_key(&self, key: &PublicKey) -> Option<Party> {
-        self.by_key.get(&key.to_bytes()).copied()
+        self.with_key_bytes(&key.to_bytes())
+    }
+
+    pub(super) fn with_key_bytes(&self, key: &[u8; 32]) -> Option<Party> {
+        self.by_key.get(key).copied()
+    }
+
+    /// Those that [get no receipts](Admission::is_barred) in a round. One may come twice.
+    pub fn barred(&self, round: u64) -> impl Iterator<Item = Party> {
+        let rekeyed = self.rekeyed.iter().filter(move |(_, from)| round < **from);
+        self.revoked().chain(rekeyed.map(|(party, _)| *party))
+    }
+
+    /// Few parties have replaced a key, so for all others this is quicker than [`Self::get`].
+    pub(super) fn get_if_rekeyed(&self, party: Party) -> Option<&Admission> {
+        self.rekeyed.get(&party).and_then(|_| self.get(party))
+    }
+
+    /// The lowest from this one on that no party has, in any role.
+    pub fn first_unused_number(&self, mut number: u32) -> u32 {
+        for (party, _) in self.admissions.range(Party { number, role: 0 }..) {
+            if party.number > number {
+                break;
+            }
+            number = party.number.saturating_add(1);
+        }
+        number
     }
 
     /// The party and its key must be new.
@@ -94,14 +123,19 @@ impl Members {
         self.put(party, admission);
     }
 
-    /// Changes an admission's quotas or its end, if the party has one.
+    /// Changes an admission's key, its quotas or its end, if the party has one.
     pub(super) fn amend(&mut self, party: Party, change: impl FnOnce(&mut Admission)) {
         let Some(mut admission) = self.get(party).cloned() else {
             return;
         };
         let class = self.class_of(party, &admission);
         take_one(Arc::make_mut(&mut self.class_sizes), &class);
+        let key = admission.key.to_bytes();
         change(&mut admission);
+        if admission.key.to_bytes() != key {
+            self.by_key.remove_mut(&key);
+            self.by_key.insert_mut(admission.key.to_bytes(), party);
+        }
         self.put(party, admission);
     }
 
@@ -112,6 +146,9 @@ impl Members {
             .or_default() += 1;
         if admission.until_round.is_some() {
             self.revoked.insert_mut(party);
+        }
+        if let Some(former) = admission.former_keys.last() {
+            self.rekeyed.insert_mut(party, former.until_round);
         }
         self.admissions.insert_mut(party, admission);
     }
@@ -217,7 +254,8 @@ mod tests {
                     let key = bidder_key(party).public().clone();
                     let quotas = vec![(round, quota)];
                     let since = Window::first(0);
-                    members.insert(party, Admission { key, quotas, since, until_round: None });
+                    let former_keys = Vec::new();
+                    members.insert(party, Admission { key, former_keys, quotas, since, until_round: None });
                 } else if bids == 0 {
                     members.amend(party, |it| _ = it.until_round.get_or_insert(round));
                 } else {

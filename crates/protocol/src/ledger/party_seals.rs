@@ -1,6 +1,6 @@
 //! The ledger's rules for a [`PartySeal`].
 
-use super::{Ledger, Rejection, WindowState, require, successors};
+use super::{Deployment, Ledger, Rejection, WindowState, require, successors};
 use crate::{
     incarnation::Scope,
     party_seal::{PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
@@ -39,10 +39,7 @@ impl Ledger {
     /// deployment or in a later version of it.
     pub fn is_party_sealed(&self, deployment: DeploymentId, party: Party) -> bool {
         let is_sealed = |(id, party): (DeploymentId, Party)| {
-            let deployment = &self.deployments()[id as usize];
-            let intake_shard = deployment.program.intake_shard(party);
-            let mut shards = deployment.windows().map(|it| intake_shard.in_window(it));
-            shards.all(|shard| !self.wants_party_seals(shard, party))
+            self.has_party_seals(&self.deployments()[id as usize], party)
         };
         let admission = self
             .deployment(deployment)
@@ -54,6 +51,13 @@ impl Ledger {
                 .all(is_sealed)
     }
 
+    /// Whether no window [wants](Self::wants_party_seals) any more of them.
+    pub(super) fn has_party_seals(&self, deployment: &Deployment, party: Party) -> bool {
+        let intake_shard = deployment.program.intake_shard(party);
+        let mut shards = deployment.windows().map(|it| intake_shard.in_window(it));
+        shards.all(|shard| !self.wants_party_seals(shard, party))
+    }
+
     /// The party, and whichever has its key in each successor. A revocation covers them all.
     pub fn in_later_versions(
         &self,
@@ -63,13 +67,18 @@ impl Ledger {
         successors::in_later_versions(self.deployments(), first, party)
     }
 
-    /// Whether the party is revoked, and a sheet that it makes now could still count in the shard.
+    /// Whether the party's key of that round is revoked or replaced, and a sheet that it signs now could
+    /// still count in the shard.
     pub fn wants_party_seals(&self, shard: Shard, party: Party) -> bool {
         let Some(deployment) = self.deployment(shard.window.deployment) else {
             return false;
         };
-        let until_round = deployment.admission(party).and_then(|it| it.until_round);
-        if until_round.is_none_or(|until| shard.window.round >= until) {
+        let Some(admission) = deployment.admission(party) else {
+            return false;
+        };
+        let round = shard.window.round;
+        let has_ended = admission.until_round.is_some_and(|until| round >= until);
+        if has_ended || !admission.is_barred(round) {
             return false;
         }
         if deployment.program.intake_shard(party).index() != shard.index {

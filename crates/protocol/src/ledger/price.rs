@@ -4,6 +4,7 @@
 //! block's work, although they judge none of its entries. Prices are in bytes, at 1 KiB for one
 //! signature.
 
+use crate::account::ENTRY_SIGNATURES_MAX;
 use bulkhead_primitives::codec;
 use serde::Deserialize;
 
@@ -28,6 +29,7 @@ pub(super) enum Kind {
     Checkpoint,
     MirrorDrop,
     Release,
+    Account,
 }
 
 impl Kind {
@@ -60,6 +62,8 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         // One that five operators signed and the ledger refused can be sent again, and is then
         // judged again.
         Some(Kind::Motion) => 64,
+        // Each signature comes with its key. The rest pays for adding up the quotas.
+        Some(Kind::Account) => 16 + ENTRY_SIGNATURES_MAX.min(entry.len() / (64 + 32)),
         None => 1,
     };
     signatures * SIGNATURE_BYTES

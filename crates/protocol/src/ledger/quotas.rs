@@ -8,7 +8,7 @@
 mod tests;
 
 use super::{
-    Deployment, LISTED_TOO_FAR_AHEAD, Rejection,
+    Deployment, FormerKey, LISTED_TOO_FAR_AHEAD, Rejection,
     members::{Census, quota_in},
     require, require_now,
 };
@@ -22,7 +22,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
+    /// The present one.
     pub key: PublicKey,
+    /// Oldest first.
+    pub former_keys: Vec<FormerKey>,
     /// The quota of the rounds from each of these on, in order. There is at least one.
     pub(super) quotas: Vec<(u64, Quota)>,
     /// The earliest window that was not yet agreed when the party was admitted.
@@ -314,6 +317,7 @@ impl Deployment {
         for Bidder { party, key, quota } in bidders.iter().cloned() {
             let admission = Admission {
                 key,
+                former_keys: Vec::new(),
                 quotas: vec![(first_round, quota)],
                 since,
                 until_round: None,

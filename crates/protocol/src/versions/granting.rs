@@ -5,9 +5,9 @@ use crate::{
     appeal::{Answer, Appeal, Grant},
     draws::Rows,
     incarnation::{Incarnation, Scope},
-    ledger::{Ledger, OPEN_ROUNDS},
+    ledger::{Deployment, Ledger, OPEN_ROUNDS},
 };
-use bulkhead_primitives::{OperatorId, Party, SecretKey, Signed};
+use bulkhead_primitives::{OperatorId, Party, PublicKey, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
 use std::{
     cmp::Reverse,
@@ -176,6 +176,21 @@ impl Grants {
         self.since
     }
 
+    fn replacement_key<'a>(
+        &self,
+        party: Party,
+        ledger: &'a Ledger,
+    ) -> Option<(&'a PublicKey, u64)> {
+        self.deployment(ledger)?.replacement_key(party)
+    }
+
+    fn deployment<'a>(&self, ledger: &'a Ledger) -> Option<&'a Deployment> {
+        match self.scope {
+            Scope::Shard { deployment, .. } => ledger.deployment(deployment),
+            Scope::Control => None,
+        }
+    }
+
     /// The answer for [`Confirming`], which shows the highest grant to any process but the range's.
     /// It may be one of those that are `known` from before this incarnation. [`Reserving`] must not
     /// hear that, or a grant that a replaced worker made would count again.
@@ -186,6 +201,16 @@ impl Grants {
         known: &HighestGrants,
         ledger: &Ledger,
     ) -> Option<Reserved> {
+        // The new key's grants may have pushed out the rivals of a former key's range. So only the agreed set
+        // can tell whether a sheet under that range is contested.
+        if let Some((_, first_height)) = self.replacement_key(party, ledger)
+            && !range.is_remembered_since(first_height)
+        {
+            let deployment = self.deployment(ledger)?;
+            if deployment.first_open().round < deployment.admission(party)?.first_round_of_key() {
+                return None;
+            }
+        }
         let mut answer = self.answer(party, None, &HighestGrants::default(), ledger)?;
         let grants = if range.is_remembered_since(self.since) {
             &self.granted
@@ -254,10 +279,17 @@ impl Grants {
         let drawn: Vec<Reservation> = drawn.cloned().collect();
         // Two processes that both signed the same rows could make their party overdraw.
         let wanted = wanted.filter(|wanted| !drawn.iter().any(|rival| wanted.clashes_with(rival)));
+        // To its party, a change of key is like a restart of every worker.
+        let replacement = self.replacement_key(party, ledger);
+        let since = replacement.map_or(self.since, |(_, height)| height.max(self.since));
+        // A sibling that lags may still relay for the former key, which must not take the new one's numbers.
+        let wanted = wanted.filter(|wanted| {
+            replacement.is_none_or(|(key, _)| wanted.verify(ledger.roster(), self.scope, key))
+        });
         // An earlier incarnation may have granted any height below ours, and the next one will
         // know nothing of heights above the log's.
         if let Some(wanted) = wanted
-            && (self.since..=ledger.height()).contains(&wanted.height())
+            && (since..=ledger.height()).contains(&wanted.height())
             && Some(wanted.number) > last
             && wanted.fits(self.scope, ledger)
         {
@@ -269,7 +301,7 @@ impl Grants {
             scope: self.scope,
             granted: self.granted.of(party).first().cloned(),
             drawn,
-            since: self.since,
+            since,
             height: ledger.height(),
             incarnation: self.incarnation,
             seen: seen.cloned().collect(),

@@ -93,13 +93,16 @@ impl Reservation {
         self.mark() != rival.mark() && draws.is_some_and(|(own, other)| own.clashes_with(&other))
     }
 
-    /// Otherwise a party could have a worker keep the draws of any number of stages.
+    /// Otherwise a party could have a worker keep the draws of any number of stages, and a thief
+    /// could draw the rows of rounds that come after its time.
     pub(crate) fn fits(&self, scope: Scope, ledger: &Ledger) -> bool {
         let (Some(draw), Scope::Shard { deployment, .. }) = (self.draw, scope) else {
             return true;
         };
         let deployment = ledger.deployment(deployment);
-        deployment.is_some_and(|it| draw.stage < it.program.form.stages)
+        deployment.is_some_and(|it| {
+            draw.stage < it.program.form.stages && draw.round < it.first_future_round()
+        })
     }
 
     /// Whether the party with this key has asked for it, and no operator has made it up.

@@ -71,6 +71,14 @@ impl Reserving {
         }
     }
 
+    /// Asks for no height below this, at which the party has got our key. A former key's reservations are all
+    /// lower, and in other rounds.
+    pub fn not_below(mut self, height: u64) -> Self {
+        self.rivals = height << COUNT_BITS;
+        self.taken = self.rivals;
+        self
+    }
+
     /// Also draws rows. Once there is a [floor](Self::floor), [`Self::draw`] says which.
     pub fn drawing(mut self, need: Need) -> Self {
         self.set_need(need);

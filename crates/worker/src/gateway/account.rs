@@ -109,6 +109,15 @@ impl Account {
         }
     }
 
+    /// Ends the party's links to this worker. Those that still have its key will dial again.
+    pub fn hang_up(&self) {
+        for outlet in &*self.outlets.lock() {
+            if let Outlet::Direct(link) = outlet {
+                link.close();
+            }
+        }
+    }
+
     /// How many links the party has open to this worker.
     pub fn direct_links(&self) -> u32 {
         let is_open =

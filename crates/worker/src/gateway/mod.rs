@@ -1,7 +1,7 @@
 //! The worker's one listening address.
 //!
 //! A link's key says who is calling: a bidder (`bidder`), a sibling that relays for bidders
-//! (`relay`), or another operator's worker. Each key has a number of links of its own, and a new
+//! (`relay`), an account's owner or a registrar (`registry`), or another operator's worker. Each key has a number of links of its own, and a new
 //! one pushes out its oldest. Keys that we do not know share one such number, so strangers can
 //! crowd out only each other.
 
@@ -11,6 +11,7 @@ mod delivery;
 mod door;
 mod listing;
 mod log;
+mod registry;
 mod relay;
 mod selections;
 mod subscription;
@@ -49,6 +50,7 @@ struct Gateway {
     log_questions: log::LogQuestions,
     delivery: delivery::Delivery,
     selections: Mutex<selections::Selections>,
+    registry_turn: tokio::sync::Mutex<()>,
 }
 
 impl Gateway {
@@ -79,6 +81,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         log_questions: Default::default(),
         delivery: Default::default(),
         selections: Mutex::default(),
+        registry_turn: Default::default(),
     });
     let worker = &gateway.worker;
     let _reading = worker.host.spawn(door::run(gateway.clone()));
@@ -107,7 +110,9 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
             )
         } else {
             let view = worker.view();
+            let is_about_accounts = incoming.kind() == LinkKind::Registry;
             let is_admitted = is_audit
+                || (is_about_accounts && view.ledger.is_in_registry(&key))
                 || view
                     .ledger
                     .deployments()
@@ -116,7 +121,13 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
             if is_admitted {
                 incoming.recognise();
             }
-            let task = worker.host.spawn(bidder::attend(gateway.clone(), incoming));
+            let task = if is_about_accounts {
+                worker
+                    .host
+                    .spawn(registry::attend(gateway.clone(), incoming))
+            } else {
+                worker.host.spawn(bidder::attend(gateway.clone(), incoming))
+            };
             if is_admitted {
                 (Some(key), BIDDER_LINKS_MAX, task)
             } else {

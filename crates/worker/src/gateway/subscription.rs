@@ -82,6 +82,25 @@ fn announce_revocations(gateway: &Gateway, before: &FeedState, now: &FeedState) 
     }
 }
 
+/// Ends the links of the keys that have been replaced between two views.
+fn shut_out_replaced_keys(gateway: &Gateway, before: &FeedState, now: &FeedState) {
+    if before.ledger.keys_replaced() == now.ledger.keys_replaced() {
+        return;
+    }
+    for deployment in now.ledger.deployments() {
+        let old = before.ledger.deployment(deployment.id);
+        let last_open = old.map_or(0, |it| it.first_future_round() - 1);
+        for party in deployment.admissions().barred(last_open) {
+            let replacement = deployment.replacement_key(party);
+            if replacement.is_some_and(|(_, height)| height > before.ledger.height())
+                && let Some(account) = gateway.accounts.lock().get(&(deployment.id, party))
+            {
+                account.hang_up();
+            }
+        }
+    }
+}
+
 pub(super) async fn announce(gateway: Arc<Gateway>) {
     let mut announced: BTreeMap<DeploymentId, Calendar> = BTreeMap::new();
     let mut view = gateway.worker.view();
@@ -102,6 +121,7 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
         let next = gateway.worker.view_after(&view).await;
         announce_homes(&gateway, &view, &next);
         announce_revocations(&gateway, &view, &next);
+        shut_out_replaced_keys(&gateway, &view, &next);
         view = next;
     }
 }

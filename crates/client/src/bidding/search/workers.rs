@@ -56,6 +56,7 @@ impl Workers {
     pub fn identity(&self) -> Identity {
         Identity {
             key: bidder_key(PARTY),
+            first_height: 0,
             party: PARTY,
             deployment: WINDOW.deployment,
             program: self

@@ -104,6 +104,7 @@ impl Profile {
             | LinkKind::Sibling
             | LinkKind::Archive
             | LinkKind::Carry
+            | LinkKind::Registry
             | LinkKind::Audit => None,
         }
     }

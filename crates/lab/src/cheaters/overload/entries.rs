@@ -7,6 +7,7 @@ use bulkhead_primitives::{
     Certificate, Digest, OperatorId, Shard, Signature, Signed, Statement, Time, Window, codec,
 };
 use bulkhead_protocol::{
+    account::AccountEntry,
     close::{Cause, MoveClose, OutageReport},
     folder::Folder,
     genesis::{NewEpoch, SignedEpoch},
@@ -76,6 +77,8 @@ fn vary(entry: &mut Entry, serial: u64) {
             .last_mut()
             .map(|report| &mut report.signature),
         Entry::Release(new) => Some(&mut new.signature),
+        Entry::Account(AccountEntry::Accepted(batch)) => Some(&mut batch.signature),
+        Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
         Entry::PostingsVote(vote) => Some(&mut vote.signature),
         Entry::Voucher(voucher) => voucher
             .signatures

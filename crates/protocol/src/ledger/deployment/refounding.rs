@@ -194,6 +194,7 @@ impl Deployment {
         for (party, carried) in old.parties {
             let admission = Admission {
                 key: carried.key,
+                former_keys: Vec::new(),
                 quotas: carried.quotas,
                 since: carried.since,
                 until_round: carried.until_round,

@@ -131,7 +131,12 @@ impl Clearing {
             .view
             .find(|view| view.seeds_of(live.window))
             .await;
-        let pads = Arc::new(PadCache::new(seeds.clone(), server.deployment));
+        let owners = server
+            .worker
+            .view()
+            .deployment(server.deployment)
+            .pad_owners(live.window.round);
+        let pads = Arc::new(PadCache::for_bids(seeds.clone(), server.deployment, owners));
         let outputs = &self.engine.interface().outputs;
         let has_private = outputs.iter().any(|output| !output.public);
         let output_keys =

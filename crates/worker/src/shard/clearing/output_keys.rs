@@ -31,7 +31,7 @@ struct Derived {
     pairs: OnceLock<output_keys::KeyPairs>,
     deployment: DeploymentId,
     /// Only of admitted parties, so bids cannot make it grow.
-    by_party: Mutex<BTreeMap<Party, Option<HeldOutputKeys>>>,
+    by_party: Mutex<BTreeMap<(Party, [u8; 32]), Option<HeldOutputKeys>>>,
 }
 
 impl OutputKeys {
@@ -94,13 +94,8 @@ impl OutputKeys {
         let seeds = self.derived.seeds.clone();
         let deployment = view.deployment(window.deployment).clone();
         let by_identity = move |party| {
-            let admission = deployment.admission(party)?;
-            // Operators are at different points in the log, and must all put on the same pad. They
-            // all know of exactly those admissions that came before the window was agreed.
-            if admission.since > window {
-                return None;
-            }
-            keys.derived.of(party, &admission.key)
+            keys.derived
+                .of(party, deployment.reading_key(party, window)?)
         };
         let roster = view.ledger.roster().clone();
         move |party| {
@@ -122,16 +117,17 @@ impl Derived {
         })
     }
 
-    /// A party has one identity key for good.
     fn of(&self, party: Party, identity: &PublicKey) -> Option<HeldOutputKeys> {
-        if let Some(keys) = self.by_party.lock().get(&party) {
+        if let Some(keys) = self.by_party.lock().get(&(party, identity.to_bytes())) {
             return keys.clone();
         }
         let pairs = self
             .pairs
             .get_or_init(|| output_keys::KeyPairs::of(&self.seeds));
         let keys = pairs.held(self.deployment, party, identity);
-        self.by_party.lock().insert(party, keys.clone());
+        self.by_party
+            .lock()
+            .insert((party, identity.to_bytes()), keys.clone());
         keys
     }
 }
@@ -144,7 +140,11 @@ async fn derive_ahead(worker: Arc<Worker>, derived: Arc<Derived>) {
         let view = worker.view();
         let admitted = count(&view);
         for (party, admission) in view.deployment(derived.deployment).admissions().iter() {
-            if !derived.by_party.lock().contains_key(party) {
+            if !derived
+                .by_party
+                .lock()
+                .contains_key(&(*party, admission.key.to_bytes()))
+            {
                 newcomers.push((*party, admission.key.clone()));
             }
         }

@@ -1,0 +1,352 @@
+//! An account's secrets, and the records that its owner signs. No I/O.
+//!
+//! The working keys follow from one random *secret*, which the record seals for the recovery key and for each
+//! device. Removing a device draws a new one. It is drawn and not derived, since operators can show the owner an
+//! old record, which lists a device that is stolen: the ledger refuses what is made from that, and so its secret
+//! is never used.
+
+use bulkhead_primitives::{Digest, PublicKey, SecretKey, key_agreement};
+use bulkhead_protocol::account::{
+    AccountRecord, Application, Declaration, Device, KeyBytes, Keyring, Profile, Sealed, WorkingKey,
+};
+use rand::{CryptoRng, RngExt};
+use std::{fmt, str::FromStr};
+
+type Secret = [u8; 16];
+
+const CODE_BYTES: usize = 18;
+const CHECK_BYTES: usize = 2;
+
+/// What an account's owner keeps on paper: ten groups of four hexadecimal digits, of which the last is a check.
+#[derive(Clone)]
+pub struct RecoveryCode([u8; CODE_BYTES]);
+
+/// Why no record could be made.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum AccountError {
+    /// The text is no recovery code.
+    #[error(
+        "that is no recovery code, or it has a typing error; a code is ten groups of four digits and letters"
+    )]
+    BadCode,
+    /// The record seals nothing for this key.
+    #[error("this key does not open the account")]
+    NotOurs,
+    /// No device has this name.
+    #[error("the account has no device named {0:?}")]
+    NoSuchDevice(String),
+    /// The ledger would refuse the record, for this reason.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// What is to be different in an account's next record.
+#[derive(Clone, Default)]
+pub struct Amendment {
+    /// Another company or carrier number takes a registrar.
+    pub profile: Option<Profile>,
+    /// These take a registrar.
+    pub new_roles: Vec<String>,
+    /// Any removal replaces the working keys.
+    pub removed_devices: Vec<String>,
+    /// Its name, and a key that only it has.
+    pub new_device: Option<(String, PublicKey)>,
+    /// The deployment whose registrar is to accept the record.
+    pub apply_to: Option<String>,
+}
+
+/// All the keys that an account's parties have had.
+pub struct AccountKeys {
+    recovery_key: KeyBytes,
+    secret: Secret,
+    earlier_secrets: Vec<Secret>,
+    adopted: Option<SecretKey>,
+}
+
+/// Puts the start of a pad on, or takes it off.
+fn masked<const BYTES: usize>(bytes: [u8; BYTES], pad: &[u8]) -> [u8; BYTES] {
+    std::array::from_fn(|index| bytes[index] ^ pad[index])
+}
+
+fn pad_for_earlier_secret(recovery_key: &KeyBytes, secret: &Secret) -> [u8; 32] {
+    Digest::of("pad of an earlier secret", &(recovery_key, secret)).0
+}
+
+fn pad_for_adopted_key(recovery_key: &KeyBytes, first_secret: &Secret) -> [u8; 32] {
+    Digest::of("pad of an adopted key", &(recovery_key, first_secret)).0
+}
+
+fn working_key(recovery_key: &KeyBytes, secret: &Secret, role: &str) -> SecretKey {
+    SecretKey::from_seed(&Digest::of("working key", &(recovery_key, secret, role)).0)
+}
+
+fn sealing_context(record: &AccountRecord) -> Digest {
+    let name = (record.recovery_key, record.revision);
+    Digest::of("secret of an account", &name)
+}
+
+impl AccountKeys {
+    /// With the key of one of the record's devices, or its recovery key.
+    pub fn open(record: &AccountRecord, key: &SecretKey) -> Option<Self> {
+        let AccountRecord {
+            recovery_key,
+            keyring,
+            ..
+        } = record;
+        let public = key.public().to_bytes();
+        let sealed = if public == *recovery_key {
+            keyring.secret
+        } else {
+            record.devices.iter().find(|it| it.key == public)?.secret
+        };
+        let context = sealing_context(record);
+        let pad = key_agreement::as_recipient(key, &keyring.encapsulated_key, &context)?;
+        let secret = masked(sealed, &*pad);
+
+        let mut earlier_secrets = Vec::new();
+        let mut oldest = secret;
+        for sealed in keyring.earlier_secrets.iter().rev() {
+            oldest = masked(*sealed, &pad_for_earlier_secret(recovery_key, &oldest));
+            earlier_secrets.push(oldest);
+        }
+        let pad = pad_for_adopted_key(recovery_key, &oldest);
+        let adopted = keyring.adopted_seed.map(|seed| masked(seed, &pad));
+        let keys = Self {
+            recovery_key: *recovery_key,
+            secret,
+            earlier_secrets,
+            adopted: adopted.as_ref().map(SecretKey::from_seed),
+        };
+        let fits = |it: &WorkingKey| keys.working_key(&it.role).public().to_bytes() == it.key;
+        record.keys.iter().all(fits).then_some(keys)
+    }
+
+    /// For [`Config::key`](crate::Config::key).
+    pub fn working_key(&self, role: &str) -> SecretKey {
+        working_key(&self.recovery_key, &self.secret, role)
+    }
+
+    /// For [`Config::former_keys`](crate::Config::former_keys).
+    pub fn former_keys(&self, role: &str) -> Vec<SecretKey> {
+        let secrets = self.earlier_secrets.iter();
+        let derived = secrets.map(|secret| working_key(&self.recovery_key, secret, role));
+        derived.chain(self.adopted.clone()).collect()
+    }
+}
+
+impl RecoveryCode {
+    /// That of a new account.
+    pub fn generate(random: &mut impl CryptoRng) -> Self {
+        Self(random.random())
+    }
+
+    /// The account's recovery key.
+    pub fn key(&self) -> SecretKey {
+        SecretKey::from_seed(&Digest::of("recovery key", &self.0).0)
+    }
+
+    /// The application of a new account. It takes over the party that has the bare key `adopted`, in its first role.
+    pub fn open_account(
+        &self,
+        content: Amendment,
+        adopted: Option<&SecretKey>,
+        random: &mut impl CryptoRng,
+    ) -> Result<Declaration, AccountError> {
+        let recovery_key = self.key().public().to_bytes();
+        let secret = random.random();
+        let pad = pad_for_adopted_key(&recovery_key, &secret);
+        let blank = AccountRecord {
+            recovery_key,
+            revision: 0,
+            profile: Profile::default(),
+            keys: Vec::new(),
+            devices: Vec::new(),
+            keyring: Keyring {
+                adopted_seed: adopted.map(|key| masked(*key.expose_seed(), &pad)),
+                ..Keyring::default()
+            },
+        };
+        self.declare(blank, secret, content, adopted, random)
+    }
+
+    /// The record that follows `old`.
+    pub fn amend(
+        &self,
+        old: &AccountRecord,
+        amendment: Amendment,
+        random: &mut impl CryptoRng,
+    ) -> Result<Declaration, AccountError> {
+        let keys = AccountKeys::open(old, &self.key()).ok_or(AccountError::NotOurs)?;
+        let mut secret = keys.secret;
+        let mut record = old.clone();
+        record.revision = old.revision.saturating_add(1);
+        for name in &amendment.removed_devices {
+            if old.devices.iter().all(|it| it.name != *name) {
+                return Err(AccountError::NoSuchDevice(name.clone()));
+            }
+            record.devices.retain(|it| it.name != *name);
+        }
+        // A device that is removed still has the old secret.
+        if !amendment.removed_devices.is_empty() {
+            secret = random.random();
+            let pad = pad_for_earlier_secret(&record.recovery_key, &secret);
+            let earlier = masked(keys.secret, &pad);
+            record.keyring.earlier_secrets.push(earlier);
+        }
+        self.declare(record, secret, amendment, None, random)
+    }
+
+    fn declare(
+        &self,
+        mut record: AccountRecord,
+        secret: Secret,
+        amendment: Amendment,
+        adopted: Option<&SecretKey>,
+        random: &mut impl CryptoRng,
+    ) -> Result<Declaration, AccountError> {
+        if let Some(profile) = amendment.profile {
+            record.profile = profile;
+        }
+        if let Some((name, key)) = amendment.new_device {
+            record.devices.push(Device {
+                name,
+                key: key.to_bytes(),
+                secret: Sealed::default(),
+            });
+        }
+        let mut signers = vec![self.key()];
+        let roles = std::mem::take(&mut record.keys).into_iter();
+        for role in roles.map(|it| it.role).chain(amendment.new_roles) {
+            let signer = working_key(&record.recovery_key, &secret, &role);
+            let key = signer.public().to_bytes();
+            record.keys.push(WorkingKey { role, key });
+            signers.push(signer);
+        }
+        let refused = |reason: &str| AccountError::Refused(reason.into());
+        record.check().map_err(refused)?;
+        seal(&mut record, secret, &random.random())
+            .ok_or_else(|| refused("a device has an unusable key"))?;
+        let application = amendment.apply_to.map(|deployment| Application {
+            deployment,
+            adopts: adopted.map(|key| key.public().to_bytes()),
+        });
+        let signers = signers.iter().chain(adopted);
+        Ok(Declaration::new(record, application, signers))
+    }
+
+    fn digits(&self) -> String {
+        let check = Digest::of("check of a recovery code", &self.0).0;
+        hex::encode(self.0) + &hex::encode(&check[..CHECK_BYTES])
+    }
+}
+
+/// The coins must be fresh, or a removed device could take its old pad off the new secret.
+fn seal(record: &mut AccountRecord, secret: Secret, coins: &[u8; 32]) -> Option<()> {
+    let sender = [key_agreement::Sender::new(coins)];
+    let context = sealing_context(record);
+    let sealed_for = |key: &KeyBytes| {
+        let key = PublicKey::from_bytes(key).ok()?;
+        let pad = key_agreement::as_senders(&sender, &key, &context)?.pop()?;
+        Some(masked(secret, &*pad))
+    };
+    record.keyring.encapsulated_key = key_agreement::encapsulated_key(coins);
+    record.keyring.secret = sealed_for(&record.recovery_key)?;
+    for device in &mut record.devices {
+        device.secret = sealed_for(&device.key)?;
+    }
+    Some(())
+}
+
+impl fmt::Display for RecoveryCode {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let digits = self.digits();
+        let groups = (0..digits.len()).step_by(4).map(|at| &digits[at..at + 4]);
+        out.write_str(&Vec::from_iter(groups).join("-"))
+    }
+}
+
+impl FromStr for RecoveryCode {
+    type Err = AccountError;
+
+    /// Case, spaces and any kind of dash make no difference.
+    fn from_str(text: &str) -> Result<Self, AccountError> {
+        let typed = String::from_iter(text.chars().filter(|it| it.is_alphanumeric()));
+        let mut code = Self([0; CODE_BYTES]);
+        let digits = typed.get(..2 * CODE_BYTES).unwrap_or_default();
+        hex::decode_to_slice(digits, &mut code.0).map_err(|_| AccountError::BadCode)?;
+        if !code.digits().eq_ignore_ascii_case(&typed) {
+            return Err(AccountError::BadCode);
+        }
+        Ok(code)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn device(number: u8) -> SecretKey {
+        SecretKey::from_seed(&[number; 32])
+    }
+
+    fn swapping(removed: &[u8], added: u8) -> Amendment {
+        Amendment {
+            removed_devices: removed.iter().map(u8::to_string).collect(),
+            new_device: Some((added.to_string(), device(added).public().clone())),
+            ..Amendment::default()
+        }
+    }
+
+    #[test]
+    fn a_new_device_gets_every_earlier_key_and_a_removed_one_no_later_key() {
+        let random = &mut rand::rng();
+        let code = RecoveryCode::generate(random);
+        let bare = device(9);
+        let content = Amendment {
+            profile: Some(Profile {
+                company: "Acme".into(),
+                ..Profile::default()
+            }),
+            new_roles: vec!["carrier".into()],
+            ..swapping(&[], 0)
+        };
+        let first = code.open_account(content, Some(&bare), random).unwrap();
+        let mut amend = |old: &Declaration, it| code.amend(&old.record, it, random).unwrap();
+        let second = amend(&first, swapping(&[], 1));
+        let third = amend(&second, swapping(&[0], 2));
+        // The operators show an old record, which still has device 0.
+        let stale = amend(&second, swapping(&[1], 3));
+        let fourth = amend(&third, swapping(&[1], 3));
+        let key_of = |it: &Declaration| it.record.keys[0].key;
+        assert_eq!(key_of(&first), key_of(&second));
+        assert!(AccountKeys::open(&third.record, &device(0)).is_none());
+        assert!(![&third, &fourth].map(key_of).contains(&key_of(&stale)));
+
+        let keys = AccountKeys::open(&fourth.record, &device(3)).unwrap();
+        let former = keys.former_keys("carrier");
+        assert_eq!(
+            Vec::from_iter(former.iter().map(|it| it.public().to_bytes())),
+            [key_of(&third), key_of(&first), bare.public().to_bytes()]
+        );
+    }
+
+    #[test]
+    fn a_code_is_read_as_people_copy_it_and_a_slip_is_noticed() {
+        let code = RecoveryCode([0xab; CODE_BYTES]);
+        let text = code.to_string();
+        for copy in [
+            text.to_uppercase(),
+            text.replace('-', " "),
+            format!("\u{feff}{}\r\n", text.replace('-', "–")),
+        ] {
+            assert_eq!(copy.parse::<RecoveryCode>().unwrap().0, code.0);
+        }
+        for slip in [
+            text.replacen("ab", "ba", 1),
+            text[5..].into(),
+            "é".repeat(40),
+        ] {
+            assert!(slip.parse::<RecoveryCode>().is_err());
+        }
+    }
+}

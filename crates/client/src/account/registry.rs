@@ -1,0 +1,244 @@
+//! The links of a device, a recovery key or a registrar to the operators.
+
+use super::{AccountError, Amendment, RecoveryCode, directory::DirectoryReader};
+use crate::{
+    Error,
+    quorum_rpc::{Answers, Inquiry, QuorumRpc, repeated},
+};
+use bulkhead_host::{Host, Limits, LinkKind, Task};
+use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, SecretKey};
+use bulkhead_protocol::{
+    account::{Acceptance, AccountEntry, AccountRecord, Declaration, KeyBytes},
+    genesis::{Cluster, Contact},
+    registry::{AccountView, DirectoryPage, Lookup, RegistrarView, Reply, Request},
+    timing,
+};
+use rand::RngExt;
+use std::{sync::Arc, time::Duration};
+
+const LIMITS: Limits = Limits {
+    kind: LinkKind::Registry,
+    frame_bytes: 4 << 20,
+    queue_bytes: 1 << 20,
+};
+const POLL: Duration = Duration::from_millis(100);
+
+type Named = (Digest, Reply);
+
+/// Reads and changes accounts. As with a [`Client`](crate::Client), no call gives up while too few operators answer.
+pub struct Registry {
+    host: Host,
+    key: SecretKey,
+    committee: Committee,
+    rpc: Arc<QuorumRpc<Named>>,
+    _connections: Vec<Task>,
+}
+
+impl Registry {
+    /// The operators answer an account's recovery key and devices, and a registrar.
+    pub fn connect(host: &Host, cluster: &Cluster, key: SecretKey) -> Result<Self, Error> {
+        let committee = Committee::of_size(cluster.operators.len()).ok_or(Error::Cluster)?;
+        let rpc = QuorumRpc::new(host.clone(), committee);
+        let mut connections = Vec::new();
+        for (operator, contact) in committee.operators().zip(cluster.operators.clone()) {
+            let staying = stay_connected(host.clone(), operator, contact, key.clone(), rpc.clone());
+            connections.push(host.spawn(staying));
+        }
+        Ok(Self {
+            host: host.clone(),
+            key,
+            committee,
+            rpc,
+            _connections: connections,
+        })
+    }
+
+    /// `None` if the operators know no such account, or do not know our key. Those that are only behind say so
+    /// too, so asking again is always safe.
+    pub async fn account(&self, recovery_key: KeyBytes) -> Option<AccountView> {
+        let request = Request::Accounts(vec![recovery_key]);
+        let read = |reply: &Reply| match reply {
+            Reply::Accounts(views) => views.first()?.clone(),
+            _ => None,
+        };
+        self.agreed(&request, read).await
+    }
+
+    /// `None` as for [`Self::account`].
+    pub async fn registrar(&self, deployment: &str) -> Option<RegistrarView> {
+        let deployment = deployment.into();
+        let read = |reply: &Reply| match reply {
+            Reply::Registrar(view) => Some(view.clone()),
+            _ => None,
+        };
+        self.agreed(&Request::Registrar { deployment }, read).await
+    }
+
+    /// As [`Client::directory`](crate::Client::directory).
+    pub async fn directory(&self, deployment: DeploymentId, lookup: Lookup) -> DirectoryPage {
+        let reader = DirectoryReader {
+            host: &self.host,
+            committee: self.committee,
+            rpc: &self.rpc,
+            answer_in: |(_, reply)| match reply {
+                Reply::Directory(answer) => Some(answer),
+                _ => None,
+            },
+        };
+        let wrap = |request| Request::Directory(deployment, request);
+        reader.read(lookup, wrap).await
+    }
+
+    /// Changes an account in what needs no registrar. It returns once nothing that a removed device signs from
+    /// now on can count.
+    pub async fn amend(
+        &self,
+        code: &RecoveryCode,
+        old: &AccountRecord,
+        amendment: Amendment,
+    ) -> Result<AccountView, AccountError> {
+        let declaration = code.amend(old, amendment, &mut self.host.rng())?;
+        let revision = declaration.record.revision;
+        self.submit(AccountEntry::Declared(declaration.into()))
+            .await?;
+        loop {
+            if let Some(view) = self.account(old.recovery_key).await
+                && view.record.revision >= revision
+                && view.memberships.iter().all(|it| it.are_former_keys_sealed)
+            {
+                return Ok(view);
+            }
+            self.host.sleep(POLL).await;
+        }
+    }
+
+    /// Accepts a batch of applications with our key, all or none.
+    pub async fn accept(
+        &self,
+        registrar: &RegistrarView,
+        batch: Vec<Declaration>,
+    ) -> Result<Vec<AccountView>, AccountError> {
+        let acceptance =
+            Acceptance::new(&registrar.genesis, registrar.deployment, batch, &self.key);
+        self.submit(AccountEntry::Accepted(acceptance)).await
+    }
+
+    /// Gives the entry's accounts once they have its records. A refusal is of this moment: an operator that keeps
+    /// the entry could put it into the log when the reason has gone, unless one of its accounts has changed since.
+    pub async fn submit(&self, entry: AccountEntry) -> Result<Vec<AccountView>, AccountError> {
+        let records = Vec::from_iter(entry.declarations().iter().map(|it| it.record.clone()));
+        let question = Request::Accounts(records.iter().map(|it| it.recovery_key).collect());
+        let enacted = |reply: &Reply| {
+            let Reply::Accounts(views) = reply else {
+                return None;
+            };
+            let views = Vec::from_iter(views.iter().flatten().cloned());
+            let is_ours = views.iter().map(|it| &it.record).eq(&records);
+            is_ours.then_some(views)
+        };
+        let watching = async {
+            loop {
+                let answers = self.survey(&question).await;
+                if let Some(views) = self.vouched(&answers, &enacted) {
+                    return views;
+                }
+                self.host.sleep(POLL).await;
+            }
+        };
+        let reason = tokio::select! {
+            biased;
+            views = watching => return Ok(views),
+            reason = self.press(Request::Submit(entry)) => reason,
+        };
+        // The ledger also refuses an entry that it has taken.
+        let answers = self.survey(&question).await;
+        let views = self.vouched(&answers, &enacted);
+        views.ok_or(AccountError::Refused(reason))
+    }
+
+    /// Submits an entry again and again, until t + 1 operators refuse it alike twice in a row, or a
+    /// quorum at once.
+    async fn press(&self, submission: Request) -> String {
+        let refusal = |reply: &Reply| match reply {
+            Reply::Submitted(verdict) => verdict.clone().err(),
+            _ => Some("the operators do not know this key".to_owned()),
+        };
+        let mut last_reason = None;
+        loop {
+            let answers = self.survey(&submission).await;
+            let reason = self.vouched(&answers, &refusal);
+            let mut replies = answers.values().map(|named| &named.1);
+            let all_refuse = replies.all(|it| matches!(it, Reply::Submitted(Err(_))));
+            if let Some(reason) = &reason
+                && (all_refuse || Some(reason) == last_reason.as_ref())
+            {
+                return reason.clone();
+            }
+            last_reason = reason;
+            self.host.sleep(timing::HEDGE).await;
+        }
+    }
+
+    fn ask(&self, request: &Request) -> Inquiry<Named> {
+        let name = request.name();
+        self.rpc.ask_all(request, move |(of, _)| *of == name)
+    }
+
+    /// The first quorum's answers.
+    async fn survey(&self, request: &Request) -> Answers<Named> {
+        let quorum = self.committee.quorum();
+        let judge = |answers: &Answers<Named>| (answers.len() >= quorum).then(|| answers.clone());
+        self.ask(request).until(judge).await
+    }
+
+    fn vouched<T: PartialEq>(
+        &self,
+        answers: &Answers<Named>,
+        read: &impl Fn(&Reply) -> Option<T>,
+    ) -> Option<T> {
+        let shown = answers.values().filter_map(|named| read(&named.1));
+        repeated(shown, self.committee.one_honest())
+    }
+
+    /// Honest operators that are behind in the log deny what is true, so a denial must last.
+    async fn agreed<T: PartialEq>(
+        &self,
+        request: &Request,
+        read: impl Fn(&Reply) -> Option<T>,
+    ) -> Option<T> {
+        let mut give_up = None;
+        loop {
+            let agreed = self.vouched(&self.survey(request).await, &read);
+            let now = self.host.now();
+            if agreed.is_some() || now > *give_up.get_or_insert(now + timing::SUSPECT_AFTER) {
+                return agreed;
+            }
+            self.host.sleep(POLL).await;
+        }
+    }
+}
+
+/// Goes on to the operator's next gateway whenever one is silent, since it may hang.
+async fn stay_connected(
+    host: Host,
+    operator: OperatorId,
+    contact: Contact,
+    key: SecretKey,
+    rpc: Arc<QuorumRpc<Named>>,
+) {
+    let first = host.rng().random_range(0..contact.gateways.len().max(1));
+    for address in contact.gateways.iter().cycle().skip(first) {
+        let connecting = host.connect(address, &key, &contact.key, LIMITS);
+        if let Some(Ok(mut link)) = host.timeout(timing::STEP_TIMEOUT, connecting).await {
+            rpc.connected(operator, link.sender.clone());
+            let patience = timing::LOG_ANSWER_TIMEOUT;
+            while let Some(Some(frame)) = host.timeout(patience, link.receiver.recv()).await
+                && let Ok(reply) = LIMITS.decode(&frame)
+            {
+                rpc.deliver(operator, reply);
+            }
+            rpc.disconnected(operator);
+        }
+        host.sleep(timing::RETRY).await;
+    }
+}

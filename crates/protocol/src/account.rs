@@ -1,0 +1,308 @@
+//! Accounts: who a party is, and which devices may act for it. Rules U1 and U2 of `docs/protocol.md`.
+//!
+//! An account is named by its *recovery key*, which alone can change it. It has one *working key* for each of
+//! its roles, and that is the key of its party there. All of its devices share the working keys, and so are rival
+//! processes of one party. To shut a device out, the account [replaces](crate::ledger::FormerKey) them.
+//!
+//! Operators never open what a record has sealed for its devices. They keep it, so that an owner who
+//! has nothing left but the recovery key can begin again.
+
+use crate::limits::Quota;
+use bulkhead_primitives::{DeploymentId, Digest, PublicKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+pub const ROLES_MAX: usize = 4;
+pub const DEVICES_MAX: usize = 8;
+/// Of a field of a profile.
+pub const TEXT_BYTES_MAX: usize = 200;
+/// Of the name of a role or a device.
+pub const NAME_BYTES_MAX: usize = 64;
+/// How often one account can replace its keys. The ledger keeps them all.
+pub const KEY_CHANGES_MAX: usize = 1000;
+pub const APPLICATIONS_IN_A_BATCH: usize = 64;
+/// Of an encoded [`AccountEntry`].
+pub const ENTRY_BYTES_MAX: usize = 192 << 10;
+/// The most signatures that an [`AccountEntry`] can make anybody check.
+pub const ENTRY_SIGNATURES_MAX: usize = 1 + APPLICATIONS_IN_A_BATCH * (ROLES_MAX + 2);
+
+/// A public key that is not decompressed, which takes six times the memory.
+pub type KeyBytes = [u8; 32];
+/// An account's secret, under a pad.
+pub type Sealed = [u8; 16];
+
+/// All parties can read it. Its owner wrote it, so it is only ever to be shown as text.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Only a registrar can change this.
+    pub company: String,
+    /// Such as a USDOT or MC number. Only a registrar can change this.
+    pub carrier_number: String,
+    pub contact: String,
+    pub phone: String,
+    pub email: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkingKey {
+    /// As rules spell it.
+    pub role: String,
+    pub key: KeyBytes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Device {
+    pub name: String,
+    pub key: KeyBytes,
+    pub secret: Sealed,
+}
+
+/// What leads from the recovery key to the present secret, and from that to all earlier keys.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyring {
+    /// Serves the recovery key and every device.
+    pub encapsulated_key: [u8; 32],
+    pub secret: Sealed,
+    /// Oldest first, each under the one after it.
+    pub earlier_secrets: Vec<Sealed>,
+    /// The bare key that the account has taken over, under its first secret.
+    pub adopted_seed: Option<[u8; 32]>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountRecord {
+    pub recovery_key: KeyBytes,
+    /// How many records the account has had before.
+    pub revision: u32,
+    pub profile: Profile,
+    pub keys: Vec<WorkingKey>,
+    pub devices: Vec<Device>,
+    pub keyring: Keyring,
+}
+
+/// What an account asks of a deployment's registrar.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub deployment: String,
+    /// A bare key that is admitted there. The account's first working key is to replace it.
+    pub adopts: Option<KeyBytes>,
+}
+
+/// An account's next record, signed by every key that it claims. So no account can claim another's key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    pub record: AccountRecord,
+    /// `None` for a change that needs no registrar.
+    pub application: Option<Application>,
+    /// Of the recovery key, each working key, and an adopted key.
+    pub signatures: Vec<Signature>,
+}
+
+/// Applications that a registrar accepts, all or none.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub deployment: DeploymentId,
+    pub registrar: KeyBytes,
+    pub declarations: Vec<Declaration>,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountEntry {
+    Declared(Box<Declaration>),
+    Accepted(Acceptance),
+}
+
+/// What a motion lets a registrar do.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mandate {
+    pub key: PublicKey,
+    /// The numbers from this one on are the registrar's, with any state or early outputs that they have.
+    pub first_number: u32,
+    pub budget: Vec<RoleBudget>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleBudget {
+    pub name: String,
+    pub role: u8,
+    /// How many more the registrar may admit.
+    pub parties: u32,
+    /// Of each of them.
+    pub quota: Quota,
+}
+
+/// A motion's change to a deployment's registrar.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appointment {
+    /// How many the deployment has had before.
+    pub serial: u64,
+    /// `None` leaves it without one.
+    pub mandate: Option<Mandate>,
+    /// Also revokes every party from this number up to the last that a registrar has given out.
+    pub revoke_from: Option<u32>,
+}
+
+/// Such characters could forge a line of a terminal, or turn the text around.
+fn is_plain(text: &str) -> bool {
+    let is_steering = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    !text.chars().any(|it| it.is_control() || is_steering(it))
+}
+
+fn is_name(text: &str) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&text.len()) && is_plain(text)
+}
+
+fn are_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.into_iter().all(|item| seen.insert(item))
+}
+
+fn has_signed(key: &KeyBytes, digest: &Digest, signature: &Signature) -> bool {
+    PublicKey::from_bytes(key).is_ok_and(|key| key.verify(digest, signature))
+}
+
+impl Profile {
+    /// Each under its name.
+    pub fn fields(&self) -> [(&'static str, &str); 5] {
+        [
+            ("company", &self.company),
+            ("carrier_number", &self.carrier_number),
+            ("contact", &self.contact),
+            ("phone", &self.phone),
+            ("email", &self.email),
+        ]
+    }
+
+    pub fn check(&self) -> Result<(), &'static str> {
+        if self.company.trim_ascii().is_empty() {
+            return Err("a profile needs the company's name");
+        }
+        for (_, text) in self.fields() {
+            if text.len() > TEXT_BYTES_MAX {
+                return Err("a field of a profile may have 200 bytes at most");
+            }
+            if !is_plain(text) {
+                return Err("a field of a profile must be one line, with no control characters");
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether they agree in all that a registrar vouches for.
+    pub fn is_same_company(&self, other: &Self) -> bool {
+        self.company == other.company && self.carrier_number == other.carrier_number
+    }
+}
+
+impl AccountRecord {
+    pub fn check(&self) -> Result<(), &'static str> {
+        self.profile.check()?;
+        if !(1..=ROLES_MAX).contains(&self.keys.len()) {
+            return Err("an account has one to four roles");
+        }
+        if self.devices.len() > DEVICES_MAX {
+            return Err("an account has eight devices at most");
+        }
+        if self.keyring.earlier_secrets.len() > KEY_CHANGES_MAX {
+            return Err("an account can replace its keys 1,000 times at most");
+        }
+        let roles = self.keys.iter().map(|it| &it.role);
+        let devices = self.devices.iter().map(|it| &it.name);
+        if !roles.clone().chain(devices.clone()).all(|it| is_name(it)) {
+            return Err("the name of a role or a device is one line of 1 to 64 bytes");
+        }
+        if !are_distinct(roles) || !are_distinct(devices) {
+            return Err("two roles or two devices have the same name");
+        }
+        if !are_distinct(self.keys.iter().map(|it| it.key).chain([self.recovery_key])) {
+            return Err("one key is given twice");
+        }
+        Ok(())
+    }
+}
+
+impl Declaration {
+    /// `keys` are in the order of [`Self::signatures`].
+    pub fn new<'a>(
+        record: AccountRecord,
+        application: Option<Application>,
+        keys: impl IntoIterator<Item = &'a SecretKey>,
+    ) -> Self {
+        let mut declaration = Self {
+            record,
+            application,
+            signatures: Vec::new(),
+        };
+        let digest = declaration.digest();
+        declaration.signatures = keys.into_iter().map(|key| key.sign(&digest)).collect();
+        declaration
+    }
+
+    /// It names no genesis, since no operator tells an applicant of that. Each account has a recovery key of its
+    /// own, and all that the working keys sign names its cluster.
+    pub fn digest(&self) -> Digest {
+        Digest::of("declaration", &(&self.record, &self.application))
+    }
+
+    #[must_use]
+    pub fn verify(&self) -> bool {
+        let mut signers = vec![self.record.recovery_key];
+        signers.extend(self.record.keys.iter().map(|it| it.key));
+        signers.extend(self.application.as_ref().and_then(|it| it.adopts));
+        if self.record.keys.len() > ROLES_MAX || signers.len() != self.signatures.len() {
+            return false;
+        }
+        let digest = self.digest();
+        let mut signed = signers.iter().zip(&self.signatures);
+        signed.all(|(key, signature)| has_signed(key, &digest, signature))
+    }
+}
+
+impl Acceptance {
+    pub fn new(
+        genesis: &Digest,
+        deployment: DeploymentId,
+        declarations: Vec<Declaration>,
+        key: &SecretKey,
+    ) -> Self {
+        Self {
+            deployment,
+            registrar: key.public().to_bytes(),
+            signature: key.sign(&acceptance_digest(genesis, deployment, &declarations)),
+            declarations,
+        }
+    }
+}
+
+/// What the registrar signs.
+pub(crate) fn acceptance_digest(
+    genesis: &Digest,
+    deployment: DeploymentId,
+    declarations: &[Declaration],
+) -> Digest {
+    Digest::of("acceptance", &(genesis, deployment, declarations))
+}
+
+impl AccountEntry {
+    pub fn declarations(&self) -> &[Declaration] {
+        match self {
+            Self::Declared(declaration) => std::slice::from_ref(declaration),
+            Self::Accepted(acceptance) => &acceptance.declarations,
+        }
+    }
+
+    /// Whether the keys that it names have signed it. The ledger says if those may.
+    #[must_use]
+    pub fn verify(&self, genesis: &Digest) -> bool {
+        if let Self::Accepted(it) = self {
+            let digest = acceptance_digest(genesis, it.deployment, &it.declarations);
+            if !has_signed(&it.registrar, &digest, &it.signature) {
+                return false;
+            }
+        }
+        let declarations = self.declarations();
+        declarations.len() <= APPLICATIONS_IN_A_BATCH
+            && declarations.iter().all(Declaration::verify)
+    }
+}

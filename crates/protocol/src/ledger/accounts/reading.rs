@@ -1,0 +1,91 @@
+//! What the ledger tells of accounts. All ledgers of one height give the same answers.
+
+use super::store::KeyUse;
+use crate::{
+    account::KeyBytes,
+    ledger::{Deployment, Ledger},
+    registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership},
+};
+use bulkhead_primitives::PublicKey;
+
+impl Ledger {
+    /// Whether it is an account's recovery key or device, or a registrar.
+    pub fn is_in_registry(&self, key: &PublicKey) -> bool {
+        let is_used_as = |used_as| self.state.accounts.with_key(&key.to_bytes(), used_as);
+        let mut mandates = self
+            .deployments()
+            .iter()
+            .flat_map(|it| &it.registrar.mandate);
+        is_used_as(KeyUse::Recovery).is_some()
+            || is_used_as(KeyUse::Device).is_some()
+            || mandates.any(|it| it.key == *key)
+    }
+
+    /// That is for good.
+    pub fn is_replaced_key(&self, key: &PublicKey) -> bool {
+        let accounts = &self.state.accounts;
+        let owner = accounts.with_key(&key.to_bytes(), KeyUse::Replaced);
+        owner.is_some()
+    }
+
+    /// It only rises, so a ledger that has as many knows of the same.
+    pub fn keys_replaced(&self) -> u64 {
+        self.state.accounts.key_changes()
+    }
+
+    pub fn account(&self, recovery_key: &KeyBytes) -> Option<AccountView> {
+        let (_, record) = self.account_with(recovery_key, KeyUse::Recovery)?;
+        let mut memberships = Vec::new();
+        for deployment in self.deployments() {
+            for working in &record.keys {
+                let Some(party) = deployment.admissions.with_key_bytes(&working.key) else {
+                    continue;
+                };
+                let admission = deployment.admission(party)?;
+                memberships.push(Membership {
+                    deployment: deployment.program.name.clone(),
+                    role: working.role.clone(),
+                    party,
+                    first_round: admission.first_round_of_key(),
+                    are_former_keys_sealed: self.has_party_seals(deployment, party),
+                    is_revoked: admission.until_round.is_some(),
+                });
+            }
+        }
+        Some(AccountView {
+            record,
+            memberships,
+        })
+    }
+
+    pub fn directory(&self, deployment: &Deployment, lookup: &Lookup) -> DirectoryPage {
+        let mut page = DirectoryPage::default();
+        match lookup {
+            Lookup::Parties(parties) => {
+                for &party in parties.iter().take(DIRECTORY_PAGE) {
+                    let key = deployment.admission(party).map(|it| it.key.to_bytes());
+                    let account = key.and_then(|key| self.account_with(&key, KeyUse::Working));
+                    let profile = account.map(|(_, record)| (party, record.profile));
+                    page.profiles.extend(profile);
+                }
+            }
+            Lookup::ChangedAfter(stamp) => {
+                page.stamp = *stamp;
+                let changed = self.state.accounts.changed_after(*stamp);
+                for (count, (stamp, account)) in (1..=DIRECTORY_PAGE).zip(changed) {
+                    page.stamp = stamp;
+                    page.is_full = count == DIRECTORY_PAGE;
+                    let Some(record) = account.record() else {
+                        continue;
+                    };
+                    for working in &record.keys {
+                        let party = deployment.admissions.with_key_bytes(&working.key);
+                        let profile = party.map(|party| (party, record.profile.clone()));
+                        page.profiles.extend(profile);
+                    }
+                }
+            }
+        }
+        page
+    }
+}
