@@ -7,7 +7,7 @@ use crate::{
     node::Node,
     placement::{Health, ShardKey, Survey},
 };
-use bulkhead_protocol::feed::Feed;
+use bulkhead_protocol::{feed::Feed, timing};
 use std::time::Duration;
 
 impl Node {
@@ -22,15 +22,22 @@ impl Node {
         self.workers.feed(&Feed::Spares(spares));
     }
 
-    /// Where the shard is to go at once, if its worker has been silent for the least time that counts.
+    /// Where the shard is to go at once, if its worker is silent.
     pub(super) fn spare_for(&self, shard: ShardKey, survey: &Survey) -> Option<String> {
         let layout = &self.vault.contents.layout;
         let health = self.workers.health(survey.now, Duration::ZERO);
-        if !health.contains(&(layout.homes.get(&shard)?, Health::Lost)) {
+        let home = layout.homes.get(&shard)?;
+        let owner = self.workers.all.iter().find(|it| it.address == *home)?;
+        let is_calling = self.workers.waiting.iter().any(|it| it.address == *home);
+        if is_calling || survey.now.since(owner.heard) < timing::SUSPECT_AFTER {
             return None;
         }
         let mut alive = self.workers.all.iter().filter(|it| it.is_alive(survey.now));
         let chosen = if (survey.may_move)(shard) {
+            // Rounds go on meanwhile, so its worker has some more time to restart.
+            if !health.contains(&(home, Health::Lost)) {
+                return None;
+            }
             let spares = layout.spares(&health, survey.spares);
             let idle = alive.filter(|it| spares.contains(&it.address.as_str()));
             idle.max_by_key(|it| it.mirrors.contains(&shard))

@@ -401,7 +401,8 @@ async fn read_estate(mailbox: &Mailbox, journal: Records) -> Result<Option<Estat
     let mut estate = Estate::default();
     let mut start = 0;
     loop {
-        let records = journal.read_from(start, PIECE_BYTES)?;
+        // Each step waits for a sync, and the shard takes no bids meanwhile.
+        let records = journal.read_from(start, 8 * PIECE_BYTES)?;
         if records.is_empty() {
             return Ok(Some(estate));
         }
