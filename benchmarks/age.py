@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """What an `admin` command, a restart and a new disk cost as a cluster ages. It needs Linux.
 
-Usage: benchmarks/age.py BULKHEAD ROUNDS... [--cold] [--folder DIR]
+Usage: benchmarks/age.py BULKHEAD PASS_ROUNDS ROUNDS... [--cold] [--folder DIR]
+
+PASS_ROUNDS is what `cargo build --release -p bulkhead --example pass_rounds` builds.
 
 Four operators run on loopback, from port 9600 on, and close rounds as fast as they can. Round 0 has
-an award. The others have no bids, and about one in twelve has an auction. At each age it proves that
+an award. Each of the others has a listed auction, and no bids. At each age it proves that
 award, and prints a line of JSON. With --cold, the operators have a cold store. With --folder, their
 files and logs are kept there. Put it, or else TMPDIR, on /dev/shm, or flushes set the pace.
 """
@@ -22,9 +24,6 @@ from pathlib import Path
 OPERATORS = range(4)
 ROLES = {"control": [], "worker": ["--index", "0"]}
 FOLDERS = {"control": "control", "worker": "worker-0"}
-# An operator closes no round that is further ahead than this.
-CLOSED_AHEAD = 16
-CLOSED_AT_ONCE = 12
 KEEP_ROUNDS = 16
 # The operator whose nodes are never restarted.
 STEADY = 2
@@ -66,13 +65,6 @@ class Site:
         status = self.run("status", "--cluster=cluster.toml", f"--admin-key={n}=admin.key", check=False)
         return "serving 1 of 1" in status
 
-    def first_open(self) -> int:
-        # It exits with 1 while an operator is not ready, and still gives the status.
-        words = ["status", "--json", "--cluster=cluster.toml", f"--admin-key={STEADY}=admin.key"]
-        done = subprocess.run([self.bulkhead, *words], cwd=self.folder, check=False, capture_output=True, text=True)
-        found = re.search(r'"open":\s*{[^}]*"round":\s*(\d+)', done.stdout)
-        return int(found[1]) if found else 0
-
     def found(self, is_cold: bool) -> None:
         admin = self.run("keygen", "--out=admin.key")
         sites = []
@@ -98,12 +90,6 @@ class Site:
         self.admin("list", "lane", "auctions.csv", "--round=0")
         self.run("bidder", "shipper", "--round=0", "bid", "terms", "0", TERMS)
         self.run("bidder", "carrier", "--round=0", "bid", "offers", "0", OFFER)
-
-    def close(self, number: int) -> None:
-        """Closes all rounds up to this one, and does not wait for them."""
-        wait_for(lambda: self.first_open() + CLOSED_AHEAD >= number)
-        self.admin("list", "lane", "auctions.csv", f"--round={number}")
-        self.admin("close", "lane", f"--round={number}")
 
     def settle(self, rounds: int, is_cold: bool) -> None:
         """Vouchers and cold stores lag behind rounds at this pace."""
@@ -181,6 +167,7 @@ def wait_for(condition: Callable[[], bool]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bulkhead", type=Path)
+    parser.add_argument("pass_rounds", type=Path)
     parser.add_argument("rounds", type=int, nargs="+")
     parser.add_argument("--cold", action="store_true")
     parser.add_argument("--folder", type=Path)
@@ -193,9 +180,9 @@ def main() -> None:
             closed = 0
             for generation, rounds in enumerate(sorted(arguments.rounds), 1):
                 start_s = time.monotonic()
-                while closed < rounds:
-                    closed = min(closed + CLOSED_AT_ONCE, rounds)
-                    site.close(closed - 1)
+                passing = [arguments.pass_rounds.resolve(), str(closed), str(rounds)]
+                subprocess.run(passing, cwd=site.folder, check=True)
+                closed = rounds
                 site.settle(rounds, arguments.cold)
                 ageing = {"ageing_s": round(time.monotonic() - start_s)}
                 print(json.dumps(site.measure(rounds, generation) | ageing), flush=True)
