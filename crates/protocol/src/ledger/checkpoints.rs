@@ -3,11 +3,12 @@
 use super::{Deployment, Ledger, REMEMBERED_ROUNDS, Rejection, Snapshot};
 use crate::{
     genesis::Genesis,
+    motion::{APPROVAL_ROUNDS, Change, Motion},
     snapshot::{Checkpoint, Image},
 };
-use bulkhead_primitives::{Digest, Window, codec};
+use bulkhead_primitives::{DeploymentId, Digest, Window, codec};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// How far a log had come at some point.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,36 +19,56 @@ pub struct Progress {
     pub rounds: u64,
 }
 
-/// The id of every motion that has taken effect. There may be one for each round, and a ledger is
-/// copied for each block. So copies share those from before the last checkpoint.
+/// The motions that have taken effect, by their ids. A ledger is copied for each block, so copies
+/// share those from before the last checkpoint.
+///
+/// There may be a listing for each round, so listings are forgotten [`APPROVAL_ROUNDS`] after their
+/// round. None can take effect again, since a round that is agreed takes no more auctions.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Enacted {
-    /// Sorted.
-    earlier: Arc<Vec<Digest>>,
-    recent: BTreeSet<Digest>,
+    /// The forgotten ones included.
+    count: u64,
+    earlier: Arc<BTreeMap<Digest, Kept>>,
+    recent: BTreeMap<Digest, Kept>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Kept {
+    ForGood,
+    UntilRound(DeploymentId, u64),
 }
 
 impl Enacted {
     pub fn contains(&self, motion: &Digest) -> bool {
-        self.recent.contains(motion) || self.earlier.binary_search(motion).is_ok()
+        self.recent.contains_key(motion) || self.earlier.contains_key(motion)
     }
 
-    pub fn len(&self) -> usize {
-        self.earlier.len() + self.recent.len()
+    pub fn count(&self) -> u64 {
+        self.count
     }
 
     /// The motion must be new.
-    pub fn insert(&mut self, motion: Digest) {
-        self.recent.insert(motion);
+    pub fn insert(&mut self, motion: &Motion) {
+        let kept = match motion.change {
+            Change::List {
+                deployment, round, ..
+            } => Kept::UntilRound(deployment, round.saturating_add(APPROVAL_ROUNDS)),
+            _ => Kept::ForGood,
+        };
+        self.recent.insert(motion.id(), kept);
+        self.count = self.count.saturating_add(1);
     }
 
-    fn settle(&mut self) {
-        if !self.recent.is_empty() {
-            let earlier = Arc::make_mut(&mut self.earlier);
-            earlier.extend(std::mem::take(&mut self.recent));
-            // The stable sort merges the two runs in one pass.
-            earlier.sort();
-        }
+    fn settle(&mut self, deployments: &[Deployment]) {
+        let earlier = Arc::make_mut(&mut self.earlier);
+        earlier.append(&mut self.recent);
+        earlier.retain(|_, kept| match *kept {
+            Kept::ForGood => true,
+            Kept::UntilRound(id, round) => {
+                let deployment = deployments.get(id as usize);
+                deployment.is_none_or(|it| it.first_open().round <= round)
+            }
+        });
     }
 }
 
@@ -99,7 +120,7 @@ impl Ledger {
     pub(super) fn add_checkpoint(&mut self) {
         self.state.checkpoints += 1;
         self.state.at_checkpoint = self.progress();
-        self.state.enacted.settle();
+        self.state.enacted.settle(&self.state.deployments);
     }
 
     /// Forgets the windows that an image leaves out.
@@ -133,7 +154,6 @@ mod tests {
     use crate::{
         fixtures::{checkpoint, held_seal, ledger, motion, restart},
         ledger::{Entry, WindowState},
-        motion::Change,
     };
     use bulkhead_primitives::OperatorId;
 
@@ -198,6 +218,20 @@ mod tests {
                 assert!(copies[13].has_enacted(&approved.motion.id()));
             }
         }
+    }
+
+    #[test]
+    fn an_image_does_not_grow_with_listed_rounds_and_a_forgotten_listing_stays_void() {
+        let mut ledger = ledger(1);
+        let first_round = play_round(&mut ledger);
+        let mut bytes_after = |rounds| {
+            (0..rounds).for_each(|_| drop(play_round(&mut ledger)));
+            ledger.image().unwrap().bytes().len()
+        };
+        // By then every round's number that it has is two bytes long.
+        assert_eq!(bytes_after(240), bytes_after(60), "the image grows");
+        assert!(ledger.motions_enacted() > 300);
+        assert!(first_round.iter().all(|it| ledger.allows(it).is_err()));
     }
 
     #[test]
