@@ -2,10 +2,9 @@
 
 use crate::files;
 use anyhow::{Context, Result, bail};
-use bulkhead_cold_store::real;
+use bulkhead_cold_store::{Retention, real};
 use bulkhead_protocol::operator::{ColdStore, Operator};
-use bulkhead_worker::Retention;
-use std::{fs::File, path::Path};
+use std::{fs::File, path::Path, time::Duration};
 
 pub fn retention(operator: &Operator) -> Result<Option<Retention>> {
     let opened = operator.cold_store.as_ref().map(open).transpose();
@@ -26,6 +25,7 @@ fn open(cold: &ColdStore) -> Result<Retention> {
     Ok(Retention {
         store,
         keep_rounds: cold.keep_rounds,
+        scrub_time: Duration::from_secs(24 * 60 * 60) * cold.scrub_days,
     })
 }
 

@@ -8,17 +8,62 @@
 //! There are two kinds of object. A *piece* is named by its hash, so two writers cannot mix theirs
 //! up. A *note* has a name of the caller's choice, and says which pieces belong together. Nothing
 //! is ever deleted or listed.
+//!
+//! A [`ColdSeries`] keeps numbered volumes of such objects, and a [`Scrub`] has all that is stored
+//! read in turn.
 
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 #[cfg(feature = "real")]
 pub mod real;
+mod scrub;
+mod series;
 
-use bulkhead_primitives::{Digest, codec};
+pub use scrub::{Checks, Scrub};
+pub use series::{ColdSeries, Contents, Part};
+
+use bulkhead_primitives::{Digest, OperatorId, codec};
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use std::{fmt::Debug, sync::Arc};
+use std::{fmt::Debug, sync::Arc, time::Duration};
+
+/// Between two looks at a store, when nothing is left to move.
+pub const LOOK_PERIOD: Duration = Duration::from_secs(10);
+
+/// Where an operator's old data goes, and when.
+#[derive(Debug, Clone)]
+pub struct Retention {
+    pub store: ColdStore,
+    /// How many rounds stay on the disk, besides those that the ledger remembers.
+    pub keep_rounds: u64,
+    /// All that is stored is read once in this time.
+    pub scrub_time: Duration,
+}
+
+impl Retention {
+    /// Operators that share a bucket by mistake still have a copy each.
+    pub fn of(&self, genesis: &Digest, operator: OperatorId) -> Self {
+        Self {
+            store: self.store.within(&format!("{genesis}/{}", operator.0)),
+            ..*self
+        }
+    }
+}
+
+/// What a process has done with its store since it started.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Usage {
+    pub written_bytes: u64,
+    pub read_bytes: u64,
+    /// Calls that found it [unreachable](Failure::Unreachable).
+    pub failures: u64,
+    /// How often it turned out to lack something that it had taken.
+    pub losses: u64,
+    /// Windows and volumes that were read only to check them.
+    pub scrubbed: u64,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -27,6 +72,15 @@ pub enum Failure {
     /// This says nothing about what the store holds.
     #[error("the cold store cannot be used: {0}")]
     Unreachable(String),
+}
+
+impl Failure {
+    /// For a caller that will try again. A loss is reported by whoever knows what was lost.
+    pub fn report(&self) {
+        if let Self::Unreachable(_) = self {
+            tracing::warn!(path = "cold-store-unreachable", "{self}");
+        }
+    }
 }
 
 /// What a [`ColdStore`] is made of. Every call ends in bounded time.
@@ -41,18 +95,31 @@ pub trait Objects: Debug + Send + Sync {
 pub struct ColdStore {
     objects: Arc<dyn Objects>,
     prefix: String,
+    usage: Arc<Mutex<Usage>>,
 }
 
 impl ColdStore {
     pub fn new(objects: Arc<dyn Objects>) -> Self {
-        let prefix = String::new();
-        Self { objects, prefix }
+        Self {
+            objects,
+            prefix: String::new(),
+            usage: Arc::default(),
+        }
+    }
+
+    /// Of all its folders together.
+    pub fn usage(&self) -> Usage {
+        *self.usage.lock()
+    }
+
+    pub fn count_loss(&self) {
+        self.usage.lock().losses += 1;
     }
 
     pub fn within(&self, folder: &str) -> Self {
         Self {
-            objects: self.objects.clone(),
             prefix: format!("{}{folder}/", self.prefix),
+            ..self.clone()
         }
     }
 
@@ -65,7 +132,7 @@ impl ColdStore {
 
     pub async fn piece(&self, digest: Digest) -> Result<Bytes, Failure> {
         let name = format!("{}{digest}", self.prefix);
-        let piece = self.objects.get(&name).await?;
+        let piece = self.get(&name).await?;
         if Digest::of_bytes(&piece) != digest {
             return Err(Failure::Lost);
         }
@@ -81,7 +148,7 @@ impl ColdStore {
 
     pub async fn note<T: DeserializeOwned>(&self, name: &str) -> Result<T, Failure> {
         let name = format!("{}{name}", self.prefix);
-        let stored = self.objects.get(&name).await?;
+        let stored = self.get(&name).await?;
         match codec::decode::<(Digest, Bytes)>(&stored) {
             Ok((sum, note)) if sum == checksum(&name, &note) => {
                 codec::decode(&note).or(Err(Failure::Lost))
@@ -90,7 +157,27 @@ impl ColdStore {
         }
     }
 
+    async fn get(&self, name: &str) -> Result<Bytes, Failure> {
+        let outcome = self.objects.get(name).await;
+        match &outcome {
+            Ok(bytes) => self.usage.lock().read_bytes += bytes.len() as u64,
+            Err(Failure::Unreachable(_)) => self.usage.lock().failures += 1,
+            Err(Failure::Lost) => {}
+        }
+        outcome
+    }
+
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
+        let length = bytes.len() as u64;
+        let outcome = self.put_and_read_back(name, bytes).await;
+        match outcome {
+            Ok(()) => self.usage.lock().written_bytes += length,
+            Err(_) => self.usage.lock().failures += 1,
+        }
+        outcome
+    }
+
+    async fn put_and_read_back(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
         self.objects.put(name, bytes.clone()).await?;
         // The caller is about to delete its own copy.
         match self.objects.get(name).await {

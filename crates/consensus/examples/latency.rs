@@ -138,6 +138,7 @@ fn start(folder: &std::path::Path, one_way_ms: u64) -> anyhow::Result<Vec<Operat
         let (mesh, inbox) = Mesh::new(&host, &key, LIMITS, None);
         doors.push((me, key.public().clone(), listener.address(), mesh.clone()));
         let config = Config {
+            cold: None,
             start: bulkhead_consensus::Position::genesis(&roster),
             roster: roster.clone(),
             me,

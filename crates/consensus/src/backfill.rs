@@ -1,16 +1,20 @@
 //! Fetching the blocks that a log has [skipped](crate::Log::skip_to): rule E5.
 //!
 //! Nothing that the node does needs them. But auditors do, and if no new disk ever fetched them,
-//! the log's past would be lost with the last old one. This has a task of its own, so that no vote
-//! waits for it.
+//! the log's past would be lost with the last old one. The archive's keeper asks for them, so no
+//! vote waits for it.
 
 use crate::{
-    Block, BlockRef, Message, Offered, Position, Verifier, View, archive::Job, message::Past,
+    Block, BlockRef, Final, Message, Offered, Position, Verifier, View, block::FRAMEFUL_BYTES,
+    message::Past,
 };
 use bulkhead_host::{Host, Mesh};
 use bulkhead_primitives::{OperatorId, Roster, codec};
-use std::{collections::BTreeMap, time::Duration};
-use tokio::sync::{mpsc, watch};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+use tokio::sync::mpsc;
 
 /// How long an answer is waited for. It doubles whenever no peer has given anything.
 const PATIENCE_MIN: Duration = Duration::from_millis(250);
@@ -30,19 +34,14 @@ pub(crate) struct Backfill {
     host: Host,
     roster: Roster,
     mesh: Mesh,
-    archive: mpsc::Sender<Job>,
+    /// The first is asked next.
+    turns: VecDeque<OperatorId>,
     answers: BTreeMap<OperatorId, mpsc::Receiver<Past>>,
     patience: Duration,
 }
 
 impl Backfill {
-    pub fn new(
-        host: &Host,
-        roster: &Roster,
-        me: OperatorId,
-        mesh: &Mesh,
-        archive: mpsc::Sender<Job>,
-    ) -> (Self, Answers) {
+    pub fn new(host: &Host, roster: &Roster, me: OperatorId, mesh: &Mesh) -> (Self, Answers) {
         let mut senders = Answers::new();
         let mut answers = BTreeMap::new();
         for peer in roster.committee().peers(me) {
@@ -54,60 +53,50 @@ impl Backfill {
             host: host.clone(),
             roster: roster.clone(),
             mesh: mesh.clone(),
-            archive,
+            turns: answers.keys().copied().collect(),
             answers,
             patience: PATIENCE_MIN,
         };
         (backfill, senders)
     }
 
-    /// Fills the archive's first gap, whenever it has one.
-    pub async fn run(mut self, mut first_gap: watch::Receiver<Option<Gap>>) {
-        let mut filled_to = 0;
-        loop {
-            let gap = first_gap.borrow_and_update().clone();
-            if let Some(gap) = gap.filter(|gap| gap.to > filled_to) {
-                filled_to = gap.to;
-                self.fill(gap).await;
-            } else if first_gap.changed().await.is_err() {
-                return;
-            }
-        }
-    }
-
-    /// The peers take turns, so a cheater gains nothing by giving little.
-    async fn fill(&mut self, gap: Gap) {
-        let mut verifier = Verifier::at(&self.roster, gap.from);
-        let peers: Vec<_> = self.answers.keys().copied().collect();
-        self.patience = PATIENCE_MIN;
-        loop {
-            let before = verifier.tip();
-            for &peer in &peers {
-                self.take_from(peer, &mut verifier, gap.to).await;
-                if verifier.tip().view >= gap.to {
-                    return;
+    /// Some of the next lots, checked, each with where the log stands after it. Empty, after a pause,
+    /// if no peer gives any. The peers take turns, so a cheater gains nothing by giving little.
+    pub async fn lots_after(&mut self, start: &Position) -> Vec<(Final, Position)> {
+        let mut verifier = Verifier::at(&self.roster, start.clone());
+        let mut taken = Vec::new();
+        for _ in 0..self.turns.len() {
+            let peer = self.turns[0];
+            self.turns.rotate_left(1);
+            let asked = self.host.now();
+            self.take_from(peer, &mut verifier, &mut taken).await;
+            if !taken.is_empty() {
+                // After an outage, a dead peer must not cost the longest wait at each of its turns.
+                let ample = 4 * self.host.now().since(asked);
+                if ample < self.patience {
+                    self.patience = PATIENCE_MIN.max(self.patience / 2);
                 }
-            }
-            if verifier.tip() == before {
-                self.host.sleep(PATIENCE_MIN).await;
-                self.patience = PATIENCE_MAX.min(2 * self.patience);
+                return taken;
             }
         }
+        self.host.sleep(PATIENCE_MIN).await;
+        self.patience = PATIENCE_MAX.min(2 * self.patience);
+        taken
     }
 
-    /// Takes one answer's lots, up to the first that is false. The gap ends with a consensus epoch,
-    /// so no lot reaches across `to`.
+    /// Takes one answer's lots, up to the first that is false, or until they fill a frame.
     async fn take_from(
         &mut self,
         peer: OperatorId,
         verifier: &mut Verifier,
-        to: View,
+        taken: &mut Vec<(Final, Position)>,
     ) -> Option<()> {
         let Past::Lots(lots) = self.ask(peer, verifier.tip().view, None).await? else {
             return None;
         };
+        let mut bytes = 0;
         for lot in lots {
-            if verifier.tip().view >= to {
+            if bytes >= FRAMEFUL_BYTES {
                 break;
             }
             let mut offered = verifier.offer(lot);
@@ -119,8 +108,8 @@ impl Backfill {
             }
             match offered {
                 Offered::Next(lot) => {
-                    let job = Job::Append(lot, verifier.position());
-                    self.archive.send(job).await.ok()?;
+                    bytes += lot.bytes();
+                    taken.push((lot, verifier.position()));
                     self.host.yield_now().await;
                 }
                 Offered::Known => {}

@@ -54,6 +54,10 @@ impl Position {
     pub fn view(&self) -> View {
         self.tip.view
     }
+
+    pub(crate) fn checkpoints(&self) -> u64 {
+        self.ends.checkpoints()
+    }
 }
 
 impl Final {

@@ -64,6 +64,7 @@ mod pending_blocks;
 mod wary;
 
 pub use allowance::{CHEATERS_BURST_BYTES_MAX, CHEATERS_BYTES_PER_DAY_MAX};
+pub use archive::ColdLog;
 pub use block::{
     BLOCK_BYTES_MAX, Block, BlockRef, ENTRY_BYTES_MAX, Final, Offered, PartialLot, Unproven,
     Verifier, View, leader,
@@ -82,7 +83,7 @@ use bulkhead_protocol::{ledger::Ledger, snapshot::Summary};
 use bytes::Bytes;
 use node::{Command, Node};
 use serde::{Deserialize, Serialize};
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub struct Config {
@@ -95,6 +96,8 @@ pub struct Config {
     pub start: Position,
     /// As things stand there.
     pub judge: Box<dyn Judge>,
+    /// `None` keeps every block on the disk.
+    pub cold: Option<Arc<ColdLog>>,
 }
 
 /// These decide how soon things happen, never what is agreed. Operators may differ in them.
@@ -122,6 +125,10 @@ pub enum Error {
     #[error("the log's files are damaged ({0}); start this operator again on an empty disk")]
     Damaged(String),
     #[error(
+        "the snapshot is damaged, and the old blocks cannot be read ({0}); mend the cold store, or start this operator again on an empty disk"
+    )]
+    Cold(#[from] bulkhead_cold_store::Failure),
+    #[error(
         "two final blocks conflict at view {0}: more operators are faulty than the cluster can bear"
     )]
     Fork(View),
@@ -138,7 +145,7 @@ pub struct Status {
     pub epoch: ConsensusEpoch,
     /// Whether we vote in that epoch.
     pub voting: bool,
-    /// Whether the archive still lacks blocks that were skipped.
+    /// Whether the archive still lacks blocks that were skipped, or that the cold store has lost.
     pub has_gaps: bool,
     pub pending_entries: usize,
     /// A peer has shown a vote of ours that our disk does not have.

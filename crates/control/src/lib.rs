@@ -13,6 +13,7 @@
 //! | lets only the folder that holds a worker's seat be fed | `node::seats` |
 //! | places shards on its workers, and feeds them | `placement`, `node::workers` |
 //! | puts the shards' results in one certified order | `node::publishing`, `result_store` |
+//! | moves old blocks and results to the cold store | `node::cold` |
 //!
 //! Every message to a peer may be lost, so each heartbeat of the node repeats whatever still
 //! matters.
@@ -35,6 +36,7 @@ mod vault;
 
 pub use snapshot_store::store_snapshot;
 
+use bulkhead_cold_store::Retention;
 use bulkhead_consensus::Judge;
 use bulkhead_folder::{OwnFolder, Owner};
 use bulkhead_host::{DiskError, Host};
@@ -59,9 +61,12 @@ pub struct Config {
     pub policy: Policy,
     /// This build's, unless it is simulated.
     pub release: Release,
+    /// `None` keeps every block and result on the disk.
+    pub retention: Option<Retention>,
 }
 
 impl Config {
+    /// The caller opens the cold store.
     pub fn new(operator: &Operator, cluster: Cluster) -> Self {
         Self {
             cluster,
@@ -74,6 +79,7 @@ impl Config {
                 .collect(),
             policy: operator.policy,
             release: bulkhead_deployment::this_release().clone(),
+            retention: None,
         }
     }
 }

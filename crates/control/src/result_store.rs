@@ -1,11 +1,12 @@
-//! One deployment's published windows, on disk for good: a few hundred bytes for each shard of
-//! each.
+//! One deployment's published windows, on disk: a few hundred bytes for each shard of each.
 //!
 //! They are kept in order, in volumes of a fixed number of windows. Only the last is in memory.
 //!
 //! An old volume is seldom asked for, so its copies could rot one by one unnoticed. All are read
 //! soon after the start, and then in turn. They prove themselves, so a damaged one is fetched from
 //! the peers. So are those that a node which was far behind has skipped.
+//!
+//! The first volumes may be *cold*: in the operator's cold store, and not on the disk.
 
 use crate::{Error, message::Published};
 use bulkhead_host::{Condition, Host, Journal};
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 
 const PREFIX: &str = "published-";
-const VOLUME_WINDOWS: u64 = 64;
+pub const VOLUME_WINDOWS: u64 = 64;
 /// A start waits for the check of so many old volumes, the latest.
 const VOLUMES_CHECKED_AT_START: u64 = 4;
 
@@ -34,6 +35,8 @@ pub(crate) struct ResultStore {
     next_volume: u64,
     /// Whether the disk has the [mark](gap_name) of a skip.
     has_skipped: bool,
+    /// How many volumes are cold. The disk has a [mark](cold_name) of that.
+    cold_volumes: u64,
 }
 
 fn name(deployment: DeploymentId, volume: u64) -> String {
@@ -43,6 +46,10 @@ fn name(deployment: DeploymentId, volume: u64) -> String {
 /// While this journal exists, any old volume may be absent or short.
 fn gap_name(deployment: DeploymentId) -> String {
     format!("{PREFIX}{deployment}-gap")
+}
+
+fn cold_name(deployment: DeploymentId, volumes: u64) -> String {
+    format!("{PREFIX}{deployment}-cold-{volumes:012}")
 }
 
 fn decode(records: &[Bytes]) -> Result<Vec<Published>, Error> {
@@ -71,11 +78,15 @@ impl ResultStore {
             unchecked: 0,
             next_volume: 0,
             has_skipped: false,
+            cold_volumes: 0,
         }
     }
 
     /// All that are on the disk.
-    pub async fn open_all(host: &Host) -> Result<BTreeMap<DeploymentId, Self>, Error> {
+    pub async fn open_all(
+        host: &Host,
+        has_cold_store: bool,
+    ) -> Result<BTreeMap<DeploymentId, Self>, Error> {
         let parse = |name: &String| {
             let (deployment, volume) = name.strip_prefix(PREFIX)?.split_once('-')?;
             Some((deployment.parse().ok()?, volume.parse().ok()?))
@@ -93,12 +104,13 @@ impl ResultStore {
                     result_store.last = Some((volume, journal, windows));
                     result_store.next_volume = volume + 1;
                     result_store.scrubbed = volume;
-                    result_store.unchecked = volume;
                 }
             }
         }
         for result_store in all.values_mut() {
             result_store.has_skipped = names.contains(&gap_name(result_store.deployment));
+            result_store.take_up_cold_mark(&names).await?;
+            result_store.unchecked = result_store.old_volumes() - result_store.cold_volumes;
             let mut at_once = result_store.unchecked;
             if !result_store.has_skipped {
                 at_once = at_once.min(VOLUMES_CHECKED_AT_START);
@@ -106,9 +118,94 @@ impl ResultStore {
             for _ in 0..at_once {
                 result_store.scrub().await?;
             }
+            if !has_cold_store {
+                result_store.set_cold_volumes(0).await?;
+            }
             result_store.unmark_if_whole().await?;
         }
         Ok(all)
+    }
+
+    /// Also removes what a crash has left. Of two marks the lower counts, since it claims less.
+    async fn take_up_cold_mark(&mut self, names: &[String]) -> Result<(), Error> {
+        let prefix = format!("{PREFIX}{}-cold-", self.deployment);
+        let count = |name: &String| name.strip_prefix(&prefix)?.parse().ok();
+        let mut counts: Vec<u64> = names.iter().filter_map(count).collect();
+        if counts.first().is_some_and(|it| *it <= self.old_volumes()) {
+            self.cold_volumes = counts.remove(0);
+        }
+        for count in counts {
+            self.host
+                .destroy_journal(&cold_name(self.deployment, count))
+                .await?;
+        }
+        self.destroy_cold_volumes(names).await
+    }
+
+    async fn destroy_cold_volumes(&mut self, names: &[String]) -> Result<(), Error> {
+        let cold = name(self.deployment, 0)..name(self.deployment, self.cold_volumes);
+        for name in names.iter().filter(|it| cold.contains(*it)) {
+            self.host.destroy_journal(name).await?;
+        }
+        Ok(())
+    }
+
+    pub fn cold_volumes(&self) -> u64 {
+        self.cold_volumes
+    }
+
+    /// Of the window that has `skipped` before it.
+    pub fn is_cold(&self, skipped: u64) -> bool {
+        skipped / VOLUME_WINDOWS < self.cold_volumes
+    }
+
+    /// How many volumes can go, and leave so many windows on the disk, and a whole volume at least.
+    pub fn volumes_older_than(&self, windows: u64) -> u64 {
+        let kept = windows.div_ceil(VOLUME_WINDOWS).max(1);
+        self.old_volumes().saturating_sub(kept)
+    }
+
+    /// Gives up the first `count` volumes. If more were cold, the rest are [wanted](Self::wanted).
+    pub async fn set_cold_volumes(&mut self, count: u64) -> Result<(), Error> {
+        let before = self.cold_volumes;
+        if count == before {
+            return Ok(());
+        }
+        if count < before {
+            self.mark_gap().await?;
+            self.damaged
+                .extend((count..before).map(|volume| (volume, Vec::new())));
+        } else {
+            self.damaged
+                .retain(|volume, _| !(before..count).contains(volume));
+        }
+        self.host
+            .mark_journal(&cold_name(self.deployment, count))
+            .await?;
+        self.host
+            .destroy_journal(&cold_name(self.deployment, before))
+            .await?;
+        self.cold_volumes = count;
+        let names = self.host.journals().await?;
+        self.destroy_cold_volumes(&names).await?;
+        self.unmark_if_whole().await
+    }
+
+    /// Has a cold volume [wanted](Self::wanted), in the place of any other. It stays in memory.
+    pub fn want_for_cold_store(&mut self, lost: Option<u64>) {
+        let cold = ..self.cold_volumes;
+        self.damaged
+            .retain(|volume, _| !cold.contains(volume) || Some(*volume) == lost);
+        if let Some(volume) = lost.filter(|it| cold.contains(it)) {
+            self.damaged.entry(volume).or_default();
+        }
+    }
+
+    /// An old volume, if all of it is on the disk or has been fetched for the cold store.
+    pub async fn whole_volume(&mut self, volume: u64) -> Result<Option<Vec<Published>>, Error> {
+        let count = VOLUME_WINDOWS as usize;
+        let windows = self.read(volume * VOLUME_WINDOWS, count).await?;
+        Ok(Some(windows).filter(|it| it.len() == count))
     }
 
     pub fn head(&self) -> Option<&Head> {
@@ -151,11 +248,7 @@ impl ResultStore {
     /// Takes a [shortcut](Self::shortcut_to). Its window must be appended next, and those that are
     /// left out are [wanted](Self::wanted).
     pub async fn skip_to(&mut self, skipped: u64) -> Result<(), Error> {
-        // The mark comes first, or after a crash this disk would seem to have them.
-        let (mut mark, _) = self.host.open_journal(&gap_name(self.deployment)).await?;
-        mark.append(Bytes::from_static(b"gap"));
-        mark.sync().await?;
-        self.has_skipped = true;
+        self.mark_gap().await?;
         if let Some((volume, _, windows)) = self.last.take()
             && (windows.len() as u64) < VOLUME_WINDOWS
         {
@@ -166,6 +259,12 @@ impl ResultStore {
             .extend((self.next_volume..next_volume).map(|volume| (volume, Vec::new())));
         self.next_volume = next_volume;
         Ok(())
+    }
+
+    /// The mark comes first, or after a crash this disk would seem to have what it lacks.
+    async fn mark_gap(&mut self) -> Result<(), Error> {
+        self.has_skipped = true;
+        Ok(self.host.mark_journal(&gap_name(self.deployment)).await?)
     }
 
     async fn unmark_if_whole(&mut self) -> Result<(), Error> {
@@ -200,6 +299,9 @@ impl ResultStore {
         if let Some(fetched) = self.damaged.get(&volume) {
             return Ok(fetched.clone());
         }
+        if volume < self.cold_volumes {
+            return Ok(Vec::new());
+        }
         let name = name(self.deployment, volume);
         let windows = match self.host.read_finished_journal(&name).await {
             Ok(records) => decode(&records).unwrap_or_default(),
@@ -225,14 +327,13 @@ impl ResultStore {
 
     /// Checks the old volume whose turn it is.
     pub async fn scrub(&mut self) -> Result<(), Error> {
-        if let Some(volume) = self
-            .scrubbed
-            .checked_sub(1)
-            .or(self.old_volumes().checked_sub(1))
-        {
-            self.unchecked = self.unchecked.saturating_sub(1);
-            self.scrubbed = volume;
-            self.read_old(volume).await?;
+        self.unchecked = self.unchecked.saturating_sub(1);
+        if self.scrubbed <= self.cold_volumes {
+            self.scrubbed = self.old_volumes();
+        }
+        if self.scrubbed > self.cold_volumes {
+            self.scrubbed -= 1;
+            self.read_old(self.scrubbed).await?;
         }
         Ok(())
     }
@@ -240,7 +341,10 @@ impl ResultStore {
     /// For each damaged volume, how many windows come before the next that it needs.
     pub fn wanted(&self) -> impl Iterator<Item = u64> {
         let damaged = self.damaged.iter();
-        damaged.map(|(volume, fetched)| volume * VOLUME_WINDOWS + fetched.len() as u64)
+        damaged.map(|(volume, fetched)| {
+            // One that is whole, and waits for the cold store, still counts as damaged.
+            volume * VOLUME_WINDOWS + (fetched.len() as u64).min(VOLUME_WINDOWS - 1)
+        })
     }
 
     /// Takes a window that is [wanted](Self::wanted), and has been checked.
@@ -249,8 +353,9 @@ impl ResultStore {
         let Some(fetched) = self.damaged.get_mut(&volume) else {
             return Ok(());
         };
+        fetched.truncate((skipped % VOLUME_WINDOWS) as usize);
         fetched.push(published);
-        if (fetched.len() as u64) < VOLUME_WINDOWS {
+        if (fetched.len() as u64) < VOLUME_WINDOWS || volume < self.cold_volumes {
             return Ok(());
         }
         let name = name(self.deployment, volume);
@@ -313,7 +418,7 @@ mod tests {
     }
 
     async fn reopen(host: &Host) -> ResultStore {
-        ResultStore::open_all(host)
+        ResultStore::open_all(host, false)
             .await
             .unwrap()
             .remove(&0)

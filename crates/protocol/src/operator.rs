@@ -23,20 +23,27 @@ pub struct Operator {
     pub policy: Policy,
     pub control: Process,
     pub workers: Vec<Process>,
-    // With it a worker's disk stops growing, and a new disk fetches only the latest rounds. It is
+    // With it a node's disk stops growing, and a new disk fetches only the latest rounds. It is
     // off unless a place is given, since only the operator knows of one that outlasts its disks.
     // Turn it on in production (journal 906).
     pub cold_store: Option<ColdStore>,
 }
 
-/// Where the operator's workers move old records to. It has either a folder or a bucket.
+/// Where the operator's nodes move old records, blocks and heads to. It has either a folder or a bucket.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ColdStore {
-    /// How many rounds stay on a worker's disk, besides the last four.
+    /// How many rounds stay on a node's disk, besides the last four.
     pub keep_rounds: u64,
+    /// All that is stored is read once in so many days, to find what has been lost.
+    #[serde(default = "default_scrub_days")]
+    pub scrub_days: u32,
     pub folder: Option<PathBuf>,
     pub s3: Option<Bucket>,
+}
+
+fn default_scrub_days() -> u32 {
+    90
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

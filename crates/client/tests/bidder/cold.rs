@@ -8,11 +8,9 @@ use crate::{
     vouchers::{assert_price_is_proved, serving, workers},
 };
 use bulkhead_cold_store::{
-    ColdStore,
     fixtures::{Conduct, Memory},
 };
 use bulkhead_primitives::{Committee, OperatorId};
-use bulkhead_worker::Retention;
 use std::{sync::Arc, time::Duration};
 
 /// Long enough for every worker to look at its store twice.
@@ -22,10 +20,7 @@ const A_WHILE: Duration = Duration::from_secs(25);
 fn after_seven_rounds(conduct: Conduct, body: impl AsyncFnOnce(Exchange, &Memory)) {
     let memory = Arc::new(Memory::default());
     *memory.conduct.lock() = conduct;
-    let retention = Retention {
-        store: ColdStore::new(memory.clone()),
-        keep_rounds: 0,
-    };
+    let retention = memory.retention();
     let setup = Setup {
         retention: Some(retention),
         ..Setup::default()

@@ -361,6 +361,7 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, settings: &Setti
     let admin = admin_key().public().clone();
     let config = bulkhead_control::Config {
         release: bulkhead_deployment::this_release().clone(),
+        retention: None,
         cluster,
         listen: control,
         admin,

@@ -1,6 +1,6 @@
-//! Final blocks on disk, for good.
+//! Final blocks on disk, and then in the operator's cold store if it has one.
 //!
-//! They are kept in volumes of about a megabyte, each named after the view that it follows. Only
+//! They are kept in volumes of up to a megabyte, each named after the view that it follows. Only
 //! the last volume is in memory. Nothing waits for the archive before it delivers: until a block is
 //! synced here it stays on the [store of pending blocks](crate::pending_blocks), and the votes that
 //! made it final are on their signers' disks.
@@ -12,26 +12,38 @@
 //! A log that skips to a snapshot leaves a *gap*, which a journal marks until `backfill` has filled
 //! it. Each volume begins with its [`Position`], so the one before a gap can be taken up as the last
 //! one is, without reading any other.
+//!
+//! Once the [`cold`] store has the blocks up to a checkpoint, the [`keeper`] raises the disk's *floor*
+//! to it. A journal marks the floor, and no journal of the blocks before it counts from then on.
 
+mod cold;
+mod keeper;
 mod reading;
 mod volume;
 
+pub use cold::ColdLog;
+pub(crate) use keeper::Keeper;
 pub(crate) use reading::{Query, Wanted, serve};
 
-use crate::{Error, Final, Position, View, backfill::Gap};
+use crate::{Error, Final, Position, Verifier, View, backfill::Gap};
+use bulkhead_cold_store::Failure;
 use bulkhead_host::Host;
 use bulkhead_primitives::Roster;
-use bytes::Bytes;
+use cold::ColdReader;
 use rand::RngExt;
-use reading::Read;
+use reading::{Access, Read};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use volume::{Files, Writer, load_volume, whole};
 
 const GAP_PREFIX: &str = "log-gap-";
+const FLOOR_PREFIX: &str = "log-floor-";
+/// More than all who may ask have turns.
+const COLD_QUERIES_MAX: usize = 32;
 /// Between two checks of a volume.
 const SCRUB_PERIOD: Duration = Duration::from_secs(60);
 
@@ -39,6 +51,8 @@ pub(crate) enum Job {
     /// The next lot of the log or of a gap, and where the log stands after it.
     Append(Final, Position),
     SkipTo(Position),
+    /// The cold store has all the blocks up to this checkpoint.
+    Prune(Position),
     /// Is told once all before it is on the disk.
     Sync(oneshot::Sender<()>),
     Read(Query),
@@ -49,7 +63,44 @@ pub(crate) struct Archive {
     last: Writer,
     /// The volume before each gap, by the view at which the gap ends.
     gaps: BTreeMap<View, Writer>,
-    first_gap: watch::Sender<Option<Gap>>,
+    floor: Floor,
+    extent: watch::Sender<Extent>,
+    pub cold: Option<Arc<ColdLog>>,
+}
+
+/// What the disk lacks.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Extent {
+    pub first_gap: Option<Gap>,
+    /// It has given up the blocks up to this checkpoint.
+    pub pruned: u64,
+}
+
+impl Extent {
+    pub fn has_gaps(&self, cold: Option<&ColdLog>) -> bool {
+        self.first_gap.is_some() || cold.is_some_and(|it| it.series.lacks_any_of(self.pruned))
+    }
+}
+
+/// A checkpoint's view and serial.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Floor {
+    view: View,
+    serial: u64,
+}
+
+impl Floor {
+    fn name(self) -> String {
+        format!("{FLOOR_PREFIX}{:020}-{}", self.view, self.serial)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (view, serial) = name.strip_prefix(FLOOR_PREFIX)?.split_once('-')?;
+        Some(Self {
+            view: view.parse().ok()?,
+            serial: serial.parse().ok()?,
+        })
+    }
 }
 
 fn gap_name(to: View) -> String {
@@ -62,15 +113,35 @@ impl Archive {
         host: &Host,
         roster: &Roster,
         start: &Position,
-        replay: impl FnMut(&Final) -> Result<(), Error>,
+        cold: Option<Arc<ColdLog>>,
+        mut replay: impl FnMut(&Final) -> Result<(), Error>,
     ) -> Result<Self, Error> {
-        let names = host.journals().await?;
+        let mut names = host.journals().await?;
         let mut files = Files::among(host, &names);
+        let mut floors: Vec<_> = names.iter().filter_map(|it| Floor::parse(it)).collect();
+        let mut floor = floors.pop().unwrap_or_default();
+        // A crash came before the pruning was done.
+        let mut needless = files.forget_before(floor.view);
+        needless.extend(floors.into_iter().map(Floor::name));
+        let passed_gaps = gap_name(0)..=gap_name(floor.view);
+        needless.extend(names.extract_if(.., |name| passed_gaps.contains(name)));
+        for name in needless {
+            host.destroy_journal(&name).await?;
+        }
+        if cold.is_none() && floor.view > 0 {
+            // The operator has given up its store, so the disk must have those blocks again.
+            host.mark_journal(&gap_name(floor.view)).await?;
+            names.push(gap_name(floor.view));
+            host.destroy_journal(&std::mem::take(&mut floor).name())
+                .await?;
+        }
         let last = files.resume_before(View::MAX, roster).await?;
         let gap_end = |name: &String| name.strip_prefix(GAP_PREFIX)?.parse().ok();
         let mut gaps = BTreeMap::new();
-        for to in names.iter().filter_map(gap_end).collect::<BTreeSet<View>>() {
-            if to > last.follows {
+        let gap_ends: BTreeSet<View> = names.iter().filter_map(gap_end).collect();
+        // The latest first, since taking up a gap removes the volumes that were never begun.
+        for to in gap_ends.into_iter().rev() {
+            if !files.volumes.contains(&to) {
                 // A crash came before the skip was done.
                 host.destroy_journal(&gap_name(to)).await?;
             } else {
@@ -81,14 +152,42 @@ impl Archive {
             files,
             last,
             gaps,
-            first_gap: watch::Sender::default(),
+            floor,
+            extent: watch::Sender::default(),
+            cold,
         };
         archive.close_gaps().await?;
         if archive.last.end.tip.view < start.tip.view {
             archive.skip_to(start.clone()).await?;
         }
-        archive.replay_after(start.tip.view, replay).await?;
+        archive.replay_cold(roster, start, &mut replay).await?;
+        archive
+            .replay_after(start.tip.view.max(floor.view), replay)
+            .await?;
         Ok(archive)
+    }
+
+    /// Only a node whose snapshot is damaged starts before the floor.
+    async fn replay_cold(
+        &mut self,
+        roster: &Roster,
+        start: &Position,
+        mut replay: impl FnMut(&Final) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Some(cold) = self.cold.clone().filter(|_| start.view() < self.floor.view) else {
+            return Ok(());
+        };
+        cold.series.look(self.files.host.now()).await?;
+        let mut reader = ColdReader::new(cold);
+        let mut verifier = Verifier::at(roster, start.clone());
+        while verifier.tip().view < self.floor.view {
+            for lot in reader.lots_after(verifier.tip().view).await? {
+                // Whoever can write to the store must not choose our ledger.
+                verifier.extend(lot).or(Err(Failure::Lost))?;
+                replay(lot)?;
+            }
+        }
+        Ok(())
     }
 
     async fn replay_after(
@@ -124,8 +223,8 @@ impl Archive {
         Ok(())
     }
 
-    pub fn watch_first_gap(&self) -> watch::Receiver<Option<Gap>> {
-        self.first_gap.subscribe()
+    pub fn watch_extent(&self) -> watch::Receiver<Extent> {
+        self.extent.subscribe()
     }
 
     /// Does jobs, and tells `durable` how far the disk has got. Reads go on to [`serve`], so that no
@@ -133,11 +232,14 @@ impl Archive {
     pub async fn run(
         mut self,
         mut jobs: mpsc::Receiver<Job>,
-        reads: mpsc::UnboundedSender<Read>,
+        reads: mpsc::UnboundedSender<Access>,
         durable: watch::Sender<View>,
     ) -> Result<(), Error> {
         let mut batch = Vec::new();
         let host = self.files.host.clone();
+        let (cold_queries, queue) = mpsc::channel(COLD_QUERIES_MAX);
+        let serve_cold = |cold| host.spawn(cold::serve(host.clone(), cold, queue));
+        let _serving_cold = self.cold.clone().map(serve_cold);
         // A start reads no old volume, so a node that often restarts must not always begin with the same.
         let mut scrubbed = host.rng().random::<u32>() as usize;
         let mut next_scrub = host.now() + SCRUB_PERIOD;
@@ -159,7 +261,11 @@ impl Archive {
                     Job::Append(next, end) => self.append(next, end).await?,
                     Job::SkipTo(start) => self.skip_to(start).await?,
                     Job::Sync(done) => waiting.push(done),
-                    Job::Read(query) => _ = reads.send(self.prepare(query)),
+                    Job::Prune(floor) => _ = reads.send(Access::Destroy(self.prune(floor).await?)),
+                    Job::Read(query) if query.after < self.floor.view => {
+                        cold_queries.try_send(query).ok();
+                    }
+                    Job::Read(query) => _ = reads.send(Access::Read(self.prepare(query))),
                 }
             }
             let tip = self.last.end.tip.view;
@@ -195,14 +301,43 @@ impl Archive {
         let to = start.tip.view;
         self.last.sync().await?;
         // The mark comes first, or a crash would leave a gap that nobody fills.
-        let mut mark = self.files.host.open_journal(&gap_name(to)).await?.0;
-        mark.append(Bytes::from_static(b"gap"));
-        mark.sync().await?;
+        self.files.host.mark_journal(&gap_name(to)).await?;
         let mut next = self.files.begin(start).await?;
         next.sync().await?;
         self.gaps
             .insert(to, std::mem::replace(&mut self.last, next));
         self.close_gaps().await
+    }
+
+    /// Raises the floor, and gives the journals that are needless now.
+    async fn prune(&mut self, position: Position) -> Result<Vec<String>, Error> {
+        let floor = Floor {
+            view: position.view(),
+            serial: position.checkpoints(),
+        };
+        if floor.view <= self.floor.view || floor.view > self.last.follows {
+            return Ok(Vec::new());
+        }
+        // A volume must begin at the floor before that is marked.
+        if !self.files.volumes.contains(&floor.view) {
+            let next_gap = self.gaps.range_mut(floor.view..).next();
+            let Some((_, writer)) = next_gap.filter(|(_, it)| it.end.view() <= floor.view) else {
+                return Ok(Vec::new());
+            };
+            // Until the floor is marked, the blocks before it are a gap of their own.
+            self.files.host.mark_journal(&gap_name(floor.view)).await?;
+            let mut next = self.files.begin(position).await?;
+            next.sync().await?;
+            let before = std::mem::replace(writer, next);
+            self.gaps.insert(floor.view, before);
+        }
+        self.files.host.mark_journal(&floor.name()).await?;
+        let mut needless = self.files.forget_before(floor.view);
+        let passed_gaps = self.gaps.extract_if(..=floor.view, |_, _| true);
+        needless.extend(passed_gaps.map(|(to, _)| gap_name(to)));
+        needless.push(std::mem::replace(&mut self.floor, floor).name());
+        self.close_gaps().await?;
+        Ok(needless)
     }
 
     /// Forgets the gaps that are filled, and says which is the first now.
@@ -221,10 +356,12 @@ impl Archive {
             );
         }
         let first = self.gaps.first_key_value();
-        self.first_gap.send_replace(first.map(|(&to, writer)| Gap {
+        let first_gap = first.map(|(&to, writer)| Gap {
             from: writer.end.clone(),
             to,
-        }));
+        });
+        let pruned = self.floor.serial;
+        self.extent.send_replace(Extent { first_gap, pruned });
         Ok(())
     }
 
@@ -253,6 +390,7 @@ mod tests {
     use bulkhead_primitives::Digest;
     use bulkhead_protocol::fixtures;
     use bulkhead_simulator::Simulation;
+    use bytes::Bytes;
 
     /// A lot whose blocks each have one entry of this length, or none.
     fn lot(views: std::ops::RangeInclusive<View>, entry_bytes: usize) -> Final {
@@ -303,7 +441,7 @@ mod tests {
             replayed.push(lot.clone());
             Ok(())
         };
-        let archive = Archive::open(host, &roster(), &position(view), replay).await;
+        let archive = Archive::open(host, &roster(), &position(view), None, replay).await;
         (archive.unwrap(), replayed)
     }
 
@@ -423,7 +561,7 @@ mod tests {
                 loop {
                     let (mut archive, replayed) = reopen_at(&machine.boot(), 20).await;
                     assert_eq!(replayed.len(), 1);
-                    let Some(gap) = archive.first_gap.borrow().clone() else {
+                    let Some(gap) = archive.extent.borrow().first_gap.clone() else {
                         break;
                     };
                     gaps.insert(gap.to);

@@ -1,6 +1,6 @@
 //! Answering questions about the log's past.
 
-use super::volume::{Piece, load_piece, load_volume};
+use super::volume::{Piece, VOLUME_BYTES, load_piece, load_volume, whole};
 use crate::{Block, BlockRef, Error, Final, View};
 use bulkhead_host::Host;
 use std::{collections::BTreeSet, time::Duration};
@@ -17,8 +17,16 @@ pub(crate) struct Query {
 pub(crate) enum Wanted {
     /// The lots from there to the end of the volume, or their heads.
     Lots(Box<dyn FnOnce(Vec<Final>) + Send>),
+    /// About a megabyte of those lots, none of them only a head.
+    WholeLots(Box<dyn FnOnce(Vec<Final>) + Send>),
     /// This block of one of those lots, and then a frameful of its ancestors in that lot.
     Ancestors(BlockRef, Box<dyn FnOnce(Vec<Block>) + Send>),
+}
+
+pub(crate) enum Access {
+    Read(Read),
+    /// Journals that no later read names. They go in their turn, since an earlier one may.
+    Destroy(Vec<String>),
 }
 
 /// A query, with all that it needs of the archive's memory.
@@ -33,9 +41,18 @@ pub(crate) struct Read {
 /// Answers queries, one at a time. It opens only journals that will never be written again.
 pub(crate) async fn serve(
     host: Host,
-    mut reads: mpsc::UnboundedReceiver<Read>,
+    mut reads: mpsc::UnboundedReceiver<Access>,
 ) -> Result<(), Error> {
-    while let Some(read) = reads.recv().await {
+    while let Some(access) = reads.recv().await {
+        let read = match access {
+            Access::Read(read) => read,
+            Access::Destroy(names) => {
+                for name in names {
+                    host.destroy_journal(&name).await?;
+                }
+                continue;
+            }
+        };
         let start = host.now();
         let Query {
             after,
@@ -51,6 +68,9 @@ pub(crate) async fn serve(
         let lots = lots.split_off(known);
         match wanted {
             Wanted::Lots(answer) => answer(lots),
+            Wanted::WholeLots(answer) => {
+                answer(whole_lots(&host, &read.pieces, follows, lots).await?)
+            }
             Wanted::Ancestors(top, answer) => {
                 let mut blocks = ancestors(&host, &read.pieces, follows, lots, top).await?;
                 blocks.retain(|block| block.view > after);
@@ -61,6 +81,26 @@ pub(crate) async fn serve(
         host.yield_now().await;
     }
     Ok(())
+}
+
+async fn whole_lots(
+    host: &Host,
+    pieces: &BTreeSet<Piece>,
+    mut follows: View,
+    stored: Vec<Final>,
+) -> Result<Vec<Final>, Error> {
+    let mut lots = Vec::new();
+    let mut bytes = 0;
+    for stored in stored {
+        let lot = whole(host, pieces, follows, stored).await?;
+        follows = lot.view();
+        bytes += lot.bytes();
+        lots.push(lot);
+        if bytes >= VOLUME_BYTES {
+            break;
+        }
+    }
+    Ok(lots)
 }
 
 /// `top` and the blocks before it in its lot or its piece, newest first.

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 const PREFIX: &str = "log-final-";
 const PIECE_PREFIX: &str = "log-piece-";
-const VOLUME_BYTES: usize = 1 << 20;
+pub const VOLUME_BYTES: usize = 1 << 20;
 
 /// Names a piece: the view that its lot follows, and that of its own first block.
 pub type Piece = (View, View);
@@ -31,6 +31,8 @@ pub struct Writer {
     pub lots: Vec<Final>,
     /// Where the log stands after those.
     pub end: Position,
+    /// How many checkpoints come before it.
+    stretch: u64,
     journal: Journal,
     bytes: usize,
 }
@@ -109,6 +111,13 @@ impl Files {
         *self.volumes.range(..=view).next_back().unwrap_or(&0)
     }
 
+    /// Forgets the volumes and pieces before a view, and gives their names.
+    pub fn forget_before(&mut self, view: View) -> Vec<String> {
+        let volumes = self.volumes.extract_if(..view, |_| true).map(name);
+        let pieces = self.pieces.extract_if(..(view, 0), |_| true);
+        volumes.chain(pieces.map(piece_name)).collect()
+    }
+
     /// Makes a volume. Its first record, which is `start`, is not synced yet.
     pub async fn begin(&mut self, start: Position) -> Result<Writer, Error> {
         let follows = start.tip.view;
@@ -118,6 +127,7 @@ impl Files {
         Ok(Writer {
             follows,
             lots: Vec::new(),
+            stretch: start.checkpoints(),
             end: start,
             journal,
             bytes: 0,
@@ -132,12 +142,13 @@ impl Files {
             };
             let (journal, records) = self.host.open_journal(&name(follows)).await?;
             let (start, records) = records.split_at(records.len().min(1));
-            let Some(start) = decode(start)?.pop() else {
+            let Some(start) = decode::<Position>(start)?.pop() else {
                 journal.destroy().await?;
                 self.volumes.remove(&follows);
                 continue;
             };
             let lots: Vec<Final> = decode(records)?;
+            let stretch = start.checkpoints();
             let mut reader = Verifier::at(roster, start);
             for lot in &lots {
                 reader.follow(lot);
@@ -147,6 +158,7 @@ impl Files {
                 follows,
                 lots,
                 end: reader.position(),
+                stretch,
                 journal,
                 bytes,
             };
@@ -184,7 +196,8 @@ impl Writer {
         mut next: Final,
         end: Position,
     ) -> Result<(), Error> {
-        if self.bytes >= VOLUME_BYTES {
+        // A checkpoint ends a volume too, so that the disk can be pruned up to it.
+        if self.bytes >= VOLUME_BYTES || self.end.checkpoints() > self.stretch {
             // A volume is whole on the disk before the next exists, so a crash leaves no gap.
             self.sync().await?;
             *self = files.begin(self.end.clone()).await?;

@@ -282,6 +282,7 @@ async fn operate(
         agreed,
     };
     let config = Config {
+        cold: None,
         start: Position::genesis(&roster),
         roster,
         me,

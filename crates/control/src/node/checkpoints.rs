@@ -209,6 +209,7 @@ impl Node {
         snapshot.save(&self.context.host).await?;
         let previous = self.checkpoints.latest.replace(snapshot);
         self.checkpoints.previous = previous.map(|it| it.image);
+        self.release_old_blocks();
         Ok(())
     }
 

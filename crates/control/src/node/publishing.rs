@@ -10,7 +10,7 @@
 //! workers then stop offering their results and replace what they computed from by the window's
 //! record.
 
-use super::Node;
+use super::{Node, cold::Asker};
 use crate::{
     Error,
     message::{LIMITS, Message, Published},
@@ -40,7 +40,7 @@ pub(super) const SHARDS_IN_A_FRAME: usize = LIMITS.frame_bytes / 256;
 
 /// One deployment's results.
 pub(super) struct Series {
-    result_store: ResultStore,
+    pub result_store: ResultStore,
     /// For windows that are not published: what a quorum has certified, or else what our own worker
     /// has computed.
     cleared: BTreeMap<Shard, ShardResult>,
@@ -435,7 +435,12 @@ impl Node {
         Ok(())
     }
 
-    async fn read_published(&mut self, from: Window) -> Result<Vec<Published>, Error> {
+    /// Windows that are in the cold store go to the asker later.
+    async fn read_published(
+        &mut self,
+        asker: Asker,
+        from: Window,
+    ) -> Result<Vec<Published>, Error> {
         let Some(deployment) = self.ledger.deployment(from.deployment) else {
             return Ok(Vec::new());
         };
@@ -445,6 +450,10 @@ impl Node {
         let skipped = windows_before(deployment, from);
         let count = (SHARDS_IN_A_FRAME / usize::from(deployment.program.shards))
             .clamp(1, WINDOWS_AT_ONCE_MAX);
+        if series.result_store.is_cold(skipped) {
+            self.read_cold_results(asker, from.deployment, skipped, count);
+            return Ok(Vec::new());
+        }
         series.result_store.read(skipped, count).await
     }
 
@@ -454,7 +463,8 @@ impl Node {
         index: u16,
     ) -> Result<Vec<Publication>, Error> {
         let mut publications = Vec::new();
-        for published in self.read_published(from).await? {
+        let asker = Asker::Worker(from.deployment, index);
+        for published in self.read_published(asker, from).await? {
             let publication_of = published.publications();
             publications.extend(publication_of(index));
         }
@@ -473,7 +483,7 @@ impl Node {
         if !self.reading.take(start, to, 0, READING_MICROS_MAX) {
             return Ok(());
         }
-        let windows = self.read_published(from).await?;
+        let windows = self.read_published(Asker::Peer(to), from).await?;
         let end = self.context.host.now();
         let spent_micros = end.since(start).as_micros() as usize;
         _ = self.reading.take(end, to, spent_micros, READING_MICROS_MAX);

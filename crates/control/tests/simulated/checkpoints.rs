@@ -66,7 +66,7 @@ pub async fn force_skipping(cluster: &Cluster, is_lost: fn(&LogMessage) -> bool)
 }
 
 /// Replays one operator's log from the genesis to its snapshot, and compares the two.
-async fn assert_has_the_whole_log(cluster: &Cluster, operator: u8) {
+pub async fn assert_has_the_whole_log(cluster: &Cluster, operator: u8) {
     let summary = latest_snapshot(cluster, operator).await;
     let mut ledger = first_ledger(cluster, operator).await;
     let mut verifier = Verifier::new(ledger.roster());

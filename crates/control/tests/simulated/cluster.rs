@@ -57,6 +57,8 @@ pub struct Cluster {
     pub configured_workers: Mutex<u8>,
     /// Which of the log's messages are lost, from each node's next boot on.
     pub losses: Option<IsLost>,
+    /// Of the operators that have a cold store, from their next boot on.
+    pub retentions: BTreeMap<u8, bulkhead_cold_store::Retention>,
     statuses: Mutex<BTreeMap<u8, watch::Receiver<Status>>>,
     told: Mutex<BTreeMap<String, Arc<Mutex<Told>>>>,
     pub failures: Arc<Mutex<Vec<Error>>>,
@@ -104,6 +106,7 @@ impl Cluster {
             releases: Mutex::new(ALL.map(|_| bulkhead_deployment::this_release().clone())),
             configured_workers: Mutex::new(1),
             losses: None,
+            retentions: BTreeMap::new(),
             statuses,
             told,
             failures,
@@ -183,6 +186,7 @@ impl Cluster {
                 .map(|worker| worker_address(operator, worker))
                 .collect(),
             policy: self.policy_of(operator),
+            retention: self.retentions.get(&operator).cloned(),
         };
         let (host, (publish, status), failures) = (
             machine.boot(),

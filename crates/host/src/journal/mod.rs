@@ -272,6 +272,14 @@ impl Host {
             .collect())
     }
 
+    /// Durably makes a journal whose name says all that there is to say.
+    pub async fn mark_journal(&self, name: &str) -> Result<(), DiskError> {
+        let (mut journal, _) = self.open_journal(name).await?;
+        // The witness would not miss a journal without records.
+        journal.append(Bytes::from_static(b"mark"));
+        journal.sync().await
+    }
+
     /// Durably removes a journal that is not open, if there is one.
     pub async fn destroy_journal(&self, name: &str) -> Result<(), DiskError> {
         self.shared.witness.destroying(name)?;

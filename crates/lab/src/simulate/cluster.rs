@@ -7,8 +7,8 @@ use super::{
 use crate::cheaters::Credulity;
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
-use bulkhead_cold_store::{ColdStore, fixtures::Memory};
 use bulkhead_deployment::this_release;
+use bulkhead_cold_store::fixtures::Memory;
 use bulkhead_devnet::local::Node;
 use bulkhead_host::Host;
 use bulkhead_primitives::{OperatorId, SecretKey};
@@ -35,7 +35,7 @@ pub struct Cluster {
     pub(super) wiretap: Wiretap,
     pub(super) replacements: Arc<Mutex<Replacements>>,
     /// Each operator has a folder of its own in it.
-    cold_store: ColdStore,
+    cold_store: Arc<Memory>,
     closes: CloseChecker,
     keys: Vec<SecretKey>,
     admin_key: SecretKey,
@@ -83,10 +83,7 @@ fn address(operator: OperatorId, worker: Option<u16>) -> String {
 impl Cluster {
     /// One operator goes without, so that old windows are fetched out of the others' stores.
     fn retention(&self, operator: OperatorId) -> Option<Retention> {
-        (self.scenario.has_cold_stores && operator.0 > 0).then(|| Retention {
-            store: self.cold_store.clone(),
-            keep_rounds: 0,
-        })
+        (self.scenario.has_cold_stores && operator.0 > 0).then(|| self.cold_store.retention())
     }
 
     /// Boots every operator.
@@ -121,7 +118,7 @@ impl Cluster {
         let closes = CloseChecker::new(history.clone(), &scenario);
         let cluster = Self {
             world,
-            cold_store: ColdStore::new(Arc::new(Memory::default())),
+            cold_store: Arc::default(),
             is_setting_clocks: Mutex::new(scenario.sets_clocks),
             scenario,
             contacts,
@@ -288,6 +285,7 @@ impl Cluster {
         let workers = cluster.operators[operator.index()].gateways.clone();
         let config = bulkhead_control::Config {
             release,
+            retention: self.retention(operator),
             cluster,
             listen,
             admin,

@@ -64,6 +64,12 @@ pub struct EpochEnds {
     checkpoints: u64,
 }
 
+impl EpochEnds {
+    pub fn checkpoints(&self) -> u64 {
+        self.checkpoints
+    }
+}
+
 impl EpochBoundary {
     /// As things stand at genesis.
     pub fn new(roster: &Roster) -> Self {

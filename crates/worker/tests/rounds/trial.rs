@@ -222,6 +222,7 @@ impl Site {
     pub fn start_control(&self, operator: u8) {
         let config = bulkhead_control::Config {
             release: bulkhead_deployment::this_release().clone(),
+            retention: None,
             cluster: self.cluster.clone(),
             listen: address(&self.control(operator)),
             admin: admin_key().public().clone(),

@@ -23,34 +23,20 @@ use crate::{
         },
     },
 };
-use bulkhead_cold_store::{ColdStore, Failure};
+use bulkhead_cold_store::{ColdStore, Failure, LOOK_PERIOD, Scrub};
 use bulkhead_host::{DiskError, Task};
-use bulkhead_primitives::{Digest, Instant, OperatorId, Window, codec};
+use bulkhead_primitives::{Digest, OperatorId, Window, codec};
 use bulkhead_protocol::timing;
 use futures::FutureExt;
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 const HORIZON: &str = "horizon";
 const CONTENTS: &str = "contents";
-/// Between two looks at the store, when nothing is left to move.
-const LOOK_PERIOD: Duration = Duration::from_secs(10);
-/// Between two checks of a cold window. A store may charge for each byte that is read.
-const SCRUB_PERIOD: Duration = Duration::from_secs(300);
 const THAWED_MAX: usize = 16;
-
-/// Where a worker's old windows go, and when.
-#[derive(Debug, Clone)]
-pub struct Retention {
-    pub store: ColdStore,
-    /// How many rounds stay on the disk, besides those that the ledger remembers.
-    pub keep_rounds: u64,
-}
 
 /// The pieces of one window.
 #[derive(Default, Serialize, Deserialize)]
@@ -118,18 +104,20 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
     let unfinished = intakes
         .filter(|it| (it.window.deployment, it.index) == (server.deployment, server.index))
         .map(|it| it.window);
-    // Operators that share a bucket by mistake still have a copy each.
-    let folder = format!("{}/{}/{shard}", worker.roster.genesis(), worker.me.0);
+    let store = retention
+        .of(worker.roster.genesis(), worker.me)
+        .store
+        .within(&shard);
     let keeper = Keeper {
         server: server.clone(),
-        store: retention.store.within(&folder),
+        scrub: Scrub::new(store.clone(), retention.scrub_time),
+        store,
         keep_rounds: retention.keep_rounds,
         journal,
         unfinished: unfinished.collect(),
         thawed: VecDeque::new(),
         allowances: BTreeMap::new(),
-        to_scrub: Window::first(server.deployment),
-        scrub_due: worker.host.now(),
+        has_checked_oldest: false,
     };
     if let Some(horizon) = remembered {
         keeper.believe(horizon);
@@ -148,8 +136,8 @@ struct Keeper {
     /// The longest here is the first.
     thawed: VecDeque<Window>,
     allowances: BTreeMap<OperatorId, TokenBucket>,
-    to_scrub: Window,
-    scrub_due: Instant,
+    scrub: Scrub,
+    has_checked_oldest: bool,
 }
 
 impl Keeper {
@@ -247,6 +235,7 @@ impl Keeper {
         if horizon >= before {
             return server.vouchers.forget_needs(before..horizon);
         }
+        self.store.count_loss();
         tracing::warn!(path = "cold-store-lost", from = %horizon, to = %before, "the cold store has lost windows, which will be fetched again");
         let mut window = horizon;
         while window < before {
@@ -328,26 +317,42 @@ impl Keeper {
     fn lose(&self, window: Window) {
         let server = &self.server;
         if server.archive.is_cold(window) {
+            self.store.count_loss();
             tracing::warn!(path = "cold-window-lost", shard = %server.shard(window), "the cold store has lost a window, which will be fetched again");
             server.archive.lose_cold(window);
             server.vouchers.want(window, Need::Owed);
         }
     }
 
-    /// It begins with the oldest, which a store that expires objects loses first. Losses come in
-    /// runs, so the window after a lost one is checked at once.
+    /// It begins with the oldest, which a store that expires objects loses first.
     async fn scrub_if_due(&mut self, horizon: Window) -> Result<(), Failure> {
-        let host = &self.server.worker.host;
-        let stages = self.server.program.form.stages;
-        if host.now() < self.scrub_due || horizon.round == 0 {
+        if !self.has_checked_oldest {
+            self.check_from(Window::first(horizon.deployment), horizon)
+                .await?;
+            self.has_checked_oldest = true;
+        }
+        let stages = u64::from(self.server.program.form.stages);
+        let count = horizon.round * stages + u64::from(horizon.stage);
+        let now = self.server.worker.host.now();
+        let Some(checks) = self.scrub.due(count, now).await? else {
             return Ok(());
+        };
+        for number in checks.numbers.clone() {
+            let window = Window {
+                round: number / stages,
+                stage: (number % stages) as u8,
+                ..horizon
+            };
+            self.check_from(window, horizon).await?;
         }
-        while self.to_scrub < horizon && !self.is_whole(self.to_scrub).await? {
-            self.to_scrub = self.to_scrub.next(stages);
+        self.scrub.done(checks).await
+    }
+
+    /// Losses come in runs, so the window after a lost one is checked at once.
+    async fn check_from(&self, mut window: Window, horizon: Window) -> Result<(), Failure> {
+        while window < horizon && !self.is_whole(window).await? {
+            window = window.next(self.server.program.form.stages);
         }
-        self.to_scrub.round = host.rng().random_range(0..horizon.round);
-        self.to_scrub.stage = host.rng().random_range(0..stages);
-        self.scrub_due = host.now() + SCRUB_PERIOD;
         Ok(())
     }
 
