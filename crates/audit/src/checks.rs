@@ -38,6 +38,9 @@ pub struct Findings {
     pub operators: Vec<PublicKey>,
     pub deployment: String,
     pub program: Digest,
+    /// If the audit was told to leave out the rounds before this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_round: Option<u64>,
     pub windows: u64,
     pub sheets: u64,
     pub bids: u64,

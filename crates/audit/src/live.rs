@@ -35,7 +35,7 @@ use std::{
 ///
 /// It fails if no step is made for as long as `patience`. At most two windows are in memory at a time.
 pub async fn audit_as_party(client: &Client, patience: Duration) -> Result<Findings> {
-    let mut audit = LiveAudit::start(client.clone(), patience, Keep::Nothing).await?;
+    let mut audit = LiveAudit::start(client.clone(), patience, Keep::Nothing, None).await?;
     audit.check_all().await
 }
 
@@ -44,7 +44,7 @@ pub async fn fetch_as_party(
     client: &Client,
     patience: Duration,
 ) -> Result<(PublicRecord, Findings)> {
-    let mut audit = LiveAudit::start(client.clone(), patience, Keep::Record).await?;
+    let mut audit = LiveAudit::start(client.clone(), patience, Keep::Record, None).await?;
     let findings = audit.check_all().await?;
     Ok((audit.record, findings))
 }
@@ -56,7 +56,7 @@ enum Keep {
     Record,
 }
 
-/// An audit of the client's deployment, from its first window on.
+/// An audit of the client's deployment, from its first window or a later round on.
 pub struct LiveAudit {
     client: Client,
     patience: Duration,
@@ -65,6 +65,7 @@ pub struct LiveAudit {
     auditor: Auditor,
     /// The first window that is not checked.
     next: Window,
+    from_round: Option<u64>,
     keep: Keep,
     record: PublicRecord,
 }
@@ -72,7 +73,13 @@ pub struct LiveAudit {
 impl LiveAudit {
     /// Begins an audit that goes on as the deployment does, with [`Self::follow`].
     pub async fn begin(client: Client, patience: Duration) -> Result<Self> {
-        Self::start(client, patience, Keep::Nothing).await
+        Self::start(client, patience, Keep::Nothing, None).await
+    }
+
+    /// The same, but earlier rounds are left out. What they hand on rests on the signatures of this
+    /// round's head. If the latest snapshot is before this round, the log before it is left out too.
+    pub async fn begin_at(client: Client, patience: Duration, round: u64) -> Result<Self> {
+        Self::start(client, patience, Keep::Nothing, Some(round)).await
     }
 
     /// Waits until the next window is published, checks it, and says which it was. `None` once the
@@ -101,27 +108,57 @@ impl LiveAudit {
 
     /// Of all the windows that have been checked.
     pub fn findings(&self) -> Result<Findings> {
-        Ok(self.auditor.findings(&self.replay, self.deployment()?))
+        Ok(Findings {
+            from_round: self.from_round,
+            ..self.auditor.findings(&self.replay, self.deployment()?)
+        })
     }
 
     /// Reads the log as far as it goes now.
-    async fn start(client: Client, patience: Duration, keep: Keep) -> Result<Self> {
+    async fn start(
+        client: Client,
+        patience: Duration,
+        keep: Keep,
+        from_round: Option<u64>,
+    ) -> Result<Self> {
         let host = client.host().clone();
         let genesis = host.timeout(patience, signed_genesis(&client)).await;
         let genesis = genesis
             .flatten()
             .context("no operator has shown the signed genesis in time")?;
         let deployment = client.welcome().deployment;
-        let starting = host
-            .timeout(patience, snapshot::starting(&client, &genesis.statement))
-            .await;
-        let starting = starting.context("no operator has shown the starting snapshot in time")?;
-        let replay = Replay::new(&genesis, starting.as_ref())?;
+        let first = Window {
+            round: from_round.unwrap_or(0),
+            ..Window::first(deployment)
+        };
+        let mut recent = None;
+        if from_round.is_some() {
+            let latest = host
+                .timeout(patience, Replay::latest(&client, &genesis))
+                .await;
+            let latest = latest.context("no operator has shown its snapshot in time")??;
+            recent = Some(latest).filter(|(replay, _)| replay.first_window(deployment) <= first);
+        }
+        let mut starting = None;
+        let (replay, verifier) = match recent {
+            Some(recent) => recent,
+            None => {
+                let fetching = snapshot::starting(&client, &genesis.statement);
+                let fetched = host.timeout(patience, fetching).await;
+                starting =
+                    fetched.context("no operator has shown the starting snapshot in time")?;
+                (
+                    Replay::new(&genesis, starting.as_ref())?,
+                    Verifier::new(client.roster()),
+                )
+            }
+        };
         let mut audit = Self {
             patience,
-            verifier: Verifier::new(client.roster()),
+            verifier,
+            from_round,
             auditor: Auditor::default(),
-            next: replay.first_window(deployment),
+            next: replay.first_window(deployment).max(first),
             replay,
             keep,
             record: PublicRecord {
@@ -178,7 +215,7 @@ impl LiveAudit {
     }
 
     /// Checks every window that is agreed in the log that has been read.
-    async fn check_all(&mut self) -> Result<Findings> {
+    pub async fn check_all(&mut self) -> Result<Findings> {
         while self.next < self.deployment()?.first_open() {
             self.check_next(Err).await?;
         }

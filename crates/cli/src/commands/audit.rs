@@ -71,7 +71,15 @@ fn report(found: Findings, json: bool) -> Result<()> {
     if json {
         return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&found)?)?);
     }
-    writeln!(out, "The record of `{}` is sound.", found.deployment)?;
+    let extent = found
+        .from_round
+        .map(|round| format!(" from round {round} on"));
+    let extent = extent.unwrap_or_default();
+    writeln!(
+        out,
+        "The record of `{}` is sound{extent}.",
+        found.deployment
+    )?;
     writeln!(
         out,
         "cluster  {} ({} operators)",

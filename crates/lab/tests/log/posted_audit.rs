@@ -10,8 +10,16 @@ use bulkhead_lab::{
     simulate::{Scenario, stage},
 };
 use bulkhead_primitives::codec;
-use bulkhead_protocol::{feed::Report, ledger::Entry, record::Record, sheet::Sheet};
-use std::{sync::Arc, time::Duration};
+use bulkhead_protocol::{
+    bidder::Reply, feed::Report, ledger::Entry, log::Question, record::Record, sheet::Sheet,
+};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 fn with_terms(rounds: u64) -> Scenario {
     let mut scenario = market(rounds);
@@ -107,6 +115,52 @@ fn a_follower_finds_what_an_audit_of_the_whole_record_finds() {
         assert!(findings.bids > 0 && findings.unvouched.is_empty());
         assert_eq!(findings, audit_as_party(&client, PATIENCE).await.unwrap());
     });
+}
+
+#[test]
+fn an_audit_from_a_later_round_finds_the_rest_and_needs_no_log_before_the_snapshot() {
+    let mut scenario = quick(5);
+    scenario.policy.checkpoint_rounds = 1.try_into().unwrap();
+    let is_hidden = Arc::new(AtomicBool::new(false));
+    let shared = is_hidden.clone();
+    let hide = move || Box::new(HideTheStartOfTheLog(shared.clone())) as Box<dyn Meddler>;
+    scenario.meddlers.push(Box::new(hide));
+    run(scenario, async |cluster| {
+        let client = party(cluster).await;
+        let mut whole = LiveAudit::begin(client.clone(), PATIENCE).await.unwrap();
+        let mut bids = Vec::new();
+        for _ in 0..4 {
+            whole.follow(|overdue| panic!("{overdue}")).await.unwrap();
+            bids.push(whole.findings().unwrap().bids);
+        }
+        let begin_at = |round| LiveAudit::begin_at(client.clone(), PATIENCE, round);
+        let found = begin_at(1).await.unwrap().check_all().await.unwrap();
+        assert_eq!((found.windows, found.bids), (3, bids[3] - bids[0]));
+
+        is_hidden.store(true, Relaxed);
+        let mut recent = begin_at(4).await.unwrap();
+        for audit in [&mut recent, &mut whole] {
+            audit.follow(|overdue| panic!("{overdue}")).await.unwrap();
+        }
+        let last_bids = whole.findings().unwrap().bids - bids[3];
+        assert!(last_bids > 0 && recent.findings().unwrap().bids == last_bids);
+        is_hidden.store(false, Relaxed);
+    });
+}
+
+struct HideTheStartOfTheLog(Arc<AtomicBool>);
+
+impl Meddler for HideTheStartOfTheLog {
+    fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        match message {
+            Message::Reply(Reply::Log(Question::Lots { after: 0, .. }, _))
+                if self.0.load(Relaxed) =>
+            {
+                Vec::new()
+            }
+            message => vec![message],
+        }
+    }
 }
 
 struct WithholdVouchersOfShardOne;

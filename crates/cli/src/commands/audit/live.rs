@@ -2,7 +2,7 @@
 
 use crate::{files, home, print_line, values::seconds};
 use anyhow::{Context, Result, ensure};
-use bulkhead_audit::{Findings, LiveAudit, audit_as_party, fetch_as_party};
+use bulkhead_audit::{Findings, LiveAudit, fetch_as_party};
 use bulkhead_client::{Client, Config};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::Window;
@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Go on with each later window, a line for each, until one is unsound or the rule is retired
     #[arg(long, requires = "live", conflicts_with = "out")]
     follow: bool,
+    /// Leave out the rounds before this one, such as those that an earlier audit has checked
+    #[arg(long, value_name = "N", requires = "live", conflicts_with = "out")]
+    from_round: Option<u64>,
     /// Also write the record to this new folder, for anyone to audit offline
     #[arg(long, value_name = "DIR", requires = "live")]
     out: Option<PathBuf>,
@@ -68,14 +71,25 @@ impl Arguments {
     async fn audit(&self, host: Host, mut config: Config, json: bool) -> Result<()> {
         config.start_patience = Some(self.timeout);
         let client = Client::start(host, config).await?;
-        if self.follow {
-            return follow(LiveAudit::begin(client, self.timeout).await?, json).await;
+        if let Some(out) = &self.out {
+            let (record, found) = fetch_as_party(&client, self.timeout).await?;
+            record.write(out, client.engine())?;
+            return super::report(found, json);
         }
-        let Some(out) = &self.out else {
-            return super::report(audit_as_party(&client, self.timeout).await?, json);
+        let mut audit = match self.from_round {
+            Some(round) => LiveAudit::begin_at(client, self.timeout, round).await?,
+            None => LiveAudit::begin(client, self.timeout).await?,
         };
-        let (record, found) = fetch_as_party(&client, self.timeout).await?;
-        record.write(out, client.engine())?;
+        if self.follow {
+            return follow(audit, json).await;
+        }
+        let found = audit.check_all().await?;
+        if let Some(round) = self.from_round {
+            ensure!(
+                found.windows > 0,
+                "round {round} has not closed, so nothing was checked; --follow waits for it"
+            );
+        }
         super::report(found, json)
     }
 }
