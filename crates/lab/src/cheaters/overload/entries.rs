@@ -1,7 +1,7 @@
 //! The dearest entries of each kind: those that pass every cheap check, and fail the last one or
 //! take effect.
 
-use super::ENTRIES_A_HEARTBEAT;
+use super::{CHECKPOINTS, ENTRIES_A_HEARTBEAT, checkpoints};
 use crate::intercept::Insider;
 use bulkhead_primitives::{
     Certificate, Digest, OperatorId, Shard, Signature, Signed, Statement, Time, Window, codec,
@@ -40,6 +40,7 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
         6 => unsigned_listing(ledger, vec![Vec::new(); 1_000_000])?,
         7 => Entry::Voucher(Box::new(forged_voucher(insider, window.shard(0))?)),
         8 => forged_postings_vote(insider, ledger, window)?,
+        CHECKPOINTS => checkpoints::forged_entry(insider, ledger)?,
         _ => Entry::PostingsPage(PostingsPage {
             shard: window.shard(0),
             number: 0,
@@ -209,10 +210,8 @@ fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
     Some(Entry::MoveClose(MoveClose { shard, reports }))
 }
 
-/// Of its five signatures, only ours is true.
 pub fn forged_voucher(insider: &Insider, shard: Shard) -> Option<Certificate<Voucher>> {
-    let committee = insider.ledger.as_ref()?.roster().committee();
-    let vote = insider.sign(Voucher {
+    let voucher = Voucher {
         cleared: ShardResult {
             shard,
             agreed_set: Digest::ZERO,
@@ -223,7 +222,14 @@ pub fn forged_voucher(insider: &Insider, shard: Shard) -> Option<Certificate<Vou
         },
         program: Digest::ZERO,
         pads: Digest::ZERO,
-    })?;
+    };
+    forged_certificate(insider, voucher)
+}
+
+/// Of its five signatures, only ours is true.
+pub fn forged_certificate<T: Statement>(insider: &Insider, statement: T) -> Option<Certificate<T>> {
+    let committee = insider.ledger.as_ref()?.roster().committee();
+    let vote = insider.sign(statement)?;
     let signers = committee.operators().take(committee.quorum());
     Some(Certificate {
         statement: vote.statement,

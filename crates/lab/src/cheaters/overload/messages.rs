@@ -19,6 +19,7 @@ use bulkhead_protocol::{
     seal::{AvailabilityAck, BookPrefix, Seal},
     sheet::Sheet,
     sighting::{CheckedSighting, SIGHTING_SHEETS_MAX, SightedSheet},
+    snapshot::Summary,
     voucher::{PAGE_RECIPIENTS, VoucherPage},
 };
 use bulkhead_worker::{VouchingMessage, wire::Note};
@@ -40,6 +41,7 @@ pub struct Seen {
     log_heartbeat: Option<Message>,
     standing: Option<Message>,
     published: Option<Published>,
+    pub summary: Option<Summary>,
     sealed: Option<Message>,
     heartbeat: Option<Message>,
     products: Option<Message>,
@@ -60,6 +62,10 @@ impl Seen {
             Message::Control(Control::Standing(..)) => &mut self.standing,
             Message::Control(Control::Published(windows)) => {
                 self.published = windows.last().cloned();
+                return;
+            }
+            Message::Control(Control::SnapshotVote(vote)) => {
+                self.summary = Some(vote.statement);
                 return;
             }
             Message::Note(Note::Intake(_, Intake::Sealed(_))) => &mut self.sealed,

@@ -6,6 +6,7 @@
 //! windows see them all. It also fills its own blocks and its account in every pool with dear
 //! entries. Apart from that the node is honest.
 
+mod checkpoints;
 mod entries;
 mod messages;
 mod rescues;
@@ -26,13 +27,15 @@ use std::{
 };
 
 /// How many kinds there are on each link.
-pub const KINDS: u64 = 10;
+pub const KINDS: u64 = 11;
 /// The kind with the largest frames. It comes first, so that a short run sees it.
 const LARGEST: u64 = 6;
 /// The kinds after it are new only among entries and between workers.
 const STORED_VOUCHERS: u64 = 7;
 const VOUCHING: u64 = 8;
 const RESCUES: u64 = 9;
+/// This one is new among entries and between control nodes.
+const CHECKPOINTS: u64 = 10;
 const LEAD: Duration = Duration::from_millis(500);
 const VOLLEY_PERIOD: Duration = Duration::from_millis(20);
 /// With each heartbeat to or from a peer. Six peers' worth fills a block.
@@ -220,6 +223,10 @@ impl Overload {
                 kind,
             };
             let volley = match target.link_type {
+                LinkType::Log if kind == CHECKPOINTS => Some(checkpoints::for_log()),
+                LinkType::Control if kind == CHECKPOINTS => {
+                    checkpoints::for_control(insider, self.seen.summary)
+                }
                 LinkType::Log => messages::for_log(insider, &self.seen, aim(0)),
                 LinkType::Control => messages::for_control(insider, &self.seen, aim(0)),
                 LinkType::Notes(index) => messages::for_notes(insider, &self.seen, aim(index)),
