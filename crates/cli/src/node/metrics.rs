@@ -3,18 +3,20 @@
 
 use super::Reading;
 use crate::links;
+use bulkhead_cold_store::ColdStore;
 use bulkhead_primitives::link::{LinkStatus, Transport};
 use bulkhead_protocol::{
     admin::{DeploymentStatus, PeerStatus, Status},
     feed::Counters,
 };
+use bulkhead_worker::{Histogram, Waits};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text},
     metrics::MetricType,
     registry::Registry,
 };
-use std::fmt;
+use std::{fmt, path::Path};
 
 /// The media type of a page. Prometheus picks its parser by it.
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -25,7 +27,7 @@ struct Page(Vec<Family>);
 
 #[derive(Debug)]
 struct Family {
-    /// A name that ends in `_total` is a counter.
+    /// A name that ends in `_total` is a counter, and one that ends in `_wait_seconds` a histogram.
     name: &'static str,
     help: &'static str,
     samples: Vec<Sample>,
@@ -51,6 +53,7 @@ impl Family {
 enum Value {
     Whole(u64),
     Real(f64),
+    Waits(Histogram),
 }
 
 impl From<f64> for Value {
@@ -73,6 +76,13 @@ whole!(u8, u16, u32, u64, usize);
 impl Value {
     fn encode(self, kind: MetricType, encoder: &mut MetricEncoder) -> fmt::Result {
         match (kind, self) {
+            (_, Self::Waits(Histogram { counts, sum })) => {
+                let bounds = Histogram::BOUNDS_MS.map(|bound| bound as f64 / 1e3);
+                // The library writes this last bound as infinity.
+                let buckets: Vec<_> = bounds.into_iter().chain([f64::MAX]).zip(counts).collect();
+                let count = counts.iter().sum();
+                encoder.encode_histogram::<NoLabelSet>(sum.as_secs_f64(), count, &buckets, None)
+            }
             (MetricType::Counter, Self::Whole(value)) => {
                 encoder.encode_counter::<NoLabelSet, _, u64>(&value, None)
             }
@@ -94,6 +104,9 @@ impl Collector for Page {
             // The encoder puts the suffix back on each sample.
             let (name, kind) = match family.name.strip_suffix("_total") {
                 Some(stem) => (stem, MetricType::Counter),
+                None if family.name.ends_with("_wait_seconds") => {
+                    (family.name, MetricType::Histogram)
+                }
                 None => (family.name, MetricType::Gauge),
             };
             let mut encoder = encoder.encode_descriptor(name, family.help, None, kind)?;
@@ -111,10 +124,16 @@ impl Collector for Page {
 
 impl Page {
     fn text(self) -> String {
+        let mut page = self.unfinished_text();
+        text::encode_eof(&mut page).expect("a string takes any text");
+        page
+    }
+
+    fn unfinished_text(self) -> String {
         let mut registry = Registry::with_prefix("bulkhead");
         registry.register_collector(Box::new(self));
         let mut page = String::new();
-        text::encode(&mut page, &registry).expect("a string takes any text");
+        text::encode_registry(&mut page, &registry).expect("a string takes any text");
         page
     }
 
@@ -218,6 +237,36 @@ impl Page {
             family.sample(&labels, outlook.share_of_window);
         }
     }
+}
+
+/// The start of every node's page.
+pub fn of_process(folder: &Path, cold_store: Option<&ColdStore>) -> String {
+    let mut page = Page::default();
+    page.one(
+        "resident_bytes",
+        "The memory that this process holds.",
+        super::resident_bytes(),
+    );
+    if let Ok(disk) = rustix::fs::statvfs(folder) {
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        let help = "The size of the file system that has this node's folder.";
+        page.one("disk_size_bytes", help, bytes(disk.f_blocks));
+        let help = "What this node may still write there.";
+        page.one("disk_free_bytes", help, bytes(disk.f_bavail));
+    }
+    if let Some(usage) = cold_store.map(ColdStore::usage) {
+        let help = "Bytes written to the cold store, and read back.";
+        page.one("cold_store_written_bytes_total", help, usage.written_bytes);
+        let help = "Other bytes read from the cold store.";
+        page.one("cold_store_read_bytes_total", help, usage.read_bytes);
+        let help = "Calls that the cold store failed.";
+        page.one("cold_store_failures_total", help, usage.failures);
+        let help = "How often the cold store lacked something that it had taken.";
+        page.one("cold_store_losses_total", help, usage.losses);
+        let help = "Windows and volumes that were read only to check them.";
+        page.one("cold_store_scrubbed_total", help, usage.scrubbed);
+    }
+    page.unfinished_text()
 }
 
 pub fn of_control(status: &Status) -> Reading {
@@ -365,7 +414,7 @@ pub fn of_control(status: &Status) -> Reading {
     }
 }
 
-pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
+pub fn of_worker(ready: bool, counters: &Counters, waits: &Waits) -> Reading {
     let mut page = Page::default();
     page.one(
         "ready",
@@ -377,6 +426,11 @@ pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
         "Bytes written to links.",
         counters.sent_bytes,
     );
+    let help =
+        "From a sheet's arrival at its shard to this worker's receipt, for a sample of the sheets.";
+    page.one("receipt_wait_seconds", help, Value::Waits(waits.receipts));
+    let help = "From this worker's close of a shard until it has the certified results.";
+    page.one("result_wait_seconds", help, Value::Waits(waits.results));
     page.one("bidders", "Bidders who are connected.", counters.bidders);
     page.one(
         "sheets_taken_total",
@@ -449,6 +503,25 @@ mod tests {
             r#"operator="3",kind="bulkhead-joint/1",transport="TCP (cubic)"} 0.06"#,
         ] {
             assert!(metrics.contains(sample), "{sample} is not in\n{metrics}");
+        }
+    }
+
+    #[test]
+    fn a_wait_counts_in_every_bucket_that_it_is_within() {
+        let mut waits = Waits::default();
+        for millis in [100, 101, 400_000] {
+            waits.results.add(std::time::Duration::from_millis(millis));
+        }
+        let metrics = of_worker(true, &Counters::default(), &waits).metrics;
+        for (bound, count) in [
+            ("0.05", 0),
+            ("0.1", 1),
+            ("0.25", 2),
+            ("300.0", 2),
+            ("+Inf", 3),
+        ] {
+            let sample = format!("bulkhead_result_wait_seconds_bucket{{le=\"{bound}\"}} {count}\n");
+            assert!(metrics.contains(&sample), "{sample} is not in\n{metrics}");
         }
     }
 

@@ -13,6 +13,7 @@ use axum::{
     routing::get,
 };
 use bulkhead_agent::HttpPort;
+use bulkhead_cold_store::ColdStore;
 use bulkhead_host::{Host, PlainListener, Runtime};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::{Operator, Process};
@@ -72,6 +73,14 @@ fn of_folder(error: &anyhow::Error) -> Option<&bulkhead_folder::Error> {
     }
 }
 
+/// Zero where the system does not say.
+pub fn resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    let kib = line.and_then(|line| line.trim().strip_suffix(" kB")?.parse::<u64>().ok());
+    kib.unwrap_or(0) << 10
+}
+
 /// How a process is doing.
 pub struct Reading {
     pub ready: bool,
@@ -83,6 +92,7 @@ pub struct Reading {
 /// so stopping takes no more than dropping it.
 pub async fn run<E: Into<anyhow::Error>>(
     process: &Process,
+    cold_store: Option<ColdStore>,
     node: impl Future<Output = Result<Infallible, E>>,
     read: impl Fn() -> Reading + Send + Sync + 'static,
 ) -> Result<()> {
@@ -95,7 +105,7 @@ pub async fn run<E: Into<anyhow::Error>>(
         biased;
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
-        Err(error) = monitor(process.monitor.as_deref(), Arc::new(read)) => return Err(error),
+        Err(error) = monitor(process, cold_store, Arc::new(read)) => return Err(error),
         Err(error) = node => return Err(error.into()),
     }
     tracing::info!("stopping, as asked");
@@ -103,10 +113,11 @@ pub async fn run<E: Into<anyhow::Error>>(
 }
 
 async fn monitor(
-    address: Option<&str>,
+    process: &Process,
+    cold_store: Option<ColdStore>,
     read: Arc<dyn Fn() -> Reading + Send + Sync>,
 ) -> Result<()> {
-    let Some(address) = address else {
+    let Some(address) = &process.monitor else {
         return Ok(());
     };
     let read_too = read.clone();
@@ -114,7 +125,11 @@ async fn monitor(
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     };
-    let page = async move || ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], read().metrics);
+    let folder = process.folder.clone();
+    let page = async move || {
+        let page = metrics::of_process(&folder, cold_store.as_ref()) + &read().metrics;
+        ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], page)
+    };
     let routes = Router::new()
         .route("/health", get(async || "alive\n"))
         .route("/ready", get(readiness))

@@ -7,9 +7,7 @@ use crate::{
     test_with,
     vouchers::{assert_price_is_proved, serving, workers},
 };
-use bulkhead_cold_store::{
-    fixtures::{Conduct, Memory},
-};
+use bulkhead_cold_store::fixtures::{Conduct, Memory};
 use bulkhead_primitives::{Committee, OperatorId};
 use std::{sync::Arc, time::Duration};
 

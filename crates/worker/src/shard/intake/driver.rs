@@ -9,6 +9,7 @@
 //! Under overload it finishes what it has begun. The peers' sightings have their share of its time
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 
+use super::stopwatch::Stopwatch;
 use crate::{
     Error,
     gateway::{Account, Room, Submission},
@@ -198,6 +199,7 @@ struct IntakeDriver {
     is_batch_queued: bool,
     crowded_until: Instant,
     late_sheets: usize,
+    stopwatch: Stopwatch,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -321,6 +323,7 @@ impl IntakeDriver {
             is_batch_queued: false,
             crowded_until: Instant::LONG_AGO,
             late_sheets: 0,
+            stopwatch: Stopwatch::default(),
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -372,6 +375,7 @@ impl IntakeDriver {
         let ledger = &self.view.ledger;
         match event {
             IntakeEvent::Sheets(batch) => {
+                self.stopwatch.arrived(&self.live.server, &batch);
                 let now = self.live.server.worker.host.now();
                 for submission in batch {
                     self.backlog.add(submission, now);
@@ -524,6 +528,7 @@ impl IntakeDriver {
                 self.closed = true;
                 tracing::debug!(shard = %server.shard(window), sheets = self.handed_over, "closed");
                 mailbox.handle(Event::Closed);
+                self.stopwatch.closed(&server, window);
             }
         } else if std::mem::take(&mut self.closed) {
             mailbox.handle(Event::Reopened);
@@ -581,6 +586,7 @@ impl IntakeDriver {
         }
         for (party, reply) in replies {
             self.tell(party, &reply);
+            self.stopwatch.replied(&server, party, &reply);
         }
     }
 

@@ -7,3 +7,4 @@ pub mod grant_journal;
 pub mod grant_recovery;
 pub mod postings;
 pub mod role;
+mod stopwatch;
