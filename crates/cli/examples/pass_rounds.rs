@@ -1,5 +1,5 @@
 //! Ages a trial cluster for `benchmarks/age.py`: lists one auction in each round of its first
-//! deployment, and closes it as soon as the round before is agreed. A command for each would take
+//! deployment, and closes it as soon as the round before is published. A command for each would take
 //! longer than the round.
 //!
 //! Usage: `pass_rounds FIRST END`, in the folder that has `cluster.toml` and `admin.key`. The first
@@ -34,16 +34,14 @@ async fn pass(host: &Host, admin: &Admin, rounds: Range<u64>) -> Result<()> {
             round,
             ..Window::first(0)
         };
-        admin.close(window).await;
-        if rounds.contains(&(round + 1)) {
-            admin.list(0, round + 1, 0, [vec![0, 100]]).await?;
+        // A round that closes sooner than this, before the log has its postings, waits for a retry.
+        if round > rounds.start {
+            admin.list(0, round, 0, [vec![0, 100]]).await?;
         }
-        // A round that closes the moment it opens loses its first messages, and waits for a retry.
+        admin.close(window).await;
         let is_level = |status: &Status| {
             let deployment = status.deployments.first();
-            deployment.is_some_and(|it| {
-                it.open > window && it.published.map_or(0, |last| last.round + 1) >= round
-            })
+            deployment.is_some_and(|it| it.published >= Some(window))
         };
         while !admin.statuses(timing::HEDGE).await.values().all(is_level) {
             host.sleep(POLL).await;
