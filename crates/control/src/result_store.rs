@@ -10,7 +10,7 @@
 
 use crate::{Error, message::Published};
 use bulkhead_host::{Condition, Host, Journal};
-use bulkhead_primitives::{DeploymentId, Digest, codec, merkle};
+use bulkhead_primitives::{DeploymentId, Digest, Roster, codec, merkle};
 use bulkhead_protocol::results::{Head, Publication, ShardResult};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -378,6 +378,11 @@ pub(crate) fn tree<'a>(shards: impl IntoIterator<Item = &'a ShardResult>) -> mer
 }
 
 impl Published {
+    pub(crate) fn is_certified(&self, roster: &Roster) -> bool {
+        // The signatures cover only the root, so the shards' results must be checked against it.
+        self.head.verify(roster) && tree(&self.shards).root() == self.head.statement.shards
+    }
+
     /// Each shard's publication, by its index.
     pub(crate) fn publications(&self) -> impl Fn(u16) -> Option<Publication> {
         let tree = tree(&self.shards);

@@ -22,6 +22,8 @@ mod reading;
 mod volume;
 
 pub use cold::ColdLog;
+#[cfg(test)]
+pub(crate) use cold::Label;
 pub(crate) use keeper::Keeper;
 pub(crate) use reading::{Query, Wanted, serve};
 
@@ -509,6 +511,56 @@ mod tests {
                     std::mem::replace(&mut top, read.last().unwrap().parent),
                     top
                 );
+            }
+            assert!(read.iter().rev().eq(long.chain()));
+        });
+    }
+
+    #[test]
+    fn the_cold_store_gives_a_long_lot_in_pieces_as_the_disk_does() {
+        Simulation::new(0).run(async |world| {
+            let mut long = lot(2..=120_000, 0);
+            long.descendants = long.blocks.split_off(70_000);
+            let mut ledger = fixtures::ledger(1);
+            ledger.apply(&fixtures::checkpoint(&ledger)).unwrap();
+            let mut end = position(long.view());
+            end.ends = ledger.epoch_ends();
+            let store = Arc::new(bulkhead_cold_store::fixtures::Memory::default());
+            let cold = Arc::new(ColdLog::new(&store.retention()));
+            let mut upload = cold::Upload::new(&cold, position(0));
+            assert_eq!(
+                upload.push(lot(1..=1, 1 << 20), position(1)).await,
+                Ok(false)
+            );
+            assert_eq!(upload.push(long.clone(), end).await, Ok(true));
+
+            let host = world.machine("a").boot();
+            let (queries, queue) = mpsc::channel(1);
+            let _serving = host.spawn(cold::serve(host.clone(), cold, queue));
+            let ask = |wanted| {
+                let took = oneshot::channel().0;
+                assert!(
+                    queries
+                        .try_send(Query {
+                            after: 1,
+                            wanted,
+                            took
+                        })
+                        .is_ok()
+                );
+            };
+            let (answer, lots) = oneshot::channel();
+            ask(Wanted::Lots(Box::new(|it| _ = answer.send(it))));
+            assert_eq!(lots.await.unwrap(), [long.head()]);
+            let mut read = Vec::new();
+            let mut top = long.certified().unwrap().block_ref();
+            while top.view > 1 {
+                let (answer, blocks) = oneshot::channel();
+                ask(Wanted::Ancestors(top, Box::new(|it| _ = answer.send(it))));
+                let blocks = blocks.await.unwrap();
+                assert!(blocks.iter().map(Block::bytes).sum::<usize>() <= FRAMEFUL_BYTES);
+                top = blocks.last().unwrap().parent;
+                read.extend(blocks);
             }
             assert!(read.iter().rev().eq(long.chain()));
         });

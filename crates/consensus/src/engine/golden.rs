@@ -27,6 +27,7 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Block>("pending block");
     vectors.encodings::<Final>("final blocks");
     vectors.encodings::<crate::Position>("start of a volume");
+    vectors.encodings::<bulkhead_cold_store::Contents<crate::archive::Label>>("cold stretch");
     vectors.encodings::<Change>("record in the store of votes");
 
     let keys = Committee::Seven

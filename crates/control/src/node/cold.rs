@@ -219,7 +219,11 @@ impl Node {
             Asker::Peer(_) if windows.is_empty() => {}
             Asker::Peer(peer) => self.endpoint.send(peer, &Message::Published(windows)),
             Asker::Worker(id, index) => {
-                for publication in windows.iter().filter_map(|it| it.publications()(index)) {
+                // Our workers believe us, so whoever can write to the store must not speak for us.
+                let certified = windows
+                    .iter()
+                    .filter(|it| it.is_certified(self.ledger.roster()));
+                for publication in certified.filter_map(|it| it.publications()(index)) {
                     let feed =
                         |to| (to == index).then(|| Feed::Published(publication.clone().into()));
                     self.workers

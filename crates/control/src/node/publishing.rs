@@ -502,7 +502,7 @@ impl Node {
         let mut adopted = None;
         let mut next_repair = None;
         for published in windows.into_iter().take(WINDOWS_AT_ONCE_MAX) {
-            let Head { window, shards, .. } = published.head.statement;
+            let window = published.head.statement.window;
             let Some(deployment) = self.ledger.deployment(window.deployment) else {
                 continue;
             };
@@ -521,11 +521,7 @@ impl Node {
             {
                 continue;
             }
-            // The signatures cover only the root, so the shards' results must be checked against
-            // it.
-            if !published.head.verify(self.ledger.roster())
-                || tree(&published.shards).root() != shards
-            {
+            if !published.is_certified(self.ledger.roster()) {
                 tracing::warn!(path = "certificate-forged", %from, "a peer has passed on a false certificate");
                 series.forgers.insert(from);
                 continue;
