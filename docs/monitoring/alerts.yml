@@ -95,3 +95,13 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Somebody is holding up new seeds"}
+      - alert: BulkheadReleaseLacksCircuits
+        expr: bulkhead_workers_without_circuits > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A worker's release cannot compute a rule"}
+      - alert: BulkheadReleasesDiffer
+        expr: count without (release, circuits) (count without (operator) (bulkhead_operator_release)) > 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The operators run different releases"}

@@ -224,3 +224,27 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: "a", job: "bulkhead"}
             exp_annotations: {summary: "Somebody is holding up new seeds"}
+  - interval: 1m
+    input_series:
+      - {series: 'bulkhead_workers_without_circuits{instance="a",job="bulkhead",deployment="lane"}', values: 0x60 1x90}
+    alert_rule_test:
+      - {alertname: BulkheadReleaseLacksCircuits, eval_time: 21m}
+      - {alertname: BulkheadReleaseLacksCircuits, eval_time: 60m}
+      - alertname: BulkheadReleaseLacksCircuits
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: "a", job: "bulkhead", deployment: "lane"}
+            exp_annotations: {summary: "A worker's release cannot compute a rule"}
+  - interval: 1m
+    input_series:
+      - {series: 'bulkhead_operator_release{instance="a",job="bulkhead",operator="0",release="1"}', values: 1x150}
+      - {series: 'bulkhead_operator_release{instance="a",job="bulkhead",operator="1",release="1"}', values: 1x60}
+      - {series: 'bulkhead_operator_release{instance="a",job="bulkhead",operator="1",release="2"}', values: _x61 1x90}
+    alert_rule_test:
+      - {alertname: BulkheadReleasesDiffer, eval_time: 21m}
+      - {alertname: BulkheadReleasesDiffer, eval_time: 60m}
+      - alertname: BulkheadReleasesDiffer
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: "a", job: "bulkhead"}
+            exp_annotations: {summary: "The operators run different releases"}

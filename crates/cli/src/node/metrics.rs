@@ -8,6 +8,7 @@ use bulkhead_primitives::link::{LinkStatus, Transport};
 use bulkhead_protocol::{
     admin::{DeploymentStatus, PeerStatus, Status},
     feed::Counters,
+    release::Release,
 };
 use bulkhead_worker::{Histogram, Waits};
 use prometheus_client::{
@@ -40,6 +41,12 @@ struct Sample {
 }
 
 impl Family {
+    fn release(&mut self, labels: &[(&'static str, &str)], release: &Release) {
+        let circuits = format!("{:.16}", release.circuits.to_string());
+        let own = [("release", &*release.name), ("circuits", &circuits)];
+        self.sample(&[labels, &own].concat(), 1_u8);
+    }
+
     fn sample(&mut self, labels: &[(&'static str, &str)], value: impl Into<Value>) {
         let labels = labels.iter().map(|&(label, key)| (label, key.to_owned()));
         self.samples.push(Sample {
@@ -192,6 +199,26 @@ impl Page {
         }
     }
 
+    fn releases(&mut self, status: &Status) {
+        let help = "The release that an operator last told the log that it runs.";
+        let family = self.family("operator_release", help);
+        for (operator, release) in &status.releases {
+            family.release(&[("operator", &operator.0.to_string())], release);
+        }
+        let help = "Workers whose release lacks the circuits of a deployment that is not retired.";
+        let family = self.family("workers_without_circuits", help);
+        for deployment in status
+            .deployments
+            .iter()
+            .filter(|it| it.last_round.is_none())
+        {
+            let alive = status.workers.iter().filter(|worker| worker.alive);
+            let releases = alive.filter_map(|worker| worker.release.as_ref());
+            let lacking = releases.filter(|it| !it.has_circuits(deployment.circuits.hash));
+            family.sample(&[("deployment", &deployment.name)], lacking.count());
+        }
+    }
+
     fn links(&mut self, status: &Status) {
         let help = "A link's round trip. On TCP, that of its handshake.";
         self.each_link("link_round_trip_seconds", help, status, |link| {
@@ -247,6 +274,8 @@ pub fn of_process(folder: &Path, cold_store: Option<&ColdStore>) -> String {
         "The memory that this process holds.",
         super::resident_bytes(),
     );
+    page.family("release", "The release that this process runs.")
+        .release(&[], bulkhead_deployment::this_release());
     if let Ok(disk) = rustix::fs::statvfs(folder) {
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
         let help = "The size of the file system that has this node's folder.";
@@ -408,6 +437,7 @@ pub fn of_control(status: &Status) -> Reading {
         workers().map(|(key, it)| (key, it.serving)),
     );
     page.links(status);
+    page.releases(status);
     Reading {
         ready,
         metrics: page.text(),
