@@ -5,7 +5,7 @@
 #   fingerprints.sh --pin   writes that file anew, after a change that is meant to alter behaviour
 #
 # A run's fingerprint covers every step of every task, and every byte that is sent. The circuits' hash is in those bytes,
-# and any edit changes it. So this builds a copy of the tree in which that hash is a constant. The product has no such switch.
+# and any edit to their code changes it. So this builds a copy of the tree in which that hash is a constant. The product has no such switch.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 pinned=verify/golden/fingerprints.txt
@@ -16,8 +16,8 @@ rm -rf $copy/tree
 mkdir -p $copy/tree
 # The files get the present time, or Cargo would take what it built from another commit for up to date.
 git ls-files -z --cached --others --exclude-standard | tar --null --ignore-failed-read -cf - -T - | tar --touch -xf - -C $copy/tree
-source=$copy/tree/crates/deployment/src/lib.rs
-sed -i -z -E 's/(pub const CIRCUITS_HASH: Digest =)[^;]*;/\1 Digest([7; 32]);/' $source
+source=$copy/tree/crates/deployment/src/release.rs
+sed -i 's/Digest::of("circuits", .*/let _ = (tokens, transcripts(version)); Digest([7; 32])/' $source
 grep -qF 'Digest([7; 32])' $source
 
 cargo build --quiet --release --locked --manifest-path $copy/tree/Cargo.toml --target-dir $copy --workspace --bin bulkhead-lab

@@ -57,8 +57,8 @@ PROBES = [
     ),
     (
         "worker/src/shard/lifecycle.rs",
-        "if wanted != ours {",
-        'if wanted != ours && std::env::var_os("IGNORE_HASH").is_none() {',
+        "if !self.context.release.has_circuits(wanted) {",
+        'if !self.context.release.has_circuits(wanted) && std::env::var_os("IGNORE_HASH").is_none() {',
     ),
 ]
 
@@ -180,13 +180,13 @@ class Cluster:
             self.start(operator, self.binary)
         wait_for("the ceremony ends", lambda: [status["phase"] for status in self.statuses()] == ["ready"] * 7)
 
-    def start(self, operator, binary, **variables):
+    def start(self, operator, binary, *options, **variables):
         """Kills the operator's processes, if they run, and starts them from this binary."""
         self.kill(operator)
         folder = self.site / f"operator-{operator}"
         with open(folder / "masks", "ab") as masks, open(folder / "log", "ab") as log:
             for role in ["control", "worker"]:
-                arguments = [binary, role, "--config", folder / "operator.toml"]
+                arguments = [binary, role, "--config", folder / "operator.toml", *options]
                 process = subprocess.Popen(arguments, stdout=masks, stderr=log, env={**os.environ, **variables})
                 self.nodes.setdefault(operator, []).append(process)
 

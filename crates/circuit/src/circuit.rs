@@ -1,7 +1,7 @@
 //! Building gates.
 
 use crate::{
-    CostModel, Route, Wire,
+    CostModel, Route, Version, Wire,
     gate::{Gate, Key, Signed, WideCall, signed_id},
     kernels::{self, words},
     wire::{Moment, Node},
@@ -12,6 +12,8 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 /// The gates of one computation that have not run yet.
 pub struct Circuit {
+    /// For [`changed!`](crate::changed).
+    pub version: Version,
     pub(crate) shape: CostModel,
     /// Every layer up to this one is done.
     pub(crate) now: u32,
@@ -45,6 +47,7 @@ pub struct CircuitCounts {
 impl Circuit {
     pub fn new(shape: CostModel) -> Self {
         Self {
+            version: Version::Newest,
             shape,
             now: 0,
             pending: Vec::new(),

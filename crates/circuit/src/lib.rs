@@ -27,6 +27,7 @@ mod layer;
 mod route;
 mod rows;
 mod schedule;
+mod version;
 mod wire;
 
 pub use circuit::{Circuit, CircuitCounts};
@@ -35,4 +36,5 @@ pub use gadgets::{Number, constant, resize, significant_bits};
 pub use route::Route;
 pub use rows::{public_values, share_values};
 pub use schedule::{EXCHANGE_BITS, PENDING_ANDS, PENDING_GATES};
+pub use version::Version;
 pub use wire::Wire;

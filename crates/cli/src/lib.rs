@@ -40,8 +40,15 @@ Where to start:
   to bid             bulkhead demo --serve, then agent          docs/bidding.md
   to be an operator  bulkhead configure, status and admin       docs/deployment.md";
 
-/// Operators compare the hash of their circuits before they move a deployment to it.
-static VERSION: LazyLock<String> = LazyLock::new(bulkhead_deployment::release);
+/// Operators compare the hashes of their circuits. Those take a while to work out, and clap wants
+/// this text before every command.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    if std::env::args_os().any(|word| word == "--version" || word == "-V") {
+        bulkhead_deployment::release()
+    } else {
+        env!("CARGO_PKG_VERSION").into()
+    }
+});
 
 /// Sealed-bid auctions with no trusted auctioneer.
 #[derive(Debug, clap::Parser)]

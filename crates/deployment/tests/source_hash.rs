@@ -1,0 +1,91 @@
+//! Which edits keep the hash of a version of the circuits.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+#[path = "../build/tokens.rs"]
+mod tokens;
+
+use tokens::{Version, tokens};
+
+const RELEASED: &str = "fn price(a: u64) -> u64 { let b = a + 1; cost(a && b, 2) }";
+
+fn is_released(source: &str, version: Version) -> bool {
+    tokens(source, version).unwrap() == tokens(RELEASED, Version::Newest).unwrap()
+}
+
+#[test]
+fn comments_layout_and_tests_change_nothing() {
+    let source = "//! A module.
+        /// A price.
+        fn price(a: u64) -> u64 {
+            let b = a+1; // Why.
+            cost(
+                a && b,
+                2,
+            )
+        }
+        #[cfg(test)]
+        mod tests { fn more() {} }";
+    assert!(is_released(source, Version::Newest));
+}
+
+#[test]
+fn any_other_edit_changes_both_versions() {
+    for (old, new) in [
+        ("2", "3"),
+        ("a && b", "b && a"),
+        ("a && b", "a & &b"),
+        ("fn", "#[cfg(not(test))] mod more {} fn"),
+        ("fn", "#[cfg(test)] mod tests; const MORE: u8 = 1; fn"),
+        ("a + 1", "changed!(version, a + 2, 1 + a)"),
+    ] {
+        let source = RELEASED.replace(old, new);
+        assert!(!is_released(&source, Version::Newest), "{source}");
+        assert!(!is_released(&source, Version::Previous), "{source}");
+    }
+}
+
+#[test]
+fn a_marked_edit_keeps_the_previous_version_and_its_marks_can_go_later() {
+    let marked = RELEASED.replace(
+        "a + 1",
+        "bulkhead_circuit::changed!(self.version, better(a, 1), a + 1)",
+    ) + "crate::added! { mod better; }";
+    assert!(is_released(&marked, Version::Previous));
+    let unmarked = RELEASED.replace("a + 1", "better(a, 1)") + "mod better;";
+    assert_eq!(
+        tokens(&marked, Version::Newest).unwrap(),
+        tokens(&unmarked, Version::Previous).unwrap()
+    );
+}
+
+#[test]
+fn a_marked_operand_is_refused_since_it_would_mean_something_else_unmarked() {
+    for operand in [
+        "2 * changed!(v, 0, a + 1)",
+        "changed!(v, 0, a + 1).pow(2)",
+        "a == changed!(v, a, a || a)",
+    ] {
+        assert!(tokens(&RELEASED.replace("a + 1", operand), Version::Previous).is_err());
+    }
+}
+
+/// The hash leaves out rustc, whose next version may put equal items in another order.
+#[test]
+fn no_circuit_depends_on_an_order_that_the_standard_library_leaves_open() {
+    let crates = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let mut paths = vec![crates.join("circuit/src"), crates.join("engine/src")];
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+            continue;
+        }
+        let source = std::fs::read_to_string(&path).unwrap();
+        for token in tokens(&source, Version::Newest).unwrap() {
+            let is_open = ["sort_unstable_by", "select_nth", "BinaryHeap"]
+                .iter()
+                .any(|it| token.starts_with(it));
+            assert!(!is_open, "{} uses {token}", path.display());
+        }
+    }
+}
