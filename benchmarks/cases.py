@@ -12,6 +12,15 @@ FAULTS = {
     "stalled": "--fault stall:leader@0 --fault kill:3",
 }
 BURSTS = {"5x-bids": "--bids 1000", "5x-auctions": "--auctions 10000"}
+# Region with one dimension at Nation's size, or with more skew.
+STRETCHES = {
+    "parties": "--parties 10 --crowd 60000",
+    "auctions": "--auctions 10",
+    "bids": "--bids 11",
+    "whale": "--whale 300000",
+    "late": "--late 0.6",
+    "burst": "--rounds 2 --burst 5",
+}
 RULES = ["lane", "capacity", "market", "tender"]
 # Only gates of two inputs, as shallow as they are best made for 60 ms at 1 Gbit/s. This network has as many bits in
 # flight as that one, but its round trip is too short for the cost model to choose wide gates.
@@ -71,6 +80,8 @@ def all_cases():
     region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions --follow miles"
     for fault, options in FAULTS.items():
         cases[f"region-{fault}"] = Case("lane", f"{region} {options}", "--scale 0.1", is_national=True)
+    for name, traffic in STRETCHES.items():
+        cases[f"region-{name}"] = Case("lane", f"{region} {FAULTS['dead']}", f"--scale 0.1 {traffic}", is_national=True)
 
     # What wide gates and the processor's instructions buy, and what they cost.
     cases["60ms-narrow-dead"] = Case("lane", f"{APART} {NARROW} {FAULTS['dead']}")

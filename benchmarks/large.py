@@ -91,8 +91,10 @@ def read_proc(number: int | None, file: str) -> str:
 
 
 def prepare(args: Namespace) -> None:
-    workers = [args.hosts[operator * args.workers :][: args.workers] for operator in range(OPERATORS)]
-    players = args.hosts[OPERATORS * args.workers :]
+    free = iter(args.hosts)
+    counts = [args.workers] * (OPERATORS - args.dead) + [1] * args.dead
+    workers = [list(itertools.islice(free, count)) for count in counts]
+    players = list(free)
     controls = [hosts[0] for hosts in workers if hosts]
     if args.control_apart:
         controls, players = players[:OPERATORS], players[OPERATORS:]
@@ -161,19 +163,26 @@ def sample(machine: Machine, args: Namespace) -> None:
 def play(machine: Machine, args: Namespace) -> None:
     if not machine.is_player:
         return
-    sizes = {key: round(size * args.times) if key in SCALED else size for key, size in TRAFFIC[args.traffic].items()}
-    sizes["bids"] = args.bids or sizes["bids"]
     players = machine.plan["players"]
-    files = FILES_A_PARTY * math.ceil((sizes["carriers"] + sizes["shippers"]) / len(players) + 2)
-    processes = args.processes or math.ceil(files / resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    # For a workload's parties, `bulkhead load` starts as many processes as it takes.
+    market, processes = ({"workload": args.workload}, 1) if args.workload else generated_market(args, len(players))
     command = [machine.site / "bulkhead", "load", machine.site / "lane.bh", "--cluster", machine.home / "files/cluster.toml", "--name", "large"]
-    command += ["--window", args.window, "--any-network", *(f"--{key}={size}" for key, size in sizes.items()), *args.more]
+    command += ["--window", args.window, "--any-network", *(f"--{key}={size}" for key, size in market.items()), *args.more]
     for process in range(processes):
         index = players.index(machine.host) * processes + process
         own = ["--slice", f"{index}/{len(players) * processes}", "--out", machine.home / f"slice-{index}.json"]
         machine.launch(f"load-{index}", [*command, *own])
-    (machine.home / "play.json").write_text(json.dumps({"traffic": args.traffic, "times": args.times, "window_s": args.window}))
+    about = {"traffic": args.workload.name} if args.workload else {"traffic": args.traffic, "times": args.times}
+    (machine.home / "play.json").write_text(json.dumps(about | {"window_s": args.window}))
     machine.run_self("watcher", "watch")
+
+
+def generated_market(args: Namespace, players: int) -> tuple[Json, int]:
+    """The sizes to give `bulkhead load`, and how many processes each host needs for its parties."""
+    sizes = {key: round(size * args.times) if key in SCALED else size for key, size in TRAFFIC[args.traffic].items()}
+    sizes["bids"] = args.bids or sizes["bids"]
+    files = FILES_A_PARTY * math.ceil((sizes["carriers"] + sizes["shippers"]) / players + 2)
+    return sizes, args.processes or math.ceil(files / resource.getrlimit(resource.RLIMIT_NOFILE)[1])
 
 
 def watch(machine: Machine, args: Namespace) -> None:
@@ -295,6 +304,8 @@ def merge(args: Namespace) -> None:
     line = {"site": site.name, "machines": len(plan["nodes"]), "workers": plan["workers"], **players[0]["play"], "results": "all right"}
     line |= {key: whole[key] for key in ("auctions", "bids_sent", "bids_saved", "sheets_sent", "receipt_ms", "close_to_result_ms", "close_moved_ms")}
     line["cleared_a_second"] = [round(played["bids_saved"] / played["close_to_result_ms"]["p99"] * 1000) for played in whole["rounds"]]
+    line["rounds"] = [{key: played[key]["p99"] for key in ("close_to_result_ms", "receipt_ms")} for played in whole["rounds"]]
+    line["player_lag_ms"] = whole.get("player_lag_ms")
     line["operators"] = usage(operators, first, last)
     line["cpu_us_a_bid"] = round(line["operators"]["cpu_s"] / whole["bids_saved"] * 1e6, 1)
     line["machine_cpu_us_a_bid"] = round(line["operators"]["machine_cpu_s"] / whole["bids_saved"] * 1e6, 1)
@@ -350,6 +361,7 @@ def parser() -> argparse.ArgumentParser:
     added.add_argument("site", type=Path)
     added.add_argument("hosts", nargs="+", metavar="HOST", help="each operator's workers in turn, then any control nodes, then the load")
     added.add_argument("--workers", type=int, required=True, help="for each operator, one to a host")
+    added.add_argument("--dead", type=int, default=0, help="so many operators, the last ones, get one host each. Stop those once the cluster is founded")
     added.add_argument("--control-apart", action="store_true", help="give each control node a host, and not its first worker's")
     added.add_argument("--program", type=Path, default=ROOT / "target/release/bulkhead")
     added.add_argument("--rule", type=Path, default=ROOT / "examples/lane.bh", help="lane.bh, of the program's release")
@@ -357,7 +369,9 @@ def parser() -> argparse.ArgumentParser:
     added.add_argument("--port", type=int, default=7000)
     on_hosts(start, help="start the nodes, on empty disks; needed before each play, on the load's hosts too")
     added = on_hosts(play, help="start the load, and return at once; whatever follows `--` goes to `bulkhead load`")
-    added.add_argument("--times", type=float, required=True, help="the size of the whole market, in Tidewaters")
+    market = added.add_mutually_exclusive_group(required=True)
+    market.add_argument("--times", type=float, help="the size of the whole market, in Tidewaters")
+    market.add_argument("--workload", type=Path, help="a workload's folder, which the load's hosts and `merge` all find at this path")
     added.add_argument("--traffic", choices=TRAFFIC, default="dense")
     added.add_argument("--bids", type=int, help="the mean for an auction, if not the traffic's own")
     added.add_argument("--window", type=int, default=600, help="seconds")
