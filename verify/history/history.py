@@ -39,7 +39,7 @@ LATE_SHARE_MAX = 0.1
 LATE_ALWAYS_EXCUSED = 5
 # How much more than a least time ahead a close may be moved.
 MOVE_SLACK_US = 10 * SECOND_US
-QUOTA_REASONS = {"OverBidQuota", "OverSheetQuota", "BeyondSlots", "AdmittedFrom"}
+QUOTA_REASONS = {"OverBidQuota", "OverSheetQuota", "BeyondSlots", "AdmittedFrom", "NothingToLend"}
 PROMPT_US = 3 * SECOND_US
 # Plain Python takes about 6 ms for a receipt, and a full round has over 100,000.
 SHEETS_VERIFIED = 500

@@ -285,6 +285,7 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
         sheets: sheets.max(1).min(sheets_max),
         slots: slots.max(1) as u16,
         postings,
+        borrows: false,
     }
 }
 

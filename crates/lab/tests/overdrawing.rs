@@ -25,6 +25,7 @@ const QUOTA: Quota = Quota {
     sheets: 100,
     slots: 256,
     postings: 5,
+    borrows: false,
 };
 
 fn carrier(number: u32) -> Party {

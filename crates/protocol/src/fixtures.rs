@@ -27,6 +27,7 @@ pub const QUOTA: Quota = Quota {
     sheets: 20,
     slots: 256,
     postings: 10,
+    borrows: false,
 };
 /// Room for two parties more than are admitted.
 pub const CAPACITY: Capacity = Capacity {

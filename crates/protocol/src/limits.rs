@@ -1,8 +1,11 @@
 //! What each party may send, and what all of that may add up to.
 //!
-//! There is no shared pool. Every party has a [`Quota`] of its own, and the ledger lets the quotas
+//! Every party has a [`Quota`] of its own, and the ledger lets the quotas
 //! of a round add up to the deployment's [`Capacity`] at most. So nothing that one party sends can
 //! use up the room of another.
+//!
+//! Half a million quotas must each be small, and most go unused. So a part of the capacity may be a
+//! [`Pool`], from which the parties that trade *borrow* what they need beyond their quotas.
 //!
 //! A sheet takes room in the shard that takes it, and a bid in the shard that clears it. So a party
 //! has its sheets once, and its bids once for each shard.
@@ -34,6 +37,8 @@ pub struct Quota {
     pub slots: u16,
     /// How many auctions it may post for the next round, if the program lets it post. A change counts as one more.
     pub postings: u64,
+    /// Whether it may go beyond these while the [`Pool`] lasts.
+    pub borrows: bool,
 }
 
 impl Quota {
@@ -43,6 +48,7 @@ impl Quota {
         sheets: u64::MAX,
         slots: 256,
         postings: u64::MAX,
+        borrows: false,
     };
 
     /// With those that only withdraw.
@@ -82,6 +88,8 @@ pub struct Capacity {
     pub disk_bytes: u64,
     /// The part of that which it needs at any load.
     pub fixed_disk_bytes: u64,
+    /// What is kept for lending. The quotas must fit beside it.
+    pub pool: Pool,
 }
 
 impl Capacity {
@@ -94,5 +102,38 @@ impl Capacity {
         memory_bytes: 0,
         disk_bytes: 0,
         fixed_disk_bytes: 0,
+        pool: Pool::NONE,
     };
+}
+
+/// Room in each window that belongs to no party: rules Q6 to Q8 of `docs/protocol.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pool {
+    /// In each clearing shard.
+    pub bids: u64,
+    /// In each intake shard.
+    pub sheets: u64,
+    /// In each auction.
+    pub slots: u64,
+    /// In each intake shard.
+    pub postings: u64,
+}
+
+impl Pool {
+    pub const NONE: Self = Self {
+        bids: 0,
+        sheets: 0,
+        slots: 0,
+        postings: 0,
+    };
+
+    /// The more of each.
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            bids: self.bids.max(other.bids),
+            sheets: self.sheets.max(other.sheets),
+            slots: self.slots.max(other.slots),
+            postings: self.postings.max(other.postings),
+        }
+    }
 }

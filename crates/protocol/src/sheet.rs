@@ -217,6 +217,8 @@ pub enum Refusal {
     WrongShard,
     #[error("the sheet would take the party past its quota of {0} withdrawals")]
     OverWithdrawalQuota(u64),
+    #[error("the sheet would take the party past its quota, and the pool has no more to lend it")]
+    NothingToLend,
 }
 
 impl Refusal {
@@ -234,6 +236,7 @@ impl Refusal {
                 | Self::OverSheetQuota(_)
                 | Self::OverPostingQuota(_)
                 | Self::OverWithdrawalQuota(_)
+                | Self::NothingToLend
                 | Self::NoMoreReceipts
         )
     }
@@ -336,6 +339,7 @@ impl Sheet {
         let quota = admission
             .quota(window.round)
             .ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
+        let quota = deployment.ceiling_of(quota);
         // The party has its quota in this shard alone.
         if program.intake_shard(*party).index() != *index {
             return Err(Refusal::WrongShard);

@@ -167,7 +167,7 @@ fn carry(old: &eleven::Deployment, compiled: &[u8]) -> Result<CarriedDeployment>
     let engine = Engine::new(Arc::new(compiled::convert(compiled, former.hash)?));
     let program = Program {
         first_circuits: former.first_circuits,
-        capacity: former.capacity,
+        capacity: former.capacity.carried_over(),
         max_auction_bids: former.max_auction_bids,
         batch_bytes: former.batch_bytes,
         stream_bids_min: former.stream_bids_min,
@@ -196,6 +196,7 @@ fn carry(old: &eleven::Deployment, compiled: &[u8]) -> Result<CarriedDeployment>
                 sheets,
                 slots: old.slots,
                 postings: 0,
+                borrows: false,
             },
         )
     };
@@ -221,7 +222,7 @@ fn carry(old: &eleven::Deployment, compiled: &[u8]) -> Result<CarriedDeployment>
             .circuits
             .next(this_release().circuits, old.circuits.network),
         auction_bids_max: old.auction_bids_max,
-        capacity: old.capacity,
+        capacity: old.capacity.carried_over(),
         spare_sheets: old.spare_sheets(),
         parties: parties.collect(),
         listings: old.listings.clone(),

@@ -1,5 +1,6 @@
 mod limits;
 mod listing;
+mod pool;
 mod release;
 mod roster;
 mod successor;
@@ -11,7 +12,7 @@ use crate::{
     deployment::Compilation,
     network::{Check, IfUndeclared},
     rule::Selection,
-    values::{seconds, size},
+    values::seconds,
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
@@ -92,12 +93,8 @@ enum Action {
         parties: Vec<String>,
         #[command(flatten)]
         quota: limits::QuotaOptions,
-        /// State the capacity that this much memory for each shard pays for, as in 16GiB
-        #[arg(long, value_name = "SIZE", value_parser = size)]
-        memory: Option<u64>,
-        /// The same for each shard's disk, as in 8TiB
-        #[arg(long, value_name = "SIZE", value_parser = size)]
-        disk: Option<u64>,
+        #[command(flatten)]
+        room: limits::RoomOptions,
     },
     /// Revoke a bidder's admission, to the rule's later versions too
     Revoke {
@@ -296,12 +293,9 @@ impl AdminSession {
                 deployment,
                 parties,
                 quota,
-                memory,
-                disk,
+                room,
             } => {
-                let done = self
-                    .limit(&deployment, &parties, quota, memory, disk)
-                    .await?;
+                let done = self.limit(&deployment, &parties, quota, room).await?;
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }

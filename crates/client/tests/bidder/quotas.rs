@@ -17,6 +17,7 @@ const QUOTA: Quota = Quota {
     sheets: 100,
     slots: 256,
     postings: 12,
+    borrows: false,
 };
 
 fn lane(quota: Quota) -> Setup {

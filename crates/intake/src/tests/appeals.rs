@@ -283,6 +283,7 @@ fn however_many_parties_appeal_they_take_turns_at_a_bounded_pace() {
             sheets: 0,
             slots: 0,
             postings: 0,
+            borrows: false,
         },
     };
     let numbers = 100..200;

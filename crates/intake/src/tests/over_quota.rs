@@ -303,6 +303,7 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
             sheets: 1,
             slots: 1,
             postings: 0,
+            borrows: false,
         },
     )];
     let lowering = motion(

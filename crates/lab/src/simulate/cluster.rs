@@ -7,8 +7,8 @@ use super::{
 use crate::cheaters::Credulity;
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
-use bulkhead_deployment::this_release;
 use bulkhead_cold_store::fixtures::Memory;
+use bulkhead_deployment::this_release;
 use bulkhead_devnet::local::Node;
 use bulkhead_host::Host;
 use bulkhead_primitives::{OperatorId, SecretKey};

@@ -97,6 +97,7 @@ impl Exchange {
         sheets: 4_000,
         slots: 256,
         postings: 1_000,
+        borrows: false,
     };
 
     pub fn draw(

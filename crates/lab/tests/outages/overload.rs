@@ -213,3 +213,15 @@ fn a_small_party_loses_no_sheet_to_the_overload_of_all_others() {
     assert!(outcome.refused > outcome.saved / 4, "that was no overload");
     assert_eq!(outcome.saved_of_each[0], 8);
 }
+
+#[test]
+#[should_panic(expected = "timely sheets within their quotas were refused")]
+fn the_workers_take_all_that_the_quotas_allow_however_fast_it_comes() {
+    let outcome = overload(4.0, |_| 266, async |_| {});
+    // The last eighth of them leave within a second of the close.
+    let timely = 266 * 7 / 8;
+    assert!(
+        outcome.saved_of_each.iter().all(|saved| *saved >= timely),
+        "timely sheets within their quotas were refused"
+    );
+}

@@ -113,8 +113,7 @@ impl Ledger {
             return Err(Rejection::Superseded);
         }
         // A book may have all that every operator could have given receipts for.
-        let admission = deployment.admission(seal.party);
-        let quota = admission.and_then(|it| it.quota(seal.shard.window.round));
+        let quota = deployment.ceiling(seal.party, seal.shard.window.round);
         let operators = self.roster.committee().size() as u64;
         let sheets_max = quota.map_or(0, |quota| quota.all_sheets().saturating_mul(operators));
         require(

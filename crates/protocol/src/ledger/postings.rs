@@ -166,7 +166,7 @@ impl Deployment {
         let mut postings: u64 = 0;
         for ((kind, quota), count) in self.posters(shard.window.round) {
             if kind.intake_shard == shard.index {
-                let each = references_max(quota.postings).saturating_add(1);
+                let each = references_max(self.ceiling_of(quota).postings).saturating_add(1);
                 postings = postings.saturating_add(each.saturating_mul(count));
             }
         }
@@ -196,7 +196,7 @@ impl Deployment {
     }
 
     fn references_max(&self, party: Party, round: u64) -> u64 {
-        let quota = self.admission(party).and_then(|it| it.quota(round));
+        let quota = self.ceiling(party, round);
         references_max(quota.map_or(0, |quota| quota.postings))
     }
 

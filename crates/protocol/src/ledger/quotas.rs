@@ -13,7 +13,7 @@ use super::{
     require, require_now,
 };
 use crate::{
-    limits::{Capacity, QUOTAS_MAX, Quota},
+    limits::{Capacity, Pool, QUOTAS_MAX, Quota},
     motion::Bidder,
 };
 use bulkhead_primitives::{Party, PublicKey, Window};
@@ -51,7 +51,7 @@ impl Admission {
     }
 }
 
-/// What the quotas of one round add up to.
+/// What the quotas and the pool of one round add up to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Load {
     /// That any one shard may have to clear.
@@ -76,7 +76,7 @@ pub struct Load {
 }
 
 /// What the parties of one intake shard may send.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Intake {
     sheets: u64,
     bids: u64,
@@ -112,7 +112,7 @@ impl Deployment {
     /// the whole round is one computation, which must fit its budget.
     pub fn strict_quota(&self, party: Party, round: u64) -> Option<Quota> {
         let form = &self.program.form;
-        let quota = self.admission(party)?.quota(round)?;
+        let quota = self.ceiling(party, round)?;
         if form.group_key.is_some() {
             return Some(quota);
         }
@@ -144,19 +144,39 @@ impl Deployment {
 
     /// The same, if the round listed so many auctions.
     pub fn load_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> Load {
+        self.load_in_full(listed, self.pool(round), round, changes)
+    }
+
+    /// [`Self::load`], if the round had this pool.
+    pub fn load_with(&self, pool: Pool, round: u64, changes: &[(Party, Quota)]) -> Load {
+        self.load_in_full(self.most_auctions(round), pool, round, changes)
+    }
+
+    fn load_in_full(
+        &self,
+        listed: u64,
+        pool: Pool,
+        round: u64,
+        changes: &[(Party, Quota)],
+    ) -> Load {
         let program = &self.program;
         let form = &program.form;
         let clearing_shards = u64::from(program.clearing_shards());
         let changes = BTreeMap::from_iter(changes.iter().copied());
         let census = self.admissions.census(round, &changes);
 
-        let mut intakes = vec![Intake::default(); program.shards.into()];
+        let lent = Intake {
+            sheets: pool.sheets,
+            bids: pool.bids / u64::from(program.shards),
+            postings: pool.postings,
+        };
+        let mut intakes = vec![lent; program.shards.into()];
         for (&(kind, quota), &count) in &census {
             let intake = &mut intakes[usize::from(kind.intake_shard)];
             add(&mut intake.sheets, quota.all_sheets(), count);
             add(&mut intake.bids, quota.bids, count);
             if kind.may_post {
-                add(&mut intake.postings, quota.postings, count);
+                add(&mut intake.postings, self.counted_postings(quota), count);
             }
         }
         let fullest = |part: fn(&Intake) -> u64| intakes.iter().map(part).fold(0, u64::max);
@@ -172,7 +192,7 @@ impl Deployment {
         }
         let auctions = auctions.div_ceil(clearing_shards);
 
-        let mut sender_entries: u64 = 0;
+        let mut sender_entries = pool.bids.saturating_mul(form.stages.into());
         let mut slots = Vec::new();
         for (&(kind, quota), &count) in &census {
             // An auction pays for the few parties that it names. An output can go to those who bid
@@ -185,7 +205,9 @@ impl Deployment {
         }
         let largest_auction = match form.group_key {
             Some(_) => bids.max(auctions).saturating_mul(QUOTAS_MAX),
-            None => form.largest_auction_among(&slots),
+            None => form
+                .largest_auction_among(&slots)
+                .saturating_add(pool.slots),
         };
         Load {
             bids,
@@ -200,11 +222,16 @@ impl Deployment {
         }
     }
 
-    /// What the quotas of postings of a round add up to.
+    /// What the quotas of postings of a round add up to, with those of its pool.
     pub fn postings_quota(&self, round: u64) -> u64 {
         let mut postings = 0;
+        add(
+            &mut postings,
+            self.pool(round).postings,
+            self.program.shards.into(),
+        );
         for ((_, quota), count) in self.posters(round) {
-            add(&mut postings, quota.postings, count);
+            add(&mut postings, self.counted_postings(quota), count);
         }
         postings
     }
@@ -224,7 +251,11 @@ impl Deployment {
         round: u64,
         changes: &[(Party, Quota)],
     ) -> Result<(), Rejection> {
-        let load = self.load(round, changes);
+        let mut pool = capacity.pool;
+        if round < self.first_future_round() {
+            pool = pool.max(self.pool(round));
+        }
+        let load = self.load_with(pool, round, changes);
         require_now(
             load.bids <= capacity.bids,
             "the quotas of bids would add up to more than the capacity",
@@ -361,6 +392,7 @@ impl Deployment {
         let is_too_large = |round: &u64| {
             // Copies of the ledger forget the listings of agreed rounds at different times.
             *round < self.first_open().round
+                || capacity.pool.max(self.pool(*round)) != capacity.pool
                 || self.fits(capacity, *round, &[]).is_err()
                 || self.load(*round, &[]).auctions > capacity.auctions
         };

@@ -490,6 +490,7 @@ fn no_party_is_admitted_whose_slots_could_take_an_auction_beyond_the_budget() {
                 sheets: 1,
                 slots,
                 postings: 0,
+                borrows: false,
             },
         };
         ledger

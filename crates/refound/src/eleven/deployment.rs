@@ -2,7 +2,7 @@
 //! rules of its own time tell which.
 
 use super::{
-    entries::{Change, Motion, Program, Quota},
+    entries::{Capacity, Change, Motion, Program, Quota},
     moves::{MoveClose, Moves, OPEN_ROUNDS},
 };
 use bulkhead_primitives::{
@@ -11,7 +11,6 @@ use bulkhead_primitives::{
 use bulkhead_protocol::{
     circuits::{Circuits, Network},
     input_schema::SenderRole,
-    limits::Capacity,
     motion::{Schedule, Serials},
     party_seal::PartySeal,
     seal::Seal,
@@ -304,7 +303,7 @@ impl Deployment {
             Change::MoveCircuits(_, circuits, most) => {
                 let needs_bound = circuits.network != self.circuits.network
                     && self.program.max_auction_bids.is_some()
-                    && self.capacity != Capacity::UNLIMITED;
+                    && self.capacity.is_limited();
                 is_usable(circuits.network)
                     && self.circuits.serial.0.checked_add(1) == Some(circuits.serial.0)
                     && most.map_or(!needs_bound, |most| {

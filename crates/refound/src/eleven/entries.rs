@@ -8,7 +8,7 @@ use bulkhead_protocol::{
     genesis::SignedEpoch,
     incarnation::NewIncarnation,
     input_schema::{KeyWord, SenderRole},
-    limits::Capacity,
+    limits,
     motion::{Approval, Schedule},
     party_seal::PartySeal,
     seal::CertifiedSeal,
@@ -89,6 +89,36 @@ pub struct Quota {
     /// For each shard.
     pub sheets: u64,
     pub slots: u16,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Capacity {
+    pub bids: u64,
+    pub sheets: u64,
+    pub auctions: u64,
+    pub sender_entries: u64,
+    memory_bytes: u64,
+    disk_bytes: u64,
+    fixed_disk_bytes: u64,
+}
+
+impl Capacity {
+    pub fn carried_over(self) -> limits::Capacity {
+        limits::Capacity {
+            bids: self.bids,
+            sheets: self.sheets,
+            auctions: self.auctions,
+            sender_entries: self.sender_entries,
+            memory_bytes: self.memory_bytes,
+            disk_bytes: self.disk_bytes,
+            fixed_disk_bytes: self.fixed_disk_bytes,
+            pool: limits::Pool::NONE,
+        }
+    }
+
+    pub fn is_limited(self) -> bool {
+        self.carried_over() != limits::Capacity::UNLIMITED
+    }
 }
 
 #[derive(Serialize, Deserialize)]

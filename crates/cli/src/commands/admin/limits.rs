@@ -1,19 +1,20 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
-use super::{AdminSession, party, time::Windows};
+use super::{AdminSession, party, pool, time::Windows};
 use crate::{
     access,
     deployment::{Compilation, check_disk},
     tables,
+    values::size,
 };
 use anyhow::{Context, Result, bail, ensure};
-use bulkhead_deployment::{disk, sizing};
+use bulkhead_deployment::{crowd, disk, sizing};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{OperatorId, Party, PublicKey};
 use bulkhead_protocol::{
     admin::{BIDDERS_IN_A_MOTION, Request, Status},
     ledger::Deployment,
-    limits::{Capacity, Quota},
+    limits::{Capacity, Pool, Quota},
     motion::{Bidder, Change, Motion},
     operator::Policy,
 };
@@ -40,6 +41,44 @@ pub struct QuotaOptions {
     /// withdraw as many. With 0 it can only bid
     #[arg(long, value_name = "N")]
     postings: Option<u64>,
+    /// Whether each may go beyond these numbers while the deployment's pool lasts [default: yes for
+    /// newcomers once a role has over 1,024 members]
+    #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(hide_possible_values = true)]
+    borrow: Option<bool>,
+}
+
+/// What is left out stays as it is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::Args)]
+pub struct RoomOptions {
+    /// State the capacity that this much memory for each shard pays for, as in 16GiB
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    memory: Option<u64>,
+    /// The same for each shard's disk, as in 8TiB
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    disk: Option<u64>,
+    /// Put so much of the room that the quotas leave into the pool [default: 85, when the first party borrows]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(0..=100))]
+    pool: Option<u8>,
+}
+
+impl RoomOptions {
+    /// `None` if the capacity is to stay as it is.
+    fn capacity(
+        self,
+        deployment: &Deployment,
+        changes: &[(Party, Quota)],
+    ) -> Result<Option<Capacity>> {
+        let mut stated = None;
+        if self.memory.is_some() || self.disk.is_some() {
+            stated = Some(resized(deployment, self.memory, self.disk)?);
+        }
+        let capacity = stated.unwrap_or(deployment.capacity());
+        match self.pool {
+            Some(percent) => pool::resized(deployment, capacity, changes, percent).map(Some),
+            None => Ok(pool::opened_for(deployment, capacity, changes)?.or(stated)),
+        }
+    }
 }
 
 impl QuotaOptions {
@@ -49,6 +88,7 @@ impl QuotaOptions {
             sheets: self.sheets.unwrap_or(other.sheets),
             slots: self.slots.unwrap_or(other.slots),
             postings: self.postings.unwrap_or(other.postings),
+            borrows: self.borrow.unwrap_or(other.borrows),
         }
     }
 }
@@ -57,9 +97,27 @@ type Quotas = Vec<(Party, Quota)>;
 
 /// The motions that admit some parties.
 struct Plan {
-    /// Earlier members' new quotas, if the newcomers need the room.
-    lowered: Vec<(Party, Quota)>,
-    newcomers: Vec<(Party, Quota)>,
+    room: RoomToMake,
+    newcomers: Quotas,
+}
+
+/// What must change before some parties are admitted.
+#[derive(Default, PartialEq)]
+pub(super) struct RoomToMake {
+    /// Earlier members' new quotas.
+    pub lowered: Quotas,
+    /// If the newcomers are the first that need a pool.
+    pub capacity: Option<Capacity>,
+}
+
+impl RoomToMake {
+    pub fn change(self, deployment: &Deployment) -> Option<Change> {
+        (self != Self::default()).then_some(Change::Limit {
+            deployment: deployment.id,
+            capacity: self.capacity,
+            quotas: self.lowered,
+        })
+    }
 }
 
 impl AdminSession {
@@ -111,22 +169,19 @@ impl AdminSession {
         };
         ensure!(!keys.is_empty(), "the file names no party");
         let parties: Vec<_> = keys.iter().map(|(party, _)| *party).collect();
-        let (lowered, batches) = plan_batches(&deployment, &keys, options)?;
+        let (room, batches) = plan_batches(&deployment, &keys, options)?;
         // Nobody's quota is lowered, and no batch is admitted, if some newcomer cannot come.
         deployment.are_newcomers(&batches.concat())?;
 
         let mut lines = Vec::new();
-        if !lowered.is_empty() {
+        if !room.lowered.is_empty() {
             lines.push(
                 "to make room, these have less from the first round that is not yet open:".into(),
             );
-            lines.extend(describe(&interface, &lowered));
-            let lowering = Change::Limit {
-                deployment: deployment.id,
-                capacity: None,
-                quotas: lowered,
-            };
-            self.enact(&deployment, lowering).await?;
+            lines.extend(describe(&interface, &room.lowered));
+        }
+        if let Some(change) = room.change(&deployment) {
+            self.enact(&deployment, change).await?;
         }
         let deployment = match self.enact_batches(deployment, batches).await {
             Err(error) if !lines.is_empty() => return Err(error.context(lines.join("\n"))),
@@ -186,27 +241,22 @@ impl AdminSession {
         name: &str,
         names: &[String],
         options: QuotaOptions,
-        memory_bytes: Option<u64>,
-        disk_bytes: Option<u64>,
+        room: RoomOptions,
     ) -> Result<String> {
         let (deployment, interface) = self.find(name).await?;
         let changes_quotas = options != QuotaOptions::default();
         ensure!(
             changes_quotas != names.is_empty(),
-            "name parties or roles, and give --bids, --sheets, --slots or --postings"
+            "name parties or roles, and give --bids, --sheets, --slots or --postings, or --borrow"
         );
-        let changes_capacity = memory_bytes.is_some() || disk_bytes.is_some();
-        if !changes_quotas && !changes_capacity {
+        if !changes_quotas && room == RoomOptions::default() {
             return Ok(show(&deployment, &interface));
         }
         let mut quotas = Vec::new();
         for (party, quota) in chosen(&deployment, &interface, names)? {
             quotas.push((party, options.or(quota)));
         }
-        let mut capacity = None;
-        if changes_capacity {
-            capacity = Some(resized(&deployment, memory_bytes, disk_bytes)?);
-        }
+        let capacity = room.capacity(&deployment, &quotas)?;
         check_fit(
             &deployment,
             capacity.unwrap_or(deployment.capacity()),
@@ -278,16 +328,19 @@ fn resized(
     let disk_bytes = disk_bytes.unwrap_or(before.disk_bytes);
     let capacity = disk::within(disk_bytes, in_memory, program, &engine);
     check_disk(capacity)?;
-    Ok(capacity)
+    Ok(Capacity {
+        pool: before.pool,
+        ..capacity
+    })
 }
 
-/// The quotas to lower, and the motions that are still to be enacted. An administrator who comes
+/// The room to make, and the motions that are still to be enacted. An administrator who comes
 /// after the others have enacted some must arrive at the rest of theirs.
 fn plan_batches(
     deployment: &Deployment,
     keys: &[(Party, PublicKey)],
     options: QuotaOptions,
-) -> Result<(Quotas, Vec<Vec<Bidder>>)> {
+) -> Result<(RoomToMake, Vec<Vec<Bidder>>)> {
     let is_new = |(party, key): &&(Party, PublicKey)| {
         deployment.admission(*party).is_none_or(|admission| {
             let (_, quota) = admission.first_quota();
@@ -298,7 +351,7 @@ fn plan_batches(
     if parties.is_empty() {
         return Ok(Default::default());
     }
-    let Plan { lowered, newcomers } = plan(deployment, &parties, options)?;
+    let Plan { room, newcomers } = plan(deployment, &parties, options)?;
     let quotas = BTreeMap::from_iter(newcomers);
     let bidder = |(party, key): &(Party, PublicKey)| Bidder {
         party: *party,
@@ -308,7 +361,7 @@ fn plan_batches(
     let batch = |some: &[_]| Vec::from_iter(some.iter().filter(is_new).map(bidder));
     let mut batches = Vec::from_iter(keys.chunks(BIDDERS_IN_A_MOTION).map(batch));
     batches.retain(|batch| !batch.is_empty());
-    Ok((lowered, batches))
+    Ok((room, batches))
 }
 
 fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Result<Plan> {
@@ -319,27 +372,32 @@ fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Re
     let mut all_parties = Vec::from_iter(members.keys().copied());
     let old_defaults = windows.default_quotas(&all_parties);
     all_parties.extend(parties);
-    let defaults = windows.default_quotas(&all_parties);
-    let newcomers: Vec<_> = parties
-        .iter()
-        .map(|party| (*party, options.or(defaults[&party.role])))
-        .collect();
+    let shares =
+        (!pool::is_crowd(deployment, &all_parties)).then(|| windows.default_quotas(&all_parties));
+    let share_of = |party: Party| shares.as_ref().map(|shares| shares[&party.role]);
+    let mut newcomers = Vec::new();
+    for &party in parties {
+        let default = share_of(party).unwrap_or(crowd::basic_quota(deployment, party));
+        newcomers.push((party, options.or(default)));
+    }
 
     // A quota that the administrators chose is theirs to change. A default follows the size of its
-    // role.
+    // role, until there is a pool.
     let mut lowered = Vec::new();
     for (party, quota) in members {
-        let default = defaults[&party.role];
-        if quota == old_defaults[&party.role] && quota != default {
+        let default = share_of(party).unwrap_or(crowd::founders_quota(quota));
+        if capacity.pool == Pool::NONE && quota == old_defaults[&party.role] && quota != default {
             lowered.push((party, default));
         }
     }
-    check_fit(
-        deployment,
-        capacity,
-        &[lowered.as_slice(), &newcomers].concat(),
-    )?;
-    Ok(Plan { lowered, newcomers })
+    let changes = [lowered.as_slice(), &newcomers].concat();
+    let with_pool = pool::opened_for(deployment, capacity, &changes)?;
+    check_fit(deployment, with_pool.unwrap_or(capacity), &changes)?;
+    let room = RoomToMake {
+        lowered,
+        capacity: with_pool,
+    };
+    Ok(Plan { room, newcomers })
 }
 
 /// The ledger's own check, with the numbers and the remedies, and then that of the time.
@@ -350,9 +408,9 @@ pub(super) fn check_fit(
 ) -> Result<()> {
     let round = deployment.first_future_round();
     let Err(reason) = deployment.fits(capacity, round, changes) else {
-        return Windows::of(deployment)?.check_quotas(changes);
+        return Windows::of(deployment)?.check_quotas(capacity.pool, changes);
     };
-    let load = deployment.load(round, changes);
+    let load = deployment.load_with(capacity.pool, round, changes);
     let mut entries = String::new();
     if load.sender_entries > capacity.sender_entries {
         let most = capacity.sender_entries;
@@ -372,6 +430,10 @@ pub(super) fn check_fit(
         );
     }
     let mut afterwards = "";
+    if capacity.pool != Pool::NONE {
+        afterwards =
+            "\nThose numbers include the pool, which `admin limit --pool` can make smaller.";
+    }
     if deployment.postings_quota(round - 1) > load.postings {
         afterwards = "\nThe open rounds keep their higher quotas of postings, which count until they have closed.";
     }
@@ -427,6 +489,17 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
         auctions += &format!(", of which {} are kept for postings", load.postings);
     }
     lines.push(auctions);
+    if capacity.pool != Pool::NONE {
+        let Pool {
+            bids,
+            sheets,
+            slots,
+            postings,
+        } = deployment.lendable(round);
+        lines.push(format!(
+            "that includes a pool, from which the parties of each shard may borrow {bids} bids, {sheets} sheets, {slots} slots and {postings} postings"
+        ));
+    }
     lines.extend(describe(
         interface,
         &Vec::from_iter(deployment.quotas(round)),
@@ -445,12 +518,13 @@ pub(super) fn describe(interface: &Interface, quotas: &[(Party, Quota)]) -> Vec<
                 quota.sheets,
                 quota.slots,
                 quota.postings,
+                quota.borrows,
             ))
             .or_default()
             .push(*party);
     }
     let mut lines = Vec::new();
-    for ((_, bids, sheets, slots, postings), parties) in groups {
+    for ((_, bids, sheets, slots, postings, borrows), parties) in groups {
         let mut who = interface.party_name(parties[0]);
         if parties.len() > 1 {
             who += &format!(" and {} more", parties.len() - 1);
@@ -458,6 +532,9 @@ pub(super) fn describe(interface: &Interface, quotas: &[(Party, Quota)]) -> Vec<
         let mut line = format!("  {who}: {bids} bids, {sheets} sheets, {slots} slots");
         if interface.check_poster(parties[0]).is_ok() {
             line += &format!(", {postings} postings");
+        }
+        if borrows {
+            line += ", and more from the pool";
         }
         lines.push(line);
     }

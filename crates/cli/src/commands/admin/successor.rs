@@ -2,7 +2,8 @@
 
 use super::{
     AdminSession,
-    limits::{QuotaOptions, check_fit, describe},
+    limits::{QuotaOptions, RoomToMake, check_fit, describe},
+    pool,
     time::Windows,
 };
 use anyhow::Result;
@@ -43,7 +44,10 @@ impl AdminSession {
             old_roles.push(member.role);
         }
 
-        choose_quotas(&old, &new, &mut bidders, &old_roles, options)?;
+        let room = choose_quotas(&old, &new, &mut bidders, &old_roles, options)?;
+        if let Some(change) = room.change(&new) {
+            self.enact(&new, change).await?;
+        }
         let quotas = Vec::from_iter(bidders.iter().map(|it| (it.party, it.quota)));
 
         // An administrator who comes after the others have done it must not start another motion.
@@ -76,7 +80,7 @@ pub(super) fn choose_quotas(
     bidders: &mut [Bidder],
     old_roles: &[u8],
     options: QuotaOptions,
-) -> Result<()> {
+) -> Result<RoomToMake> {
     let members_of =
         |it: &Deployment| Vec::from_iter(it.quotas(it.first_future_round()).into_keys());
     let old_defaults = Windows::of(old)?.default_quotas(&members_of(old));
@@ -91,5 +95,10 @@ pub(super) fn choose_quotas(
         bidder.quota = options.or(bidder.quota);
         quotas.push((bidder.party, bidder.quota));
     }
-    check_fit(new, new.capacity(), &quotas)
+    let capacity = pool::opened_for(new, new.capacity(), &quotas)?;
+    check_fit(new, capacity.unwrap_or(new.capacity()), &quotas)?;
+    Ok(RoomToMake {
+        lowered: Vec::new(),
+        capacity,
+    })
 }

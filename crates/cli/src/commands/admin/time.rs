@@ -1,16 +1,19 @@
 //! Whether the largest auction fits its budget for time, and the largest round its window.
 //!
-//! Quotas are not pooled, so the largest round is the one in which every party uses up its own.
+//! The largest round is the one in which every party uses up its quota, and all of the pool is lent.
 
 use crate::cost;
 use anyhow::{Result, bail, ensure};
-use bulkhead_deployment::sizing::{self, CountedQuotas};
+use bulkhead_deployment::{
+    crowd,
+    sizing::{self, CountedQuotas},
+};
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     circuits::Circuits,
     ledger::{Deployment, Load},
-    limits::{Capacity, Quota},
+    limits::{Capacity, Pool, Quota},
     motion::{Change, Program},
 };
 use std::{cell::RefCell, collections::BTreeMap, time::Duration};
@@ -24,6 +27,7 @@ const CUTS_MAX: i32 = 256;
 pub(super) struct Windows<'a> {
     deployment: &'a Deployment,
     period: Duration,
+    pool: Pool,
     /// `None` if the windows are closed by hand, and so have no length, or if no capacity is stated.
     engine: Option<Engine>,
     /// By the auctions and the bids of each. One can take a second, and a search meets many again.
@@ -66,6 +70,7 @@ impl<'a> Windows<'a> {
         Ok(Self {
             deployment,
             period,
+            pool: deployment.capacity().pool,
             engine,
             forecasts_s: RefCell::default(),
         })
@@ -77,8 +82,12 @@ impl<'a> Windows<'a> {
     }
 
     fn load(&self, changes: &[(Party, Quota)]) -> Load {
-        self.deployment
-            .load(self.deployment.first_future_round(), changes)
+        self.load_with(self.pool, changes)
+    }
+
+    fn load_with(&self, pool: Pool, changes: &[(Party, Quota)]) -> Load {
+        let round = self.deployment.first_future_round();
+        self.deployment.load_with(pool, round, changes)
     }
 
     /// It spends all the quotas on auctions that are as large as the slots allow. A list may be dearer
@@ -205,24 +214,51 @@ impl<'a> Windows<'a> {
         Ok(())
     }
 
-    pub fn check_quotas(&self, changes: &[(Party, Quota)]) -> Result<()> {
-        self.check(self, changes)
+    pub fn check_quotas(&self, pool: Pool, changes: &[(Party, Quota)]) -> Result<()> {
+        let after = Self {
+            pool,
+            ..Self::of(self.deployment)?
+        };
+        after.check(self, changes)
     }
 
     pub fn check_period(&self, period: Duration) -> Result<()> {
         Self::under(self.deployment, period, &self.deployment.circuits())?.check(self, &[])
     }
 
+    fn auction_bids_max(&self) -> u64 {
+        let budget = self.deployment.auction_bids_max();
+        match &self.engine {
+            // One auction must leave time for the others.
+            Some(engine) => budget.min(most_bids_in(engine, self.length() / 2)),
+            None => budget,
+        }
+    }
+
+    /// So much of the room that the quotas leave, cut down to as much of the time that they leave.
+    pub fn pool_within(&self, capacity: Capacity, changes: &[(Party, Quota)], percent: u8) -> Pool {
+        let most_bids = self.auction_bids_max();
+        let uncut = crowd::pool_within(self.deployment, capacity, most_bids, changes, percent);
+        let after_cuts = |cuts: i32| {
+            let cut = |amount: u64| (amount as f64 * CUT.powi(cuts)) as u64;
+            Pool {
+                bids: cut(uncut.bids),
+                slots: uncut.slots.min(cut(uncut.bids)),
+                postings: cut(uncut.postings),
+                ..uncut
+            }
+        };
+        let part_with = |pool| self.part_taken(&self.largest_round(self.load_with(pool, changes)));
+        let taken = part_with(Pool::NONE);
+        let allowed = taken + (1.0 - taken).max(0.0) * f64::from(percent) / 100.0;
+        after_cuts(fewest_cuts(|cuts| part_with(after_cuts(cuts)) <= allowed))
+    }
+
     /// By role, the quota of each member if these are all the parties: the default, cut down to what a
     /// window pays for.
     pub fn default_quotas(&self, parties: &[Party]) -> BTreeMap<u8, Quota> {
-        let mut auction_bids_max = self.deployment.auction_bids_max();
-        if let Some(engine) = &self.engine {
-            // One auction must leave time for the others.
-            auction_bids_max = auction_bids_max.min(most_bids_in(engine, self.length() / 2));
-        }
         let program = Program {
-            max_auction_bids: Some(auction_bids_max),
+            max_auction_bids: Some(self.auction_bids_max()),
             ..self.deployment.program.clone()
         };
         let capacity = self.deployment.capacity();

@@ -13,6 +13,7 @@ const SMALL: Quota = Quota {
     sheets: 1,
     slots: 1,
     postings: 0,
+    borrows: false,
 };
 
 fn enact(ledger: &mut Ledger, change: Change) -> Result<(), Rejection> {
@@ -85,6 +86,7 @@ fn quotas_never_add_up_to_more_than_the_capacity() {
         sheets: Quota::sheets_within(2 * QUOTA.all_sheets()),
         slots: 1,
         postings: 0,
+        borrows: false,
     };
     assert!(
         enact(

@@ -337,6 +337,16 @@ impl IntakeDriver {
         self.intake.set_granting(self.live.server.granting());
         self.intake
             .set_time(host.now(), host.wall_clock(), &self.view.ledger);
+        if let Some(leases) = self
+            .live
+            .server
+            .intake
+            .leases
+            .lock()
+            .remove(&self.live.window)
+        {
+            self.intake.renew(leases);
+        }
         if before.ledger.height() != self.view.ledger.height() {
             self.intake.ledger_changed(&self.view.ledger);
         }
@@ -575,6 +585,9 @@ impl IntakeDriver {
                 }
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
+                    if let Some(leases) = self.intake.take_leases() {
+                        server.intake.pass_on_leases(window, leases);
+                    }
                     // The sheets go first, since the clearing takes no more once it has the set.
                     self.hand_over_sheets();
                     mailbox.handle(Event::Agreed(Arc::new(agreed)));

@@ -9,15 +9,17 @@ use crate::{
     shard::{ShardServer, records::record_reader::Query},
 };
 use bulkhead_intake::Granting;
+use bulkhead_intake::Leases;
 use bulkhead_primitives::{Instant, Signed, Window};
 use bulkhead_protocol::{
     feed::Report,
     incarnation::NewIncarnation,
     ledger::Entry,
+    ledger::OPEN_ROUNDS,
     versions::{Grants, Reservation, Reserved, VersionRange},
 };
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// What a party is charged for an announcement that it makes us check.
 const SIGNATURE_CHECK_BYTES: usize = 16 << 10;
@@ -28,6 +30,8 @@ pub struct IntakeRole {
     pub known_grants: Arc<KnownGrants>,
     pub grant_recovery: GrantRecovery,
     pub(super) signed_answers: Mutex<SignedAnswers>,
+    /// What agreed windows have left for those that open in their place.
+    pub(super) leases: Mutex<BTreeMap<Window, Leases>>,
     /// When some window last gave no receipts for that reason. This decides only what the worker reports.
     pub suspended_by_fast_clock: Mutex<Instant>,
 }
@@ -39,8 +43,18 @@ impl Default for IntakeRole {
             known_grants: Arc::default(),
             grant_recovery: GrantRecovery::default(),
             signed_answers: Mutex::default(),
+            leases: Mutex::default(),
             suspended_by_fast_clock: Mutex::new(Instant::LONG_AGO),
         }
+    }
+}
+
+impl IntakeRole {
+    pub(super) fn pass_on_leases(&self, agreed: Window, leases: Leases) {
+        let mut waiting = self.leases.lock();
+        waiting.retain(|window, _| *window > agreed);
+        let round = agreed.round + OPEN_ROUNDS;
+        waiting.insert(Window { round, ..agreed }, leases);
     }
 }
 

@@ -1,3 +1,5 @@
+mod crowds;
+
 use super::*;
 use crate::{
     commands::admin::{successor, time},
@@ -51,16 +53,10 @@ fn enact(ledger: &mut Ledger, change: Change) {
 }
 
 fn admit(ledger: &mut Ledger, parties: &[Party], options: QuotaOptions) {
-    let Plan { lowered, newcomers } = plan(&ledger.deployments()[1], parties, options).unwrap();
-    if !lowered.is_empty() {
-        enact(
-            ledger,
-            Change::Limit {
-                deployment: 1,
-                capacity: None,
-                quotas: lowered,
-            },
-        );
+    let deployment = &ledger.deployments()[1];
+    let Plan { room, newcomers } = plan(deployment, parties, options).unwrap();
+    if let Some(change) = room.change(deployment) {
+        enact(ledger, change);
     }
     let bidder = |(party, quota)| Bidder {
         party,
@@ -224,7 +220,15 @@ fn deployed_far(text: &str, period_s: u64) -> (Ledger, Rule) {
 }
 
 fn deployed_for(text: &str, period_s: u64, rtt_ms: &str, mbit: &str) -> (Ledger, Rule) {
-    let arguments = ["deploy", "--for-rtt-ms", rtt_ms, "--for-mbit", mbit];
+    deployed_with(
+        text,
+        period_s,
+        &["deploy", "--for-rtt-ms", rtt_ms, "--for-mbit", mbit],
+        1,
+    )
+}
+
+fn deployed_with(text: &str, period_s: u64, arguments: &[&str], workers: usize) -> (Ledger, Rule) {
     let compilation = Defaults::parse_from(arguments).compilation;
     let rule = compilation
         .compile(Source {
@@ -232,7 +236,7 @@ fn deployed_for(text: &str, period_s: u64, rtt_ms: &str, mbit: &str) -> (Ledger,
             text,
         })
         .unwrap();
-    let program = compilation.describe("rule", &rule, 1).into();
+    let program = compilation.describe("rule", &rule, workers).into();
     let schedule = Schedule {
         period: Duration::from_secs(period_s),
         ..Schedule::BY_HAND
@@ -748,7 +752,10 @@ fn an_administrator_who_comes_late_to_a_long_file_arrives_at_the_same_motions() 
     let plan_now = |ledger: &Ledger| {
         plan_batches(&ledger.deployments()[1], &keys, QuotaOptions::default()).unwrap()
     };
-    let (_, mut batches) = plan_now(&ledger);
+    let (room, mut batches) = plan_now(&ledger);
+    let opening_the_pool = room.change(&ledger.deployments()[1]).unwrap();
+    enact(&mut ledger, opening_the_pool);
+    assert!(plan_now(&ledger) == (RoomToMake::default(), batches.clone()));
     assert_eq!(batches.len(), 2);
     while !batches.is_empty() {
         let bidders = batches.remove(0);
@@ -759,6 +766,6 @@ fn an_administrator_who_comes_late_to_a_long_file_arrives_at_the_same_motions() 
                 bidders,
             },
         );
-        assert!(plan_now(&ledger) == (Vec::new(), batches.clone()));
+        assert!(plan_now(&ledger) == (RoomToMake::default(), batches.clone()));
     }
 }
