@@ -66,7 +66,14 @@ impl Own {
             // Our own vector goes first, so that no liar sets the length.
             let mut vectors = vec![self.vector.point()];
             vectors.extend(points);
-            return opening::open(context.committee, &vectors);
+            let opened = opening::open(context.committee, &vectors)?;
+            // A quorum agrees without us only if we compute something else than they do. Each further
+            // layer of ours would put their masks on other values.
+            if !opened.agreeing().contains(&context.me) {
+                tracing::error!(path = "shares-disagree", shard = %context.shard, "our shares disagree with a quorum's, so we send no more; this build or machine is faulty");
+                return None;
+            }
+            return Some(opened);
         };
         let opened = unfolder.open(&points)?;
         // Each set that fails costs a pass and a hash, so whoever spoilt one goes last from the

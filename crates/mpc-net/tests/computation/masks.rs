@@ -43,3 +43,36 @@ fn no_two_ands_share_a_mask() {
     let (streams, sides) = (2, 2);
     assert_eq!(masks.len(), streams * sides * LAYERS.iter().sum::<usize>());
 }
+
+/// Its layers have the same sizes as the others', so only its shares can show it.
+#[test]
+fn an_operator_whose_circuit_differs_sends_no_further_layer() {
+    use bulkhead_primitives::Digest;
+
+    for network in [bulkhead_mpc_net::Network::LOCAL, crate::cluster::DISTANT] {
+        simulate(Seven, 0, |cluster, world| async move {
+            cluster.declare(network);
+            cluster.start(0..7);
+            let run = |operator, wire: &'static str| {
+                let mut stream = cluster.streams(operator).unwrap().remove(0);
+                world.host().spawn_heavy(async move {
+                    for layer in 0..3 {
+                        let bits = stream.random(&Digest::of("wire", &(wire, layer)), 96);
+                        stream.open(&bits).await;
+                    }
+                })
+            };
+            futures::future::join_all((0..6).map(|operator| run(operator, "right"))).await;
+            let _wrong = run(6, "wrong");
+            world.sleep(std::time::Duration::from_secs(10)).await;
+            let layers = cluster
+                .take_sent()
+                .into_iter()
+                .filter_map(|sent| match sent {
+                    (6, _, Message::Vector { name, .. }) => Some(name.index),
+                    _ => None,
+                });
+            assert_eq!(layers.max(), Some(0));
+        });
+    }
+}
