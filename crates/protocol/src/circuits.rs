@@ -2,13 +2,14 @@
 //!
 //! A program fixes its results. The *circuits* fix how they are reached, and so which gate takes
 //! which mask. If two honest operators put one mask on different values, t listeners could read the
-//! difference. So the ledger names one set of circuits for each deployment, a worker computes only
+//! difference. So the ledger names one set of circuits for each round, a worker computes only
 //! if it has those very ones, and the masks of one [serial](CircuitsSerial) are never those of
 //! another.
 //!
-//! A motion to change the circuits names no window, since the ledger cannot see which are
-//! published. Every window that a worker has not stored is computed under the latest serial,
-//! perhaps for the second time. Nothing under a head may therefore depend on the circuits.
+//! A new [release](crate::release) changes them for the rounds that are not open yet. A motion may
+//! also move all rounds, since the ledger cannot see which are published. Every window that a worker
+//! has not stored is then computed under the latest serial, perhaps for the second time. Nothing
+//! under a head may therefore depend on the circuits.
 
 pub use bulkhead_mpc_core::CircuitsSerial;
 use bulkhead_primitives::{DeploymentId, Digest, Shard};
@@ -17,9 +18,9 @@ use std::time::Duration;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Circuits {
-    /// Each motion raises it by one, even one that goes back to an earlier hash.
+    /// Each change raises it by one, even one that goes back to an earlier hash.
     pub serial: CircuitsSerial,
-    /// Of all that a worker is built from: see `bulkhead_deployment::CIRCUITS_HASH`.
+    /// Of the code that assigns masks: see `bulkhead_deployment::this_release`.
     pub hash: Digest,
     /// What the circuits are tuned for. Unlike the compiler's network, it is not in the program's
     /// hash.

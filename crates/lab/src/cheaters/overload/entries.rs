@@ -292,5 +292,10 @@ fn restarts(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Vec<By
         serial: 0,
     }))?;
     entries.push(codec::encode(&Entry::MirrorDrop(drop)));
+    let mut word = ledger.next_release(insider.me, bulkhead_deployment::this_release().clone());
+    for _ in 0..ENTRIES_A_HEARTBEAT {
+        entries.push(codec::encode(&Entry::Release(insider.sign(word.clone())?)));
+        word.serial += 1;
+    }
     Some(entries)
 }
