@@ -73,7 +73,7 @@ def build(name: str, folder: Path) -> Path:
 class Run:
     """A cluster that plays a workload while its operators change builds."""
 
-    def __init__(self, cluster: Any, liars: tuple[int, ...], chance: random.Random, rounds: int) -> None:
+    def __init__(self, cluster: Any, liars: tuple[int, ...], chance: random.Random, player: Path, rounds: int) -> None:
         self.cluster = cluster
         self.liars = liars
         self.chance = chance
@@ -86,7 +86,7 @@ class Run:
         arguments += ["--for-rtt-ms", "60", "--for-mbit", "1000", "--any-network", "--patience", "60"]
         with open(cluster.site / "player.log", "wb") as log:
             cluster.player = subprocess.Popen(
-                [cluster.binary, *arguments], cwd=cluster.site, env=cluster.environment, stdout=log, stderr=log
+                [player, *arguments], cwd=cluster.site, env=cluster.environment, stdout=log, stderr=log
             )
         self.wait_for("a round is published", lambda deployment: deployment["published"])
 
@@ -169,9 +169,15 @@ def protocol(run: Run, stock: Path, new: Path) -> None:
         assert (cluster.site / "operator-6/log").read_text().count("run a release that has protocol") >= stops
         run.start(6, stock if stops == 1 else new)
     run.wait_until_back(6, new)
-    asked = subprocess.run([stock, "admin", "release"], env=cluster.environment, capture_output=True, text=True, check=False)
-    assert "run a release that has protocol" in asked.stderr, asked
-    print(" ", asked.stderr.strip())
+    worker = cluster.nodes[6].pop()
+    worker.kill()
+    worker.wait()
+    for command in [["worker", "--config", "operator-6/operator.toml"], ["admin", "release"]]:
+        old = subprocess.run(
+            [stock, *command], cwd=cluster.site, env=cluster.environment, capture_output=True, check=False, timeout=30
+        )
+        assert b"run a release that has protocol" in old.stderr, old
+    run.start(6, new)
 
 
 TRIALS = {"outside": (outside, 20), "circuit": (circuit, 27), "protocol": (protocol, 12)}
@@ -196,7 +202,9 @@ def main() -> None:
             for liars in arguments.liars:
                 print(f"{name}, with {liars} liars", flush=True)
                 with releases.running(stock) as cluster:
-                    run = Run(cluster, LIARS[:liars], random.Random(f"{name} {liars} {arguments.seed}"), rounds)
+                    # The player ends by reading the log, which it cannot do beyond a protocol that it lacks.
+                    player = new if name == "protocol" else stock
+                    run = Run(cluster, LIARS[:liars], random.Random(f"{name} {liars} {arguments.seed}"), player, rounds)
                     trial(run, stock, new)
                     run.check()
 
