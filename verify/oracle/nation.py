@@ -96,7 +96,7 @@ def main() -> None:
         for auction, own_heat in enumerate(heat):
             miles, [shipper] = rng.randint(80, 2_800), shippers.draw(1)
             tables["auctions"].writerow([round_, auction, shipper, miles])
-            tables["terms"].writerow([round_, auction, shipper, 0, 1, moment(rng), *draw_fields(rng, "lane", "terms", miles, 0)])
+            tables["terms"].writerow([round_, auction, shipper, 0, 1, moment(rng, args.late), *draw_fields(rng, "lane", "terms", miles, 0)])
             small = truckers.draw(round(TRUCKER_BIDS * own_heat / mean_heat / args.auctions))
             if auction == wanted:
                 small = rng.sample(truckers.parties, args.crowd or round(CROWD * trucker_count))
