@@ -87,7 +87,7 @@ function showTrouble(heading, advice) {
   fill(byId("trouble"), make("strong", heading), " ", advice).hidden = !heading;
 }
 
-function showStatus({ cluster, operators: { total, connected, needed }, window, last_round: lastRound, colleague }) {
+function showStatus({ cluster, operators: { total, connected, needed }, window, last_round: lastRound, void_from_round: voidFrom, colleague }) {
   document.body.classList.toggle("read-only", cluster === "revoked" || colleague?.read_only === true);
   const troubles = {
     unreachable: [
@@ -100,6 +100,10 @@ function showStatus({ cluster, operators: { total, connected, needed }, window, 
       "Check the deployment's name in bidder.toml, and ask them to admit your key. The agent keeps trying.",
     ],
     revoked: ["The operators have revoked this party.", "It can no longer bid or post. Ask the exchange why."],
+    connected: voidFrom == null ? [] : [
+      "The exchange has recovered from lost disks.",
+      `Whatever was bid, posted or awarded before that for round ${voidFrom} or a later one is void. Send it again.`,
+    ],
   };
   showTrouble(...(troubles[cluster] ?? []));
   const words = { connected: `${connected} of ${total} operators`, connecting: "Connecting…" }[cluster];

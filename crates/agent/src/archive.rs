@@ -2,12 +2,13 @@
 //! read.
 //!
 //! None is ever removed. Each has its checksum in a file beside it, as `b3sum` writes one. A file
-//! that does not match counts as missing, so the agent makes it again.
+//! that does not match counts as missing, so the agent makes it again. The files of a round
+//! that a refounding has opened again have other names than the void ones.
 
 use crate::files::{list_private_folder, write_privately};
 use anyhow::Result;
 use bulkhead_client::Focus;
-use bulkhead_primitives::{DeploymentId, Window};
+use bulkhead_primitives::{DeploymentId, Roster, Window};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -18,6 +19,8 @@ use std::{
 
 pub struct Archive {
     folder: PathBuf,
+    deployment: DeploymentId,
+    roster: Roster,
     /// How the names of the files of results begin. Those of an agent that fetched fewer auctions,
     /// or more, are not ours.
     results_prefix: &'static str,
@@ -26,25 +29,35 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub fn open(folder: PathBuf, deployment: DeploymentId, focus: &Focus) -> Result<Self> {
+    pub fn open(
+        folder: PathBuf,
+        deployment: DeploymentId,
+        focus: &Focus,
+        roster: Roster,
+    ) -> Result<Self> {
         let results_prefix = if *focus == Focus::EVERYTHING {
             "all-results-"
         } else {
             "results-"
         };
         let files = list_private_folder(&folder)?;
-        let windows = files
-            .iter()
-            .filter_map(|file| {
-                let name = file.file_name().into_string().ok()?;
-                window_of_file(deployment, name.strip_prefix(results_prefix)?)
-            })
-            .collect();
-        Ok(Self {
+        let archive = Self {
             folder,
+            deployment,
+            roster,
             results_prefix,
-            windows: Mutex::new(windows),
-        })
+            windows: Mutex::default(),
+        };
+        for file in files {
+            let name = file.file_name().to_string_lossy().into_owned();
+            if let Some((_, numbers)) = name.split_once(results_prefix)
+                && let Some(window) = window_of_file(deployment, numbers)
+                && archive.results_file(window).ends_with(&name)
+            {
+                archive.windows.lock().insert(window);
+            }
+        }
+        Ok(archive)
     }
 
     pub fn has(&self, window: Window) -> bool {
@@ -92,17 +105,28 @@ impl Archive {
         self.folder.join("successor.json")
     }
 
+    fn file_of(&self, round: u64, name: String) -> PathBuf {
+        let window = Window {
+            round,
+            ..Window::first(self.deployment)
+        };
+        self.folder.join(match self.roster.reopened_under(window) {
+            Some(genesis) => format!("{:.16}-{name}", genesis.to_string()),
+            None => name,
+        })
+    }
+
     fn postings_file(&self, round: u64) -> PathBuf {
-        self.folder.join(format!("postings-{round}.json"))
+        self.file_of(round, format!("postings-{round}.json"))
     }
 
     fn results_file(&self, Window { round, stage, .. }: Window) -> PathBuf {
         let prefix = self.results_prefix;
-        self.folder.join(format!("{prefix}{round}-{stage}.json"))
+        self.file_of(round, format!("{prefix}{round}-{stage}.json"))
     }
 
     fn bids_file(&self, round: u64) -> PathBuf {
-        self.folder.join(format!("bids-{round}.json"))
+        self.file_of(round, format!("bids-{round}.json"))
     }
 }
 
@@ -150,13 +174,19 @@ async fn write(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bulkhead_primitives::{Digest, SecretKey};
+
+    fn roster() -> Roster {
+        let key = |number| SecretKey::from_seed(&[number; 32]).public().clone();
+        Roster::new(Digest::ZERO, (0..4).map(key).collect()).unwrap()
+    }
     use std::fs;
 
     /// Finding 234.
     #[tokio::test]
     async fn a_damaged_file_counts_as_missing() {
         let home = tempfile::tempdir().unwrap();
-        let archive = Archive::open(home.path().join("archive"), 0, &Focus::OWN).unwrap();
+        let archive = Archive::open(home.path().join("archive"), 0, &Focus::OWN, roster()).unwrap();
         let window = Window::first(0);
         archive.keep_results(window, &600).await.unwrap();
         archive.keep_bids(0, &500).await.unwrap();
@@ -187,7 +217,7 @@ mod tests {
     #[tokio::test]
     async fn one_partys_results_do_not_pass_for_everybodys() {
         let home = tempfile::tempdir().unwrap();
-        let open = |focus| Archive::open(home.path().join("archive"), 0, &focus).unwrap();
+        let open = |focus| Archive::open(home.path().join("archive"), 0, &focus, roster()).unwrap();
         let window = Window::first(0);
         open(Focus::OWN).keep_results(window, &()).await.unwrap();
         assert!(open(Focus::OWN).has(window));

@@ -150,8 +150,16 @@ impl AgentContext {
     }
 
     pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
-        self.attend_version(config, home, focus, Version::Configured)
-            .await
+        loop {
+            let attending =
+                self.attend_version(config.clone(), home, focus.clone(), Version::Configured);
+            let Err(error) = attending.await;
+            if !matches!(error.downcast_ref(), Some(Error::Refounded)) {
+                return Err(error);
+            }
+            self.bidder.send_replace(None);
+            self.bids_revision.fetch_add(1, Relaxed);
+        }
     }
 
     async fn attend_version(
@@ -170,6 +178,7 @@ impl AgentContext {
             home.join(format!("archive-{}-d{deployment}-p{party}", &cluster[..16])),
             deployment,
             &focus,
+            client.roster().clone(),
         )?;
         let host = self.host.clone();
         let subject = client.clone();

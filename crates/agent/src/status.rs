@@ -7,7 +7,7 @@ use crate::{
     tokens::Colleague,
 };
 use bulkhead_primitives::{Committee, Time, Window};
-use bulkhead_protocol::timing;
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, timing};
 use serde::Serialize;
 use std::sync::atomic::Ordering::Relaxed;
 use utoipa::ToSchema;
@@ -22,6 +22,9 @@ pub struct Status {
     posting_round: Option<u64>,
     /// Null unless the rule is retired. No round after this one will open.
     last_round: Option<u64>,
+    /// Null unless the operators have just refounded their cluster after losing disks. Whatever was bid, posted or
+    /// awarded before that for this round or a later one is void, and must be sent again.
+    void_from_round: Option<u64>,
     /// The last window whose results can be asked for.
     latest_results: Option<PastWindow>,
     /// Changes whenever the status of some bid may have, and when a link to an operator is new. News of
@@ -99,6 +102,7 @@ impl AgentContext {
             window: bidder.and_then(Bidder::open_window),
             posting_round: bidder.and_then(Bidder::posting_round),
             last_round: bidder.and_then(Bidder::last_round),
+            void_from_round: bidder.and_then(Bidder::void_from_round),
             latest_results: bidder
                 .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
@@ -118,6 +122,11 @@ impl AgentContext {
 }
 
 impl Bidder {
+    fn void_from_round(&self) -> Option<u64> {
+        let round = self.client.first_void_round()?;
+        (self.calendar().open.round < round + OPEN_ROUNDS).then_some(round)
+    }
+
     fn posting_round(&self) -> Option<u64> {
         self.interface().check_poster(self.client.party()).ok()?;
         let (window, _) = self.client.current_window()?;

@@ -93,13 +93,29 @@ pub fn read_of_any_format(folder: &Path) -> Result<Config> {
 }
 
 /// A note counts only if this matches. The file may be damaged, or the folder may have served another
-/// cluster, deployment or party.
-fn check(welcome: &Welcome, note: impl Serialize) -> String {
+/// cluster, deployment or party. Or a refounding may have voided `round`, which the note is about.
+fn check(welcome: &Welcome, round: u64, note: impl Serialize) -> String {
     // This is what a genesis of format 11 was. A refounding keeps it all, and so keeps the notes.
     let genesis = &welcome.genesis;
     let cluster = (11u32, &genesis.keys, &genesis.nonces, &genesis.seeds);
     let place = (cluster, welcome.deployment, welcome.party, note);
-    Digest::of("listed deployment", &place).to_string()
+    let window = Window {
+        round,
+        ..Window::first(welcome.deployment)
+    };
+    match genesis
+        .roster()
+        .as_ref()
+        .and_then(|it| it.reopened_under(window))
+    {
+        Some(reopened) => Digest::of("listed deployment", &(place, reopened)).to_string(),
+        None => Digest::of("listed deployment", &place).to_string(),
+    }
+}
+
+fn check_unprinted(welcome: &Welcome, window: Window) -> String {
+    let printed = window.previous(welcome.program.form.stages);
+    check(welcome, printed.unwrap_or(window).round, window)
 }
 
 /// From here on, no listing says which round a bid is for.
@@ -116,7 +132,7 @@ pub fn forget_listed(folder: &Path) -> Result<()> {
 /// Notes that the owner has seen a round's auctions.
 pub fn note_listed(folder: &Path, welcome: &Welcome, round: u64) -> Result<()> {
     let listed = Listed {
-        check: check(welcome, round),
+        check: check(welcome, round, round),
         round,
     };
     files::write_durably(&folder.join(LISTED), toml::to_string(&listed)?)
@@ -129,7 +145,7 @@ pub fn last_listed(folder: &Path, welcome: &Welcome) -> Result<Option<u64>> {
         return Ok(None);
     }
     let listed: Listed = files::read_toml(&file)?;
-    if listed.check != check(welcome, listed.round) {
+    if listed.check != check(welcome, listed.round, listed.round) {
         return Ok(None);
     }
     Ok(Some(listed.round))
@@ -137,7 +153,7 @@ pub fn last_listed(folder: &Path, welcome: &Welcome) -> Result<Option<u64>> {
 
 /// Notes that `results` has printed all that comes before this window.
 pub fn note_unprinted(folder: &Path, welcome: &Welcome, window: Window) -> Result<()> {
-    let check = check(welcome, window);
+    let check = check_unprinted(welcome, window);
     let text = toml::to_string(&Unprinted { window, check })?;
     files::write_durably(&folder.join(UNPRINTED), text)
 }
@@ -145,5 +161,5 @@ pub fn note_unprinted(folder: &Path, welcome: &Welcome, window: Window) -> Resul
 /// `None` if the note is missing or damaged. Then `results` begins anew, which skips nothing.
 pub fn first_unprinted(folder: &Path, welcome: &Welcome) -> Option<Window> {
     let note: Unprinted = files::read_toml(&folder.join(UNPRINTED)).ok()?;
-    (note.check == check(welcome, note.window)).then_some(note.window)
+    (note.check == check_unprinted(welcome, note.window)).then_some(note.window)
 }

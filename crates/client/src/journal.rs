@@ -6,9 +6,9 @@
 //! once more, and is synced with the next sheet or a little later.
 
 use crate::bidding::{JournalRecord, drop_torn_requests};
-use bulkhead_host::{DiskError, Host, Journal};
+use bulkhead_host::{Condition, DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
-use bulkhead_primitives::{Digest, PublicKey, SeedEpoch, codec};
+use bulkhead_primitives::{DeploymentId, Digest, PublicKey, Roster, SeedEpoch, Window, codec};
 use bulkhead_protocol::bidder::Welcome;
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -28,34 +28,41 @@ const SYNC_SPACING: Duration = Duration::from_millis(8);
 const OPEN_JOURNALS_MAX: usize = 8;
 
 /// Names the journals of one party in one deployment of one cluster, so that others may share its
-/// disk.
+/// disk. A round that a refounding has opened again gets a new journal, and so do the pad keys.
 #[derive(Clone)]
 pub(crate) struct JournalNames {
     host: Host,
-    prefix: String,
+    roster: Roster,
+    deployment: DeploymentId,
+    /// The deployment and the party.
+    owner: String,
     keys_journal: String,
-    origin: Digest,
     intake_shard: u16,
 }
 
 impl JournalNames {
-    pub fn new(host: Host, origin: Digest, welcome: &Welcome, key: &PublicKey) -> Self {
+    pub fn new(host: Host, roster: &Roster, welcome: &Welcome, key: &PublicKey) -> Self {
         let Welcome {
             deployment, party, ..
         } = *welcome;
-        let cluster = &origin.to_string()[..16];
-        let owner = format!("{cluster}-d{deployment}-p{}", party.to_word());
-        // Each key has pads of its own, and a thief may have those of a former one.
-        let keys_journal = if welcome.former_keys.is_empty() {
-            format!("keys-{owner}")
+        let owner = format!("d{deployment}-p{}", party.to_word());
+        // A cluster that is given up may have had other seeds in an epoch of the same number.
+        let cluster = if roster.lineage().0.is_empty() {
+            roster.origin()
         } else {
-            format!("keys-{owner}-{}", &key.to_string()[..16])
+            roster.genesis()
         };
+        let mut keys_journal = format!("keys-{:.16}-{owner}", cluster.to_string());
+        // Each key has pads of its own, and a thief may have those of a former one.
+        if !welcome.former_keys.is_empty() {
+            keys_journal += &format!("-{:.16}", key.to_string());
+        }
         Self {
             host,
-            prefix: format!("{ROUND_PREFIX}{owner}-r"),
+            roster: roster.clone(),
+            deployment,
             keys_journal,
-            origin,
+            owner,
             intake_shard: welcome.program.intake_shard(party).index(),
         }
     }
@@ -79,10 +86,26 @@ impl JournalNames {
 
     pub async fn rounds(&self) -> Result<BTreeSet<u64>, DiskError> {
         let names = self.host.journals().await?;
-        Ok(names
-            .iter()
-            .filter_map(|name| name.strip_prefix(&self.prefix)?.parse().ok())
-            .collect())
+        let round_of = |name: &String| {
+            let round = name.rsplit_once("-r")?.1.parse().ok()?;
+            (*name == self.name(round)).then_some(round)
+        };
+        Ok(names.iter().filter_map(round_of).collect())
+    }
+
+    /// The records of a round's journals in the clusters in which it is void.
+    pub async fn read_void(&self, round: u64) -> Result<Vec<JournalRecord>, DiskError> {
+        let later = self.roster.lineage().0.iter().skip(1).map(|it| &it.genesis);
+        let mut records = Vec::new();
+        for cluster in Vec::from_iter([self.roster.origin()].into_iter().chain(later)) {
+            let name = self.name_in(cluster, round);
+            if name != self.name(round) && self.host.check_journal(&name).await? == Condition::Whole
+            {
+                let (_, encoded) = self.host.open_journal(&name).await?;
+                records.extend(encoded.iter().filter_map(|it| codec::decode(it).ok()));
+            }
+        }
+        Ok(records)
     }
 
     pub async fn open(&self, round: u64) -> Result<(Journal, Vec<JournalRecord>), DiskError> {
@@ -100,7 +123,7 @@ impl JournalNames {
                 && let Some(own) = Arc::get_mut(own)
                 && let Some(carried) = &mut own.sheet.header.carried
             {
-                carried.genesis = self.origin;
+                carried.genesis = *self.roster.origin();
                 own.sheet.header.shard.index = self.intake_shard;
             }
             records.push(record);
@@ -110,7 +133,20 @@ impl JournalNames {
     }
 
     fn name(&self, round: u64) -> String {
-        format!("{}{round}", self.prefix)
+        let window = Window {
+            round,
+            ..Window::first(self.deployment)
+        };
+        let cluster = self.roster.reopened_under(window);
+        self.name_in(cluster.unwrap_or(self.roster.origin()), round)
+    }
+
+    fn name_in(&self, cluster: &Digest, round: u64) -> String {
+        format!(
+            "{ROUND_PREFIX}{:.16}-{}-r{round}",
+            cluster.to_string(),
+            self.owner
+        )
     }
 }
 

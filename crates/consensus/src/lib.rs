@@ -61,6 +61,7 @@ mod node;
 mod pacemaker;
 mod peers;
 mod pending_blocks;
+pub mod refounding;
 mod wary;
 
 pub use allowance::{CHEATERS_BURST_BYTES_MAX, CHEATERS_BYTES_PER_DAY_MAX};

@@ -13,7 +13,7 @@ use bulkhead_protocol::{
     admin,
     feed::{Homes, Report},
     folder::FolderId,
-    genesis::Contact,
+    genesis::{Contact, SignedGenesis},
     log, timing,
 };
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 /// A worker's first frame is the whole ledger.
 const WORKER_LIMITS: Limits = Limits {
@@ -40,6 +40,8 @@ const GATEWAY_LIMITS: Limits = Limits {
     queue_bytes: 1 << 10,
 };
 const GREETING_BYTES: usize = 16;
+/// Room for the one answer that a link can get before it is adopted.
+const GENESIS_BYTES: usize = 64 << 10;
 const UNGREETED_PER_PEER_MAX: usize = 4;
 const ADMIN_LINKS_MAX: usize = 256;
 const WORKER_LINKS_MAX: usize = 4096;
@@ -79,7 +81,21 @@ pub(crate) struct Endpoint {
     host: Host,
     rate_limiter: RateLimiter<(OperatorId, &'static str)>,
     queue: mpsc::Receiver<Inbound>,
+    successor: watch::Sender<Option<Successor>>,
     _acceptor: Task,
+}
+
+/// A cluster that was founded after a disaster.
+#[derive(Clone)]
+struct Successor {
+    /// See [`Roster::link_mark`](bulkhead_primitives::Roster::link_mark).
+    mark: Vec<u8>,
+    /// The message with its genesis.
+    founded: Bytes,
+}
+
+fn marked(greeting: Greeting, mark: &[u8]) -> Bytes {
+    [&codec::encode(&greeting)[..], mark].concat().into()
 }
 
 struct Acceptor {
@@ -89,6 +105,7 @@ struct Acceptor {
     admin: PublicKey,
     control: Mesh,
     log: Mesh,
+    successor: watch::Receiver<Option<Successor>>,
     gateways_turn: Arc<Semaphore>,
     queue: mpsc::Sender<Inbound>,
 }
@@ -122,7 +139,9 @@ impl Endpoint {
         let (mesh, inbox) = connect(Greeting::Control, message::LIMITS);
         let log = connect(Greeting::Log, bulkhead_consensus::LIMITS);
         let (sender, queue) = mpsc::channel(64);
+        let successor = watch::Sender::default();
         let acceptor = Acceptor {
+            successor: successor.subscribe(),
             host: host.clone(),
             me: *me,
             keys: config.cluster.keys(),
@@ -140,10 +159,28 @@ impl Endpoint {
                 host: host.clone(),
                 rate_limiter,
                 queue,
+                successor,
                 _acceptor: host.spawn(acceptor.run(listener)),
             },
             log,
         ))
+    }
+
+    /// If the cluster has ancestors, hears none of their nodes from now on.
+    pub fn keep_to(&mut self, genesis: &SignedGenesis, log: &mut (Mesh, Inbox)) {
+        let roster = genesis.statement.roster();
+        let Some(mark @ [_, ..]) = roster.as_ref().map(|it| it.link_mark()) else {
+            return;
+        };
+        self.successor.send_replace(Some(Successor {
+            mark: mark.into(),
+            founded: codec::encode(&Message::Founded(genesis.clone())),
+        }));
+        self.mesh.greet_anew(marked(Greeting::Control, mark));
+        log.0.greet_anew(marked(Greeting::Log, mark));
+        for inbox in [&mut self.inbox, &mut log.1] {
+            while inbox.try_recv().is_some() {}
+        }
     }
 
     /// Cancelling this loses nothing.
@@ -279,11 +316,19 @@ impl Acceptor {
         let mut link = incoming.admit(Limits {
             kind,
             frame_bytes: GREETING_BYTES,
-            queue_bytes: 0,
+            queue_bytes: GENESIS_BYTES,
         });
+        let successor = self.successor.clone();
         let task = self.host.spawn(async move {
-            if link.receiver.recv().await == Some(codec::encode(&greeting)) {
+            let greeted = link.receiver.recv().await;
+            let successor = successor.borrow().clone();
+            let mark = successor.as_ref().map_or(&[][..], |it| &it.mark);
+            if greeted == Some(marked(greeting, mark)) {
                 mesh.adopt(operator, link);
+            } else if let Some(successor) = successor.filter(|_| kind == LinkKind::Control) {
+                // A node on a new disk joins on this, and one of an ancestor stops.
+                link.sender.send(successor.founded);
+                std::future::pending::<()>().await;
             }
         });
         Some((task, UNGREETED_PER_PEER_MAX))

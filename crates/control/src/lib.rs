@@ -100,6 +100,10 @@ pub enum Error {
         "this disk is in another format ({0}) than this release reads; keep it, and run the release that wrote it"
     )]
     OtherFormat(u32),
+    #[error(
+        "the other operators have given this cluster up, and founded a successor. Join that with `bulkhead refound finish`, unless another machine of yours has"
+    )]
+    GivenUp,
     #[error(transparent)]
     Protocol(#[from] LacksProtocol),
     #[error(transparent)]
@@ -145,7 +149,7 @@ pub async fn run_judged(
     let owner = Owner::control(context.key.public());
     let mut folder = OwnFolder::open(&context.host, owner).await?;
     // A process that finds its address taken must stop before it touches the other's witness.
-    let (mut endpoint, log_links) = endpoint::Endpoint::open(&context).await?;
+    let (mut endpoint, mut log_links) = endpoint::Endpoint::open(&context).await?;
     // Results are kept for good, and prove themselves. The folder's record is open already.
     let watches = |journal: &str| journal.starts_with("vault-") || journal.starts_with("log-");
     let key = &context.key;
@@ -153,6 +157,7 @@ pub async fn run_judged(
     context.host.call_witness(key, &node, watches).await?;
     let mut vault = vault::Vault::open(&context.host).await?;
     let founded = founding::found(&context, &mut folder, &mut vault, &mut endpoint).await?;
+    endpoint.keep_to(&founded.genesis, &mut log_links);
     context.host.note_start().await?;
     let _watching = context
         .host

@@ -39,12 +39,12 @@ pub(crate) struct ResultStore {
     cold_volumes: u64,
 }
 
-fn name(deployment: DeploymentId, volume: u64) -> String {
+pub(crate) fn name(deployment: DeploymentId, volume: u64) -> String {
     format!("{PREFIX}{deployment}-{volume:012}")
 }
 
 /// While this journal exists, any old volume may be absent or short.
-fn gap_name(deployment: DeploymentId) -> String {
+pub(crate) fn gap_name(deployment: DeploymentId) -> String {
     format!("{PREFIX}{deployment}-gap")
 }
 
@@ -52,7 +52,7 @@ fn cold_name(deployment: DeploymentId, volumes: u64) -> String {
     format!("{PREFIX}{deployment}-cold-{volumes:012}")
 }
 
-fn decode(records: &[Bytes]) -> Result<Vec<Published>, Error> {
+pub(crate) fn decode(records: &[Bytes]) -> Result<Vec<Published>, Error> {
     let decode =
         |record: &Bytes| codec::decode(record).map_err(|_| Error::Damaged("record of results"));
     records.iter().map(decode).collect()

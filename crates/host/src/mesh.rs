@@ -32,7 +32,7 @@ struct Links {
     host: Host,
     key: SecretKey,
     limits: Limits,
-    greeting: Option<Bytes>,
+    greeting: Mutex<Option<Bytes>>,
     deliveries: mpsc::UnboundedSender<Delivery<OperatorId>>,
     routes: RwLock<BTreeMap<OperatorId, Route>>,
     adopted: Mutex<BTreeMap<OperatorId, VecDeque<Task>>>,
@@ -110,7 +110,7 @@ impl Mesh {
             host: host.clone(),
             key: key.clone(),
             limits,
-            greeting,
+            greeting: Mutex::new(greeting),
             deliveries,
             routes: RwLock::default(),
             adopted: Mutex::default(),
@@ -167,11 +167,21 @@ impl Mesh {
                 kind,
                 ..self.0.limits
             },
-            greeting: self.0.greeting.clone(),
+            greeting: self.0.greeting.lock().clone(),
         };
         self.0
             .host
             .dial_into(dial, self.inlet(operator, Caller::We), back)
+    }
+
+    /// Ends every link, and dials again with another greeting.
+    pub fn greet_anew(&self, greeting: Bytes) {
+        *self.0.greeting.lock() = Some(greeting);
+        self.0.adopted.lock().clear();
+        let routes = std::mem::take(&mut *self.0.routes.write());
+        for (operator, route) in routes {
+            self.route_as(route.kind, operator, &route.address, &route.peer);
+        }
     }
 
     /// Drops our link to an operator, until it is routed again.

@@ -148,9 +148,7 @@ impl Host {
     /// Has the next process on this disk begin a new witness, and so know nothing of the disk.
     pub async fn note_rewriting(&self) -> Result<(), DiskError> {
         let name = format!("{REWRITTEN_PREFIX}{:032x}", self.rng().random::<u128>());
-        let (mut journal, _) = self.open_journal(&name).await?;
-        journal.append(Bytes::from_static(b"rewritten"));
-        journal.sync().await
+        self.mark_journal(&name).await
     }
 
     /// Leaves the journal by which other witnesses know that they have missed this process. It must

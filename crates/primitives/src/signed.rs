@@ -81,6 +81,15 @@ impl Roster {
         self.lineage.genesis_of(window).unwrap_or(&self.genesis)
     }
 
+    /// Ends the greeting on each link between two nodes, so that those of a cluster that is given up
+    /// are not heard. They have the same keys. It is empty unless there has been a disaster.
+    pub fn link_mark(&self) -> &[u8] {
+        if self.lineage.0.is_empty() {
+            return &[];
+        }
+        &self.genesis.0[..8]
+    }
+
     /// That genesis, if an earlier cluster may have run a window of the same name.
     pub fn reopened_under(&self, window: Window) -> Option<&Digest> {
         let first = &self.lineage.0.first()?.genesis;

@@ -2,7 +2,7 @@
 //! of bids are written anew, which takes no operator.
 
 use crate::{
-    data_folder::{DataFolder, journals_in},
+    data_folder::{DataFolder, ORIGINALS, journals_in},
     eleven::journals::BidderRecord,
 };
 use anyhow::{Context, Result};
@@ -23,7 +23,7 @@ pub fn needs_conversion(folder: &Path) -> Result<bool> {
 
 /// Gives the number of rounds converted. The caller must hold the folder's lock.
 pub fn convert(runtime: &Runtime, path: &Path) -> Result<usize> {
-    let folder = DataFolder::new(runtime, path);
+    let folder = DataFolder::new(runtime, path, ORIGINALS);
     let names = journals_in(path, PREFIX)?;
     for name in &names {
         let records = folder
@@ -40,7 +40,7 @@ pub fn convert(runtime: &Runtime, path: &Path) -> Result<usize> {
     // Only now, so that no client starts before every journal is whole.
     if !names.is_empty() {
         folder
-            .fence(PREFIX)
+            .fence(|name| name.starts_with(PREFIX))
             .with_context(|| format!("cannot move the old journals in {folder}"))?;
     }
     Ok(names.len())

@@ -8,16 +8,20 @@ use bulkhead_primitives::{
 };
 use bulkhead_protocol::{
     genesis::SignedGenesis,
+    ledger::Ledger,
     sighting::{SIGHTING_SHEETS_MAX, SheetSighting, SightedSheet, Sighting},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// On the new genesis, then on each carried head, and then on the sighting of each group of sheets.
+/// On the new genesis. From format 11, also on each carried head, and then on the sighting of each group
+/// of sheets.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Consent {
     pub(crate) signer: OperatorId,
     pub(crate) signatures: Vec<Signature>,
+    /// On the new genesis.
+    pub(crate) by_root: Option<Signature>,
 }
 
 /// All of a plan that needs signatures, with them.
@@ -25,6 +29,40 @@ pub(crate) struct Certified {
     pub genesis: SignedGenesis,
     pub published: BTreeMap<Window, Published>,
     pub books: BTreeMap<Shard, Vec<SightedSheet>>,
+}
+
+/// Those of exactly a quorum that have signed all these digests, in rising order of operator.
+pub(crate) fn quorum_of<'a>(
+    consents: &'a [Consent],
+    digests: &[Digest],
+    ledger: &Ledger,
+) -> Result<Vec<&'a Consent>> {
+    let roster = ledger.roster();
+    let mut whole = BTreeMap::new();
+    for consent in consents {
+        // Whoever has found the lost disks has their identity keys.
+        if let Some(root) = ledger.root(consent.signer)
+            && !consent
+                .by_root
+                .is_some_and(|it| root.verify(&digests[0], &it))
+        {
+            continue;
+        }
+        let mut pairs = digests.iter().zip(&consent.signatures);
+        // A cheater could sign the genesis truly, and spoil one head's certificate.
+        if consent.signatures.len() == digests.len()
+            && pairs.all(|(digest, it)| roster.verify(consent.signer, digest, it))
+        {
+            whole.insert(consent.signer, consent);
+        }
+    }
+    let quorum = roster.committee().quorum();
+    ensure!(
+        whole.len() >= quorum,
+        "it takes {quorum} operators' signatures on this plan, and there are {}",
+        whole.len()
+    );
+    Ok(whole.into_values().take(quorum).collect())
 }
 
 impl Plan {
@@ -61,35 +99,20 @@ impl Plan {
             .iter()
             .map(|it| key.sign(it))
             .collect();
-        Consent { signer, signatures }
+        Consent {
+            signer,
+            signatures,
+            by_root: None,
+        }
     }
 
     pub(crate) fn certify(&self, consents: &[Consent]) -> Result<Certified> {
         let roster = self.ledger.roster();
         let committee = roster.committee();
-        let digests = self.digests_to_sign();
-        let mut whole = BTreeMap::new();
-        for Consent { signer, signatures } in consents {
-            let mut pairs = digests.iter().zip(signatures);
-            // A cheater could sign the genesis truly, and spoil one head's certificate.
-            if signatures.len() == digests.len()
-                && pairs.all(|(digest, it)| roster.verify(*signer, digest, it))
-            {
-                whole.insert(*signer, signatures);
-            }
-        }
-        let quorum = committee.quorum();
-        ensure!(
-            whole.len() >= quorum,
-            "it takes {quorum} operators' signatures on this plan, and there are {}",
-            whole.len()
-        );
+        let signers = quorum_of(consents, &self.digests_to_sign(), &self.ledger)?;
         let on = |position: usize| -> Vec<_> {
-            whole
-                .iter()
-                .take(quorum)
-                .map(|(signer, all)| (*signer, all[position]))
-                .collect()
+            let signature = |it: &&Consent| (it.signer, it.signatures[position]);
+            signers.iter().map(signature).collect()
         };
 
         let genesis = SignedGenesis {

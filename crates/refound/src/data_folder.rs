@@ -1,11 +1,11 @@
-//! A node's or a bidder's folder on its way from one format to the other.
+//! A node's or a bidder's folder on its way from one cluster to its successor.
 //!
-//! No byte of an old journal changes. It is read from a copy, and later moved into [`ORIGINALS`], where
-//! the old release does not find it. The folder itself stays, since it may be a mount point.
+//! The old journals are moved into a subfolder, where no node finds them. The folder itself stays, since
+//! it may be a mount point. A journal of format 11 is read from a copy, so none of its bytes changes.
 
 use anyhow::{Context, Result, ensure};
 use bulkhead_host::{Host, Runtime};
-use bulkhead_primitives::codec;
+use bulkhead_primitives::{Digest, codec};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use std::{
@@ -15,10 +15,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// The subfolder that keeps the old journals.
+/// The subfolder that keeps the journals of format 11.
 pub const ORIGINALS: &str = "format-11";
-/// In [`ORIGINALS`], once all are there. From then on, the journals outside it are new.
+/// The one for a cluster of today's format. Once the folder is converted, its name gets an ending.
+pub const PREDECESSOR: &str = "predecessor";
+/// In such a subfolder, once all are there. From then on, the journals outside it are new.
 const ALL_MOVED: &str = "complete";
+/// Followed by the hash of the plan that the folder is joining.
+const PLAN: &str = "plan-";
 const SCRATCH: &str = "refounding-scratch";
 const JOURNAL: &str = "journal-";
 /// No node of either release starts on a folder without this journal.
@@ -27,6 +31,7 @@ const SEAT: &str = "journal-folder";
 pub struct DataFolder<'a> {
     runtime: &'a Runtime,
     path: PathBuf,
+    originals: PathBuf,
 }
 
 impl fmt::Display for DataFolder<'_> {
@@ -55,8 +60,9 @@ pub fn journals_in(folder: &Path, prefix: &str) -> Result<BTreeSet<String>> {
 
 /// Fails for a node's folder that is fenced and not yet converted, which must not pass for an empty one.
 pub fn check_is_not_halfway(folder: &Path) -> Result<()> {
+    let is_begun = folder.join(ORIGINALS).exists() || folder.join(PREDECESSOR).exists();
     ensure!(
-        !folder.join(ORIGINALS).exists() || folder.join(SEAT).exists(),
+        !is_begun || folder.join(SEAT).exists(),
         "{} is being refounded. Go on with `bulkhead refound sign` and `bulkhead refound finish`",
         folder.display()
     );
@@ -75,10 +81,12 @@ fn make_private(folder: &Path) -> io::Result<()> {
 }
 
 impl<'a> DataFolder<'a> {
-    pub fn new(runtime: &'a Runtime, path: &Path) -> Self {
+    /// `originals` names the subfolder for the old journals.
+    pub fn new(runtime: &'a Runtime, path: &Path, originals: &str) -> Self {
         Self {
             runtime,
             path: path.into(),
+            originals: path.join(originals),
         }
     }
 
@@ -87,14 +95,28 @@ impl<'a> DataFolder<'a> {
         self.runtime.host(&self.path)
     }
 
-    fn is_fenced(&self) -> bool {
-        self.path.join(ORIGINALS).join(ALL_MOVED).exists()
+    /// For the old journals, once they are moved.
+    pub fn old_host(&self) -> Host {
+        self.runtime.host(&self.originals)
+    }
+
+    /// The genesis of the cluster in which a node would start here.
+    pub fn membership(&self) -> Result<Option<Digest>, bulkhead_folder::Error> {
+        if !self.path.join(SEAT).exists() {
+            return Ok(None);
+        }
+        let record = self.runtime.block_on(bulkhead_folder::read(&self.host()))?;
+        Ok(record.and_then(|it| it.membership).map(|it| it.genesis))
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.originals.join(ALL_MOVED).exists()
     }
 
     /// Where old journals may be.
     fn places(&self) -> impl Iterator<Item = PathBuf> {
         let unmoved = (!self.is_fenced()).then(|| self.path.clone());
-        [self.path.join(ORIGINALS)].into_iter().chain(unmoved)
+        [self.originals.clone()].into_iter().chain(unmoved)
     }
 
     /// Of the old journals that start with `prefix`, in order.
@@ -163,32 +185,59 @@ impl<'a> DataFolder<'a> {
         Ok(all)
     }
 
-    /// Moves the old journals that start with `prefix` into [`ORIGINALS`], durably.
-    pub fn fence(&self, prefix: &str) -> Result<()> {
-        let originals = self.path.join(ORIGINALS);
-        make_private(&originals)?;
-        let move_away = |name: &str| fs::rename(self.path.join(name), originals.join(name));
+    /// Keeps any node from starting here, and moves these journals among the originals, durably.
+    pub fn fence(&self, is_old: impl Fn(&str) -> bool) -> Result<()> {
+        make_private(&self.originals)?;
+        let move_away = |name: &str| fs::rename(self.path.join(name), self.originals.join(name));
         // This goes first, so that an old node never starts on some of its journals.
         if self.path.join(SEAT).exists() {
             move_away(SEAT)?;
-            sync(&originals)?;
+            sync(&self.originals)?;
             sync(&self.path)?;
         }
-        for name in journals_in(&self.path, prefix)? {
-            move_away(&format!("{JOURNAL}{name}"))?;
+        for name in journals_in(&self.path, "")? {
+            if is_old(&name) {
+                move_away(&format!("{JOURNAL}{name}"))?;
+            }
         }
-        sync(&originals)?;
+        sync(&self.originals)?;
         Ok(sync(&self.path)?)
     }
 
-    /// Keeps the old release's node from ever starting here again.
-    pub fn fence_node(&self) -> Result<()> {
+    /// The same for all journals but those that stay, unless that has been done.
+    pub fn fence_node(&self, stays: impl Fn(&str) -> bool) -> Result<()> {
         if !self.is_fenced() {
-            self.fence("")
+            self.fence(|name| !stays(name))
                 .with_context(|| format!("cannot move the old journals in {self}"))?;
-            let originals = self.path.join(ORIGINALS);
-            fs::File::create(originals.join(ALL_MOVED))?.sync_all()?;
-            sync(&originals)?;
+            self.mark(ALL_MOVED)?;
+        }
+        Ok(())
+    }
+
+    fn mark(&self, name: &str) -> io::Result<()> {
+        fs::File::create(self.originals.join(name))?.sync_all()?;
+        sync(&self.originals)
+    }
+
+    /// The plan by which this folder is being converted, if [`Self::begin`] has named one.
+    pub fn plan_begun(&self) -> Option<String> {
+        let mut names = fs::read_dir(&self.originals).ok()?.flatten();
+        names.find_map(|it| Some(it.file_name().to_str()?.strip_prefix(PLAN)?.into()))
+    }
+
+    pub fn begin(&self, plan: Digest) -> Result<()> {
+        self.fence(|_| false)?;
+        Ok(self.mark(&format!("{PLAN}{plan}"))?)
+    }
+
+    /// Makes way for the originals of the next refounding, once this one is over.
+    pub fn shelve_originals(&self) -> Result<()> {
+        if let Some(plan) = self.plan_begun()
+            && self.is_converted()?
+        {
+            let shelf = self.path.join(format!("{PREDECESSOR}-of-{plan:.16}"));
+            fs::rename(&self.originals, shelf)?;
+            sync(&self.path)?;
         }
         Ok(())
     }
@@ -200,16 +249,19 @@ impl<'a> DataFolder<'a> {
     }
 
     /// Removes the new journals that an interrupted conversion has left.
-    pub fn clear(&self) -> Result<()> {
+    pub fn clear(&self, stays: impl Fn(&str) -> bool) -> Result<()> {
         assert!(self.is_fenced() && !self.is_converted()?);
         for name in journals_in(&self.path, "")? {
-            fs::remove_dir_all(self.path.join(format!("{JOURNAL}{name}")))?;
+            if !stays(&name) {
+                fs::remove_dir_all(self.path.join(format!("{JOURNAL}{name}")))?;
+            }
         }
         Ok(sync(&self.path)?)
     }
 
     /// Ends a node's conversion in one step, with the record of its seat that `write` makes.
     pub fn commit(&self, write: impl AsyncFnOnce(&Host) -> Result<()>) -> Result<()> {
+        self.runtime.block_on(self.host().note_rewriting())?;
         self.in_scratch(|scratch| {
             self.runtime.block_on(write(&self.runtime.host(scratch)))?;
             fs::rename(scratch.join(SEAT), self.path.join(SEAT))?;

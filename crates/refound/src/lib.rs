@@ -1,4 +1,6 @@
-//! Carries a stopped cluster of format 11 over to today's format: rules G1 to G4 of the protocol.
+//! Founds a successor to a stopped cluster. The module [`disaster`] does so after lost disks. The rest of
+//! this page is about carrying format 11 over to today's format: rules G1 to G4 of the protocol. Both
+//! share `data_folder`, `node_folders` and the counting of signatures.
 //!
 //! The new cluster has a new genesis, so nothing that was signed for the old one counts in its log.
 //! It keeps the seeds, and its epochs and rounds count on. So every ciphertext stays as it is, and
@@ -17,8 +19,10 @@
 pub mod bidder;
 mod consent;
 mod data_folder;
+pub mod disaster;
 mod eleven;
 mod history;
+mod node_folders;
 mod plan;
 mod report;
 mod site;
@@ -27,6 +31,7 @@ mod tests;
 
 pub use consent::Consent;
 pub use data_folder::{ORIGINALS, check_is_not_halfway};
+pub use node_folders::is_in_format_11;
 pub use plan::Plan;
 pub use report::{Report, Rule};
 pub use site::Site;

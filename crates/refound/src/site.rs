@@ -3,44 +3,38 @@
 use crate::{
     Consent, Plan, Report, Rule,
     consent::Certified,
-    data_folder::DataFolder,
+    data_folder::ORIGINALS,
     eleven::{
         self,
         entries::Genesis,
         journals::{Book, Vault},
     },
     history::Draft,
+    node_folders::NodeFolders,
     plan::{tree, unsettled},
 };
 use anyhow::{Context, Result, ensure};
-use bulkhead_folder::{OwnFolder, Owner};
+use bulkhead_control::refounding::{Contents, Homes, write_results};
 use bulkhead_host::Runtime;
-use bulkhead_primitives::{
-    DeploymentId, OperatorId, Roster, SecretKey, Shard, Signed, Window, codec,
-};
-use bulkhead_protocol::{folder::worker_seat, operator::Operator, results::Publication};
-use bulkhead_worker::refounding::{write_book, write_home, write_record};
+use bulkhead_primitives::{OperatorId, Roster, SecretKey, Shard, Signed, Window, codec};
+use bulkhead_protocol::{operator::Operator, results::Publication};
+use bulkhead_worker::refounding::{write_book, write_record};
 use std::collections::BTreeMap;
-
-/// For each shard, the address of its worker.
-type Homes = BTreeMap<(DeploymentId, u16), String>;
 
 /// The folders of one operator, whose nodes must be stopped.
 pub struct Site<'a> {
-    runtime: &'a Runtime,
     key: SecretKey,
     me: OperatorId,
     pub(crate) genesis: Genesis,
     roster: Roster,
     vault: Vault,
-    control: DataFolder<'a>,
-    /// By address.
-    workers: BTreeMap<String, DataFolder<'a>>,
+    folders: NodeFolders<'a>,
 }
 
 impl<'a> Site<'a> {
     pub fn open(runtime: &'a Runtime, operator: &Operator, key: SecretKey) -> Result<Self> {
-        let control = DataFolder::new(runtime, &operator.control.folder);
+        let folders = NodeFolders::new(runtime, operator, key.public(), ORIGINALS);
+        let control = &folders.control;
         let mut vault = control.vault()?;
         let (genesis, _) = vault
             .genesis
@@ -50,19 +44,13 @@ impl<'a> Site<'a> {
         let me = roster.operator(key.public()).with_context(|| {
             format!("{control} is of a cluster that does not have this operator's key")
         })?;
-        let workers = operator
-            .workers
-            .iter()
-            .map(|it| (it.address.clone(), DataFolder::new(runtime, &it.folder)));
         Ok(Self {
-            runtime,
             key,
             me,
             genesis,
             roster,
             vault,
-            control,
-            workers: workers.collect(),
+            folders,
         })
     }
 
@@ -72,9 +60,9 @@ impl<'a> Site<'a> {
 
     /// Changes nothing.
     pub fn report(&self) -> Result<(Signed<Report>, Vec<Rule>)> {
-        let log = self.control.log()?;
+        let log = self.folders.control.log()?;
         let ledger = eleven::Ledger::replay(&self.genesis, &log)
-            .with_context(|| format!("{} is damaged", self.control))?;
+            .with_context(|| format!("{} is damaged", self.folders.control))?;
         let mut windows = Vec::new();
         let mut rules = Vec::new();
         for deployment in &ledger.deployments {
@@ -106,7 +94,8 @@ impl<'a> Site<'a> {
     /// `None` unless our workers have the records of all of the window's shards.
     fn drafts(&self, window: Window, shards: u16) -> Option<Vec<Draft>> {
         let record = |index| {
-            self.workers
+            self.folders
+                .workers
                 .values()
                 .find_map(|it| it.record(window.shard(index)))
         };
@@ -120,7 +109,7 @@ impl<'a> Site<'a> {
     /// A shard that has moved may have one on each of several workers.
     fn books(&self) -> Result<Vec<(Shard, Book)>> {
         let mut books = Vec::new();
-        for worker in self.workers.values() {
+        for worker in self.folders.workers.values() {
             for shard in worker.shards_with_books()? {
                 books.push((shard, worker.book(shard, *self.roster.genesis())?));
             }
@@ -155,11 +144,11 @@ impl<'a> Site<'a> {
         ensure!(
             !self.vault.rebuilding,
             "{} is an old or new disk that had not caught up, so this operator cannot vouch for a plan. It can still finish once five others have signed",
-            self.control
+            self.folders.control
         );
         for (&(deployment, index), address) in &self.vault.homes {
             let mut is_here = false;
-            for worker in self.workers.values() {
+            for worker in self.folders.workers.values() {
                 is_here |= worker.has_served(deployment, index)?;
             }
             ensure!(
@@ -167,7 +156,12 @@ impl<'a> Site<'a> {
                 "the folder of the worker at {address} is empty, or is not here. Mount it, or copy it to the path that this operator's file gives"
             );
         }
-        let tip = self.control.log()?.last().map_or(0, |lot| lot.view());
+        let tip = self
+            .folders
+            .control
+            .log()?
+            .last()
+            .map_or(0, |lot| lot.view());
         ensure!(
             tip <= plan.old.tip.view,
             "this operator's log is longer than the plan's. {AGAIN}"
@@ -184,6 +178,7 @@ impl<'a> Site<'a> {
         // again would put a second set of results under the same pads.
         ensure!(
             !self
+                .folders
                 .control
                 .pending_blocks()?
                 .iter()
@@ -194,20 +189,12 @@ impl<'a> Site<'a> {
         Ok(())
     }
 
-    fn folders(&self) -> impl Iterator<Item = &DataFolder<'a>> {
-        [&self.control].into_iter().chain(self.workers.values())
-    }
-
     /// Two plans may both get a quorum's signatures. Each operator joins one, so only one can run.
     fn check_no_other_is_joined(&self, plan: &Plan) -> Result<()> {
-        for folder in self.folders() {
+        for folder in self.folders.all() {
             if folder.is_converted()? {
-                let record = self
-                    .runtime
-                    .block_on(bulkhead_folder::read(&folder.host()))?;
-                let joined = record.and_then(|it| it.membership).map(|it| it.genesis);
                 ensure!(
-                    joined == Some(plan.id()),
+                    folder.membership()? == Some(plan.id()),
                     "{folder} has been converted already, by another plan"
                 );
             }
@@ -220,7 +207,7 @@ impl<'a> Site<'a> {
         self.check_no_other_is_joined(plan)?;
         self.check(plan)?;
         // Before the signature exists, or the old cluster could go on beside the new one.
-        self.folders().try_for_each(DataFolder::fence_node)?;
+        self.fence()?;
         Ok(plan.consent(self.me, &self.key))
     }
 
@@ -228,51 +215,34 @@ impl<'a> Site<'a> {
     pub fn finish(&self, plan: &Plan, consents: &[Consent]) -> Result<()> {
         let certified = plan.certify(consents)?;
         self.check_no_other_is_joined(plan)?;
-        let homes = self.homes(plan)?;
-        self.folders().try_for_each(DataFolder::fence_node)?;
+        let homes = self.folders.homes(&plan.ledger, &self.vault.homes)?;
+        self.fence()?;
         self.write_workers(plan, &certified, &homes)?;
-        if !self.control.is_converted()? {
+        if !self.folders.control.is_converted()? {
             self.write_control(plan, certified, homes)?;
         }
         Ok(())
     }
 
-    /// Each shard stays with its worker, if that is still configured.
-    fn homes(&self, plan: &Plan) -> Result<Homes> {
-        let mut others = self.workers.keys().cycle();
-        let mut homes = Homes::new();
-        for deployment in plan.ledger.deployments() {
-            for index in 0..deployment.program.shards {
-                let former = self.vault.homes.get(&(deployment.id, index));
-                let home = former
-                    .filter(|it| self.workers.contains_key(*it))
-                    .or_else(|| others.next());
-                homes.insert(
-                    (deployment.id, index),
-                    home.context("this operator has no worker")?.clone(),
-                );
-            }
-        }
-        Ok(homes)
+    fn fence(&self) -> Result<()> {
+        self.folders
+            .all()
+            .try_for_each(|it| it.fence_node(|_| false))
     }
 
     fn write_workers(&self, plan: &Plan, certified: &Certified, homes: &Homes) -> Result<()> {
         let mut hosts = BTreeMap::new();
-        for (address, folder) in &self.workers {
+        for (address, folder) in &self.folders.workers {
             if !folder.is_converted()? {
-                folder.clear()?;
+                folder.clear(|_| false)?;
                 hosts.insert(address, folder.host());
             }
         }
         let host_of = |shard: Shard| hosts.get(&homes[&(shard.window.deployment, shard.index)]);
-        for (&(deployment, index), address) in homes {
-            if let Some(host) = hosts.get(address) {
-                self.runtime.block_on(write_home(host, deployment, index))?;
-            }
-        }
         for (shard, book) in &certified.books {
             if let Some(host) = host_of(*shard) {
-                self.runtime
+                self.folders
+                    .runtime
                     .block_on(write_book(host, *shard, book.clone()))?;
             }
         }
@@ -291,49 +261,32 @@ impl<'a> Site<'a> {
                         cleared: cleared.clone(),
                         proof: tree.prove([cleared.shard.index.into()]),
                     });
-                    self.runtime.block_on(write_record(host, &record))?;
+                    self.folders.runtime.block_on(write_record(host, &record))?;
                 }
             }
         }
-        for &address in hosts.keys() {
-            self.workers[address].commit(async |host| {
-                bulkhead_folder::admit_for(host, Some(1), Some(worker_seat(address))).await?;
-                let mut folder = OwnFolder::open(host, Owner::worker(self.key.public())).await?;
-                Ok(folder.join(plan.id()).await?)
-            })?;
+        for address in hosts.keys() {
+            self.folders
+                .commit_worker(address, homes, &plan.ledger, self.me)?;
         }
         Ok(())
     }
 
     fn write_control(&self, plan: &Plan, certified: Certified, homes: Homes) -> Result<()> {
-        let mut seeds = self.vault.seeds.clone();
-        for ((epoch, _), signed) in &self.vault.signed_seeds {
-            let logged = plan.ledger.seed_commitments(*epoch).unwrap_or_default();
-            if signed
-                .iter()
-                .all(|(holders, seed)| logged.contains(&seed.commitment(*epoch, *holders)))
-            {
-                seeds.insert(*epoch, signed.clone());
-            }
-        }
-        let contents = bulkhead_control::refounding::Contents {
+        self.folders.control.clear(|_| false)?;
+        let host = self.folders.control.host();
+        let published = certified.published.into_values().collect();
+        self.folders
+            .runtime
+            .block_on(write_results(&host, published))?;
+        let signed = self.vault.signed_seeds.clone().into_iter();
+        let signed = signed.map(|((epoch, _), seeds)| (epoch, seeds));
+        self.folders.commit_control(Contents {
             genesis: certified.genesis,
             image: plan.image.clone(),
-            seeds,
+            seeds: self.vault.seeds.clone().into_iter().chain(signed).collect(),
             erased: self.vault.erased.clone(),
             homes,
-            published: certified.published.into_values().collect(),
-        };
-        self.control.clear()?;
-        self.runtime.block_on(bulkhead_control::refounding::write(
-            &self.control.host(),
-            contents,
-        ))?;
-        self.control.commit(async |host| {
-            bulkhead_folder::admit(host, Some(1)).await?;
-            let mut folder = OwnFolder::open(host, Owner::control(self.key.public())).await?;
-            folder.join(plan.id()).await?;
-            Ok(folder.become_founder().await?)
         })
     }
 }

@@ -289,8 +289,11 @@ fn an_old_signature_counts_for_nothing_but_its_own_bids_in_its_own_cluster() {
 fn no_seed_is_in_a_report() {
     let cluster = Cluster::unpack("running");
     let report = bulkhead_primitives::codec::encode(&cluster.site(0).report().unwrap().0);
-    let control =
-        crate::data_folder::DataFolder::new(&cluster.runtime, &cluster.path("operator-0/control"));
+    let control = crate::data_folder::DataFolder::new(
+        &cluster.runtime,
+        &cluster.path("operator-0/control"),
+        crate::ORIGINALS,
+    );
     let seeds = control.vault().unwrap().seeds;
     assert!(!seeds.is_empty());
     for seed in seeds.values().flat_map(|held| held.values()) {

@@ -1,7 +1,7 @@
 //! What workers send each other. Bidders' and control nodes' messages are in `bulkhead_protocol`.
 
 use bulkhead_host::{Host, Limits, LinkKind};
-use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window, codec};
+use bulkhead_primitives::{DeploymentId, Party, Roster, Shard, Signed, Window, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Part, REQUEST_BYTES_MAX},
     circuits::CircuitsSerial,
@@ -86,6 +86,31 @@ pub enum Greeting {
 }
 
 impl Greeting {
+    /// The first frame of a link in this cluster.
+    pub fn frame(&self, roster: &Roster) -> bytes::Bytes {
+        [&codec::encode(self)[..], self.mark(roster)]
+            .concat()
+            .into()
+    }
+
+    /// `None` as well for the greeting of a cluster that has been given up.
+    pub fn of_frame(frame: &[u8], roster: &Roster) -> Option<Self> {
+        let (greeting, mark) = codec::decode_start::<Self>(frame).ok()?;
+        (mark == greeting.mark(roster)).then_some(greeting)
+    }
+
+    /// The other callers only ask, or bring what proves itself.
+    fn mark<'a>(&self, roster: &'a Roster) -> &'a [u8] {
+        match self {
+            Self::Counterpart { .. }
+            | Self::Mpc { .. }
+            | Self::Sibling
+            | Self::Mirror(_)
+            | Self::Bequest { .. } => roster.link_mark(),
+            _ => &[],
+        }
+    }
+
     /// Whether a link of this kind may start with it.
     pub fn fits(self, kind: LinkKind) -> bool {
         match self {

@@ -19,7 +19,7 @@ use crate::{
     results::Results,
 };
 use anyhow::{Context, Result, ensure};
-use bulkhead_primitives::{Time, Window};
+use bulkhead_primitives::{Digest, Time, Window};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::{
@@ -57,6 +57,9 @@ pub struct Award {
     /// The unit of each amount under that version, by its path, such as `outputs.price`.
     #[serde(default)]
     units: BTreeMap<String, String>,
+    /// The operators have since lost disks, and declared its round void. Lists and exports leave it out.
+    #[serde(default)]
+    void: bool,
 }
 
 /// One window's awards, as its file's name describes them.
@@ -114,6 +117,19 @@ impl Awards {
 
     /// The window that a batch is named for, if it is of a version that the agent attends.
     fn origin_of(&self, name: &str) -> Option<(Arc<Bidder>, Window)> {
+        self.find_version(name, |bidder, window| bidder.batch_name(window) == name)
+    }
+
+    fn is_void(&self, name: &str) -> bool {
+        let version = self.find_version(name, |bidder, window| bidder.is_void_batch(name, window));
+        version.is_some()
+    }
+
+    fn find_version(
+        &self,
+        name: &str,
+        fits: impl Fn(&Bidder, Window) -> bool,
+    ) -> Option<(Arc<Bidder>, Window)> {
         let mut numbers = name.rsplit('-');
         let stage = numbers.next()?.parse().ok()?;
         let round = numbers.next()?.parse().ok()?;
@@ -123,7 +139,7 @@ impl Awards {
             .filter_map(Weak::upgrade)
             .find_map(|bidder| {
                 let window = bidder.window(round, stage);
-                (bidder.batch_name(window) == name).then_some((bidder, window))
+                fits(&bidder, window).then_some((bidder, window))
             })
     }
 
@@ -161,7 +177,10 @@ impl Awards {
 
     async fn read(&self, batch: &Batch) -> Result<Vec<Award>> {
         let file = self.folder.join(batch.file_name());
-        if let Ok(Some(awards)) = files::read_checked(&file).await {
+        if let Ok(Some(mut awards)) = files::read_checked::<Vec<Award>>(&file).await {
+            if self.is_void(&batch.window) {
+                awards.iter_mut().for_each(|award| award.void = true);
+            }
             return Ok(awards);
         }
         let failure = || {
@@ -232,7 +251,7 @@ impl Awards {
         for index in (0..earlier).rev() {
             let batch = self.batches.borrow()[index].clone();
             for award in self.read(&batch).await?.into_iter().rev() {
-                if award.id < before && is_wanted(&award) {
+                if award.id < before && !award.void && is_wanted(&award) {
                     found.push(award);
                 }
                 if found.len() == limit {
@@ -242,6 +261,15 @@ impl Awards {
         }
         Ok(found)
     }
+}
+
+fn batch_name_in(cluster: &Digest, window: Window) -> String {
+    let Window {
+        deployment,
+        round,
+        stage,
+    } = window;
+    format!("{:.16}-d{deployment}-{round}-{stage}", cluster.to_string())
 }
 
 impl Bidder {
@@ -283,19 +311,26 @@ impl Bidder {
                 parameters: result.parameters.clone(),
                 outputs,
                 units: units.clone(),
+                void: false,
             });
         }
         Ok(awards)
     }
 
     fn batch_name(&self, window: Window) -> String {
-        let cluster = self.client.roster().origin().to_string();
-        let Window {
-            deployment,
-            round,
-            stage,
-        } = window;
-        format!("{}-d{deployment}-{round}-{stage}", &cluster[..16])
+        let roster = self.client.roster();
+        batch_name_in(
+            roster.reopened_under(window).unwrap_or(roster.origin()),
+            window,
+        )
+    }
+
+    /// Whether this names the window in a cluster in which it is void.
+    fn is_void_batch(&self, name: &str, window: Window) -> bool {
+        let roster = self.client.roster();
+        let ancestors = roster.lineage().0.iter().map(|it| &it.genesis);
+        let mut clusters = ancestors.chain([roster.origin()]);
+        self.batch_name(window) != name && clusters.any(|it| batch_name_in(it, window) == name)
     }
 
     /// A result carries no time. An agent that was away for days must not date all by its return.

@@ -1,15 +1,18 @@
+mod disaster;
+mod format_11;
+
 use crate::{files, home, node};
 use anyhow::{Context, Result, ensure};
 use bulkhead_host::{Runtime, Threads};
-use bulkhead_primitives::{Digest, codec};
-use bulkhead_refound::{ORIGINALS, Plan, Site};
-use serde::de::DeserializeOwned;
+use bulkhead_primitives::{Digest, OperatorId, SecretKey, codec};
+use bulkhead_refound::{Consent, ORIGINALS};
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
-/// Carry a cluster of format 11, or a bidder's folder, over to this release
+/// Go on after three or four lost disks, or carry a cluster of format 11 over to this release
 ///
 /// The operators stop their nodes, and each runs `report`, `plan`, `sign` and `finish`. Between the steps
 /// they give each other the files in the exchange folder. Those hold no seed and no readable bid. Any
@@ -22,15 +25,28 @@ pub struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Step {
-    /// Write this operator's report, and the rules that must be compiled. It changes no data folder
-    Report(Place),
-    /// Print what five or more reports carry over, and the plan's hash. It changes nothing
+    /// Write this operator's report. In format 11 that changes no data folder
+    Report {
+        #[command(flatten)]
+        place: Place,
+        /// After lost disks: the id of the cluster that you give up for good. Without this, the command
+        /// only prints that id
+        #[arg(long, value_name = "ID")]
+        give_up: Option<String>,
+    },
+    /// Print what the reports keep and what is lost, and the plan's hash. It changes nothing
     Plan(Place),
-    /// Sign a plan. From then on the old release does not start on this operator's folders
-    Sign(Chosen),
+    /// Sign a plan. From then on the release of format 11 does not start on this operator's folders
+    Sign {
+        #[command(flatten)]
+        chosen: Chosen,
+        /// The operator's root key, if it has one
+        #[arg(long, value_name = "FILE")]
+        root: Option<PathBuf>,
+    },
     /// Write this operator's new folders, once five operators have signed
     Finish(Chosen),
-    /// Convert a bidder's or an agent's folder
+    /// Convert a bidder's or an agent's folder from format 11
     Bidder {
         /// The bidder's folder
         folder: PathBuf,
@@ -55,35 +71,38 @@ struct Chosen {
     place: Place,
 }
 
+/// One operator's steps. Each gives what is to be printed.
+trait Procedure {
+    fn report(&self, place: &Place, give_up: Option<&str>) -> Result<String>;
+    fn plan(&self, place: &Place) -> Result<String>;
+    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>) -> Result<String>;
+    fn finish(&self, chosen: &Chosen, consents: &[Consent]) -> Result<String>;
+}
+
 pub fn run(Arguments { step }: Arguments) -> Result<()> {
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let outcome = match step {
-        Step::Report(place) => place.at_site(&runtime, |site| place.report(site)),
-        Step::Plan(place) => place.at_site(&runtime, |site| {
-            let plan = place.plan(site)?;
-            site.check_nothing_is_closing(&plan)?;
-            site.check(&plan)?;
-            Ok(plan.to_string())
-        }),
-        Step::Sign(chosen) => chosen.place.at_site(&runtime, |site| {
-            let consent = site.sign(&chosen.plan(site)?)?;
-            let file = chosen.place.own_file(site, "signature");
-            files::write_durably(&file, codec::encode(&consent))?;
-            Ok(format!(
-                "wrote {}. Give it to every operator",
-                file.display()
-            ))
-        }),
+        Step::Report { place, give_up } => {
+            place.at_site(&runtime, |site| site.report(&place, give_up.as_deref()))
+        }
+        Step::Plan(place) => place.at_site(&runtime, |site| site.plan(&place)),
+        Step::Sign { chosen, root } => {
+            let root = root.as_deref().map(files::read_key).transpose()?;
+            chosen
+                .place
+                .at_site(&runtime, |site| site.sign(&chosen, root.as_ref()))
+        }
         Step::Finish(chosen) => chosen.place.at_site(&runtime, |site| {
-            site.finish(&chosen.plan(site)?, &chosen.place.read_all("signature")?)?;
-            Ok(format!(
-                "operator {}'s nodes can start. Each folder keeps its old journals in {ORIGINALS}",
-                site.operator().0
-            ))
+            site.finish(&chosen, &chosen.place.read_all("signature")?)
         }),
         Step::Bidder { folder } => convert_bidder(&runtime, &folder),
     };
     crate::print_line(outcome?)
+}
+
+fn warn_of_report(operator: OperatorId, error: anyhow::Error) {
+    let operator = operator.0;
+    eprintln!("warning: a report of operator {operator} is left out: {error}");
 }
 
 fn convert_bidder(runtime: &Runtime, folder: &Path) -> Result<String> {
@@ -101,51 +120,55 @@ impl Place {
     fn at_site(
         &self,
         runtime: &Runtime,
-        step: impl FnOnce(&Site) -> Result<String>,
+        step: impl FnOnce(&dyn Procedure) -> Result<String>,
     ) -> Result<String> {
         let (operator, key) = node::read_operator(&self.config)?;
         let mut locks = Vec::new();
         for process in operator.workers.iter().chain([&operator.control]) {
             let lock = files::lock(&process.folder);
             locks.push(lock.context(
-                "this takes the folders of all the operator's nodes, which must be stopped",
+                "this takes the folders of all the operator's nodes, which must be stopped. For a lost one, make an empty folder",
             )?);
         }
-        step(&Site::open(runtime, &operator, key)?)
+        // The rules in the exchange folder show what a repeated step is about, once the folders are converted.
+        if bulkhead_refound::is_in_format_11(runtime, &operator)
+            || self.files("rule").is_ok_and(|it| !it.is_empty())
+        {
+            return step(&bulkhead_refound::Site::open(runtime, &operator, key)?);
+        }
+        step(&disaster::Disaster::open(runtime, &operator, key)?)
     }
 
-    fn own_file(&self, site: &Site, ending: &str) -> PathBuf {
-        self.exchange
-            .join(format!("{}.{ending}", site.operator().0))
-    }
-
-    fn report(&self, site: &Site) -> Result<String> {
-        let (report, rules) = site.report()?;
+    fn write_own(
+        &self,
+        operator: OperatorId,
+        ending: &str,
+        contents: &impl Serialize,
+    ) -> Result<String> {
         fs::create_dir_all(&self.exchange)
             .with_context(|| format!("cannot create {}", self.exchange.display()))?;
-        for rule in rules {
-            files::write(
-                &self.exchange.join(format!("{}.rule", rule.hash)),
-                rule.input,
-            )?;
-        }
-        let file = self.own_file(site, "report");
-        files::write_durably(&file, codec::encode(&report))?;
+        let file = self.exchange.join(format!("{}.{ending}", operator.0));
+        files::write_durably(&file, codec::encode(contents))?;
         Ok(format!(
             "wrote {}. Give it to every operator",
             file.display()
         ))
     }
 
-    /// A file that cannot be read is left out, or a cheater could stop everybody with one.
-    fn read_all<T: DeserializeOwned>(&self, ending: &str) -> Result<Vec<T>> {
+    /// In order of name.
+    fn files(&self, ending: &str) -> Result<Vec<PathBuf>> {
         let entries = fs::read_dir(&self.exchange)
             .with_context(|| format!("cannot list {}", self.exchange.display()))?;
         let mut paths: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();
         paths.retain(|path| path.extension().is_some_and(|it| it == ending));
         paths.sort();
+        Ok(paths)
+    }
+
+    /// A file that cannot be read is left out, or a cheater could stop everybody with one.
+    fn read_all<T: DeserializeOwned>(&self, ending: &str) -> Result<Vec<T>> {
         let mut all = Vec::new();
-        for path in paths {
+        for path in self.files(ending)? {
             let read = || anyhow::Ok(codec::decode(&fs::read(&path)?)?);
             match read() {
                 Ok(value) => all.push(value),
@@ -154,42 +177,16 @@ impl Place {
         }
         Ok(all)
     }
-
-    fn plan(&self, site: &Site) -> Result<Plan> {
-        let compiled = |hash: Digest| {
-            let file = self.exchange.join(format!("{hash}.compiled"));
-            fs::read(&file).with_context(|| {
-                format!(
-                    "run `verify/formats/11/compile-rules.sh OLD_CHECKOUT {}`, which makes {}",
-                    self.exchange.display(),
-                    file.display()
-                )
-            })
-        };
-        Plan::of(
-            site,
-            self.read_all("report")?,
-            compiled,
-            |operator, error| {
-                eprintln!(
-                    "warning: a report of operator {} is left out: {error}",
-                    operator.0
-                );
-            },
-        )
-    }
 }
 
 impl Chosen {
-    fn plan(&self, site: &Site) -> Result<Plan> {
-        let plan = self.place.plan(site)?;
+    fn check(&self, plan: Digest) -> Result<()> {
         ensure!(
-            plan.id().to_string() == self.hash,
-            "the reports in {} make the plan {}, and not {}. All operators need the same reports, and the same release",
+            plan.to_string() == self.hash,
+            "the reports in {} make the plan {plan}, and not {}. All operators need the same reports, and the same release",
             self.place.exchange.display(),
-            plan.id(),
             self.hash
         );
-        Ok(plan)
+        Ok(())
     }
 }

@@ -178,7 +178,7 @@ impl Site {
 }
 
 /// Kills the command ever later, until it is quick enough.
-fn killed_and_repeated(command: &mut Command) {
+pub fn killed_and_repeated(command: &mut Command) {
     let mut life = Duration::from_millis(4);
     loop {
         let mut child = command.stdout(Stdio::null()).spawn().unwrap();

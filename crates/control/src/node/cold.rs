@@ -85,9 +85,18 @@ async fn upload(
     Ok(())
 }
 
-async fn download(series: &ColdSeries<()>, volume: u64) -> Option<Vec<Published>> {
-    let contents = series.contents(volume).await.ok()?;
-    series.part(volume, contents.parts.first()?).await.ok()
+pub(crate) fn results_series(retention: &Retention, id: DeploymentId) -> ColdSeries<()> {
+    ColdSeries::new(retention, &format!("d{id}-heads"))
+}
+
+pub(crate) async fn download(
+    series: &ColdSeries<()>,
+    volume: u64,
+) -> Result<Vec<Published>, Failure> {
+    let contents = series.contents(volume).await?;
+    series
+        .part(volume, contents.parts.first().ok_or(Failure::Lost)?)
+        .await
 }
 
 impl Node {
@@ -122,7 +131,7 @@ impl Node {
         };
         let now = self.context.host.now();
         let results = cold.results.entry(id).or_insert_with(|| ColdResults {
-            series: Arc::new(ColdSeries::new(&cold.retention, &format!("d{id}-heads"))),
+            series: Arc::new(results_series(&cold.retention, id)),
             step: None,
             next_look: now,
             has_failed: false,

@@ -27,7 +27,7 @@ use crate::{
     worker::Worker,
 };
 use bulkhead_host::{Incoming, Limits, LinkKind, Listener, Task};
-use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey, codec};
+use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey};
 use bulkhead_protocol::timing;
 use parking_lot::Mutex;
 use std::{
@@ -161,7 +161,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         .timeout(timing::STEP_TIMEOUT, link.receiver.recv())
         .await
         .flatten();
-    let Some(Ok(greeting)) = frame.map(|frame| codec::decode::<Greeting>(&frame)) else {
+    let Some(greeting) = frame.and_then(|it| Greeting::of_frame(&it, &worker.roster)) else {
         return;
     };
     if !greeting.fits(kind) {

@@ -131,7 +131,7 @@ impl Gateway {
             key: worker.key.clone(),
             peer: worker.key.public().clone(),
             limits: SIBLING_LIMITS,
-            greeting: Some(codec::encode(&Greeting::Sibling)),
+            greeting: Some(Greeting::Sibling.frame(&worker.roster)),
         });
         let passing = pass_back(Arc::downgrade(self), address.into(), events);
         let mut sibling = Sibling {

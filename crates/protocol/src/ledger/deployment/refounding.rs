@@ -79,10 +79,15 @@ impl Deployment {
         if let Some(refounded) = &mut self.refounded {
             refounded.first_open = refounded.first_open.min(first);
         }
-        // A revoked party stays only in the rounds in which it may have saved bids.
-        for party in Vec::from_iter(self.admissions.revoked()) {
+        // A key that is revoked or replaced stays only in the rounds in which it may have saved bids.
+        let barred = self.admissions.iter().filter(|(_, it)| it.is_barred(round));
+        for party in Vec::from_iter(barred.map(|(party, _)| *party)) {
             self.admissions.amend(party, |admission| {
-                admission.until_round = admission.until_round.min(Some(round));
+                admission.until_round = admission.until_round.map(|until| until.min(round));
+                for former in &mut admission.former_keys {
+                    former.until_round = former.until_round.min(round);
+                    former.until_window = former.until_window.min(first);
+                }
             });
         }
 

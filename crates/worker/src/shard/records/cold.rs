@@ -104,14 +104,16 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
     let unfinished = intakes
         .filter(|it| (it.window.deployment, it.index) == (server.deployment, server.index))
         .map(|it| it.window);
-    let store = retention
-        .of(worker.roster.genesis(), worker.me)
-        .store
-        .within(&shard);
+    let store_of = |genesis: &Digest| retention.of(genesis, worker.me).store.within(&shard);
+    let store = store_of(worker.roster.genesis());
+    let ancestors = worker.roster.lineage().0.iter();
     let keeper = Keeper {
         server: server.clone(),
         scrub: Scrub::new(store.clone(), retention.scrub_time),
         store,
+        ancestors: ancestors
+            .map(|it| (it.genesis, store_of(&it.genesis)))
+            .collect(),
         keep_rounds: retention.keep_rounds,
         journal,
         unfinished: unfinished.collect(),
@@ -128,6 +130,8 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
 struct Keeper {
     server: Arc<ShardServer>,
     store: ColdStore,
+    /// The part of the store that each cluster before a refounding had. Its windows stay there.
+    ancestors: BTreeMap<Digest, ColdStore>,
     keep_rounds: u64,
     /// It has our copy of the horizon.
     journal: String,
@@ -166,10 +170,7 @@ impl Keeper {
     /// Moves one window, if one is due. Says whether it did.
     async fn look(&mut self) -> Result<bool, Trouble> {
         let server = self.server.clone();
-        let horizon = match self.store.note(HORIZON).await {
-            Err(Failure::Lost) => Window::first(server.deployment),
-            outcome => outcome?,
-        };
+        let horizon = self.stored_horizon().await?;
         self.set_horizon(horizon).await?;
         self.scrub_if_due(horizon).await?;
 
@@ -245,8 +246,31 @@ impl Keeper {
         }
     }
 
+    /// Until we have moved a window ourselves, an ancestor's horizon holds for the rounds that are kept.
+    async fn stored_horizon(&self) -> Result<Window, Failure> {
+        let roster = &self.server.worker.roster;
+        let first = Window::first(self.server.deployment);
+        let mut ancestors = roster.lineage().0.iter().rev();
+        let mut store = &self.store;
+        let mut round = u64::MAX;
+        loop {
+            match store.note::<Window>(HORIZON).await {
+                Err(Failure::Lost) => {}
+                outcome => return Ok(outcome?.min(Window { round, ..first })),
+            }
+            let Some(ancestor) = ancestors.next() else {
+                return Ok(first);
+            };
+            store = &self.ancestors[&ancestor.genesis];
+            round = round.min(ancestor.first_void_round(first.deployment));
+        }
+    }
+
     fn folder_of(&self, window: Window) -> ColdStore {
-        self.store
+        let genesis = self.server.worker.roster.genesis_of(window);
+        self.ancestors
+            .get(genesis)
+            .unwrap_or(&self.store)
             .within(&format!("r{:012}-s{}", window.round, window.stage))
     }
 

@@ -192,7 +192,7 @@ async fn call(worker: &Worker, deployment: DeploymentId, index: u16) -> Option<L
         .await
         .ok()?;
     link.sender
-        .send(codec::encode(&Greeting::Bequest { deployment, index }));
+        .send(Greeting::Bequest { deployment, index }.frame(&worker.roster));
     Some(link)
 }
 

@@ -178,9 +178,17 @@ pub async fn forget_history(
     Ok(journal.sync().await?)
 }
 
-/// Makes a new disk vouch for all that has been promised in a shard.
-pub async fn begin_whole(host: &Host, deployment: DeploymentId, index: u16) -> Result<(), Error> {
+/// Makes a new disk vouch for all that has been promised in a shard, up to the end of an incarnation.
+pub async fn begin_whole(
+    host: &Host,
+    deployment: DeploymentId,
+    index: u16,
+    latest: IncarnationId,
+) -> Result<(), Error> {
     let (mut journal, _) = host.open_journal(&journal_name(deployment, index)).await?;
+    if let Some(nonce) = latest {
+        journal.append(codec::encode(&Note::Announced(nonce)));
+    }
     journal.append(codec::encode(&Note::Whole));
     Ok(journal.sync().await?)
 }

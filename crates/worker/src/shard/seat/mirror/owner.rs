@@ -292,7 +292,8 @@ async fn send_updates(
     let Some(Ok(mut link)) = host.timeout(timing::STEP_TIMEOUT, connecting).await else {
         return Ok(());
     };
-    link.sender.send(codec::encode(&Greeting::Mirror(name)));
+    link.sender
+        .send(Greeting::Mirror(name).frame(&worker.roster));
 
     let state = &server.mirroring.0;
     // In this order, a grant that is made meanwhile is queued at least once.

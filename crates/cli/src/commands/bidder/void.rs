@@ -1,0 +1,37 @@
+//! Telling a party what a refounding has declared void.
+
+use super::Bidder;
+use anyhow::Result;
+use bulkhead_protocol::ledger::OPEN_ROUNDS;
+use std::io::Write;
+
+/// On standard error, since standard output is for JSON.
+fn warn(news: String) {
+    writeln!(std::io::stderr(), "warning: {news}").ok();
+}
+
+impl Bidder {
+    /// For as long as the party can still do something about it.
+    pub(super) async fn tell_of_refounding(&self) -> Result<()> {
+        if let Some(round) = self.client.first_void_round()
+            && self.patiently(self.client.calendar()).await?.open.round < round + OPEN_ROUNDS
+        {
+            warn(format!(
+                "the operators have lost disks, and refounded their cluster. Whatever was bid, posted or \
+                 awarded before that for round {round} or a later one is void. List the auctions and bid again"
+            ));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn tell_of_void_sheets(&self, round: u64) -> Result<()> {
+        let count = self.client.void_sheets(round).await?.len();
+        if count > 0 {
+            warn(format!(
+                "{count} of this folder's sheets for round {round} are void, since a refounding opened it \
+                 again. `sheets --round {round}` shows them"
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,78 @@
+//! The steps after lost disks.
+
+use super::{Chosen, Place, Procedure, warn_of_report};
+use crate::{cold_store, files};
+use anyhow::{Result, ensure};
+use bulkhead_cold_store::Retention;
+use bulkhead_host::Runtime;
+use bulkhead_primitives::SecretKey;
+use bulkhead_protocol::{genesis::Cluster, operator::Operator};
+use bulkhead_refound::{
+    Consent,
+    disaster::{Plan, Site},
+};
+
+pub struct Disaster<'a> {
+    cluster: Cluster,
+    cold: Option<Retention>,
+    site: Site<'a>,
+}
+
+impl<'a> Disaster<'a> {
+    pub fn open(runtime: &'a Runtime, operator: &Operator, key: SecretKey) -> Result<Self> {
+        let cluster = files::read_toml(&operator.cluster)?;
+        let site = Site::open(runtime, operator, &cluster, key)?;
+        let cold = cold_store::retention(operator)?;
+        Ok(Self {
+            cluster,
+            cold,
+            site,
+        })
+    }
+
+    fn plan_of(&self, place: &Place) -> Result<Plan> {
+        Plan::of(&self.cluster, place.read_all("report")?, warn_of_report)
+    }
+
+    fn chosen_plan(&self, chosen: &Chosen) -> Result<Plan> {
+        let plan = self.plan_of(&chosen.place)?;
+        chosen.check(plan.id())?;
+        Ok(plan)
+    }
+}
+
+impl Procedure for Disaster<'_> {
+    fn report(&self, place: &Place, give_up: Option<&str>) -> Result<String> {
+        let id = format!("{:.16}", self.site.cluster()?.to_string());
+        // It names the cluster, so that a repeat after `finish` does not give up the successor.
+        ensure!(
+            give_up == Some(&id),
+            "nothing was done. A report takes this operator out of its cluster for good, and only five \
+             administrators can then found a successor. If three or more operators have lost their disks, \
+             repeat this with `--give-up {id}`"
+        );
+        place.write_own(self.site.operator(), "report", &self.site.report()?)
+    }
+
+    fn plan(&self, place: &Place) -> Result<String> {
+        let plan = self.plan_of(place)?;
+        self.site.check(&plan)?;
+        Ok(plan.to_string())
+    }
+
+    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>) -> Result<String> {
+        let consent = self.site.sign(&self.chosen_plan(chosen)?, root)?;
+        chosen
+            .place
+            .write_own(self.site.operator(), "signature", &consent)
+    }
+
+    fn finish(&self, chosen: &Chosen, consents: &[Consent]) -> Result<String> {
+        self.site
+            .finish(&self.chosen_plan(chosen)?, consents, self.cold.as_ref())?;
+        Ok(format!(
+            "operator {}'s nodes can start",
+            self.site.operator().0
+        ))
+    }
+}

@@ -1,0 +1,348 @@
+//! The runbook's refounding after lost disks.
+#![cfg(target_os = "linux")]
+
+use crate::{
+    Expect, Running, Turn, agent::Agent, bulkhead, example, processes::until,
+    refounding::killed_and_repeated,
+};
+use std::{
+    collections::BTreeMap,
+    fs,
+    ops::Range,
+    path::PathBuf,
+    process::{self, Command},
+    sync::atomic::{AtomicU32, Ordering},
+};
+use tempfile::TempDir;
+
+const ALL: Range<u8> = 0..7;
+
+/// A cluster that runs `budget`, whose buyer has paid 1,000 into order 1.
+struct Exchange {
+    nodes: BTreeMap<u8, Vec<Running>>,
+    folder: TempDir,
+    _turn: Turn,
+}
+
+impl Exchange {
+    fn new() -> Self {
+        static CLUSTERS: AtomicU32 = AtomicU32::new(0);
+        let mut exchange = Self {
+            nodes: BTreeMap::new(),
+            _turn: Turn::take(),
+            folder: TempDir::new().unwrap(),
+        };
+        // Each gets a loopback address of its own.
+        let number = process::id() * 4 + CLUSTERS.fetch_add(1, Ordering::Relaxed);
+        let [_, high, middle, low] = number.to_be_bytes();
+        let mut configure = String::from("configure . --port 7300");
+        for operator in ALL {
+            let root = exchange.ok(&format!("keygen --out root-{operator}.key"));
+            configure += &format!(
+                " --operator 127.{high}.{middle}.{low} --root {}",
+                root.trim()
+            );
+        }
+        exchange.ok(&configure);
+        for operator in ALL {
+            let file = exchange.path(&format!("operator-{operator}/operator.toml"));
+            let mut text = fs::read_to_string(&file).unwrap();
+            text = text.replace("checkpoint_rounds = 32", "checkpoint_rounds = 2");
+            text += "\n[cold_store]\nkeep_rounds = 0\nfolder = \"cold\"\n";
+            fs::create_dir(file.with_file_name("cold")).unwrap();
+            fs::write(file, text).unwrap();
+            exchange.at(operator, "folder").succeeds();
+            exchange.at(operator, "folder --index 0").succeeds();
+        }
+        exchange.start(ALL);
+        let mut deploy = exchange.run("admin deploy --shards 2");
+        deploy.arg(example("budget")).succeeds();
+        let mut admit = String::from("admin admit budget");
+        for party in ["buyer-0", "carrier-0", "carrier-1", "carrier-2"] {
+            let init = format!("bidder {party} init --cluster cluster.toml --deployment budget");
+            admit += &format!(" {party}={}", exchange.ok(&init).trim());
+        }
+        exchange.ok(&admit);
+        fs::write(exchange.path("orders.csv"), "order\n1\n2\n").unwrap();
+        exchange.list(0);
+        exchange.ok("bidder buyer-0 --round 0 bid deposit 0 1000");
+        exchange
+    }
+
+    fn path(&self, within: &str) -> PathBuf {
+        self.folder.path().join(within)
+    }
+
+    fn run(&self, words: &str) -> Command {
+        let mut command = bulkhead(words, &[]);
+        command.current_dir(self.folder.path());
+        command
+    }
+
+    fn ok(&self, words: &str) -> String {
+        self.run(words).succeeds()
+    }
+
+    fn at(&self, operator: u8, words: &str) -> Command {
+        self.run(&format!(
+            "{words} --config operator-{operator}/operator.toml"
+        ))
+    }
+
+    fn start(&mut self, operators: Range<u8>) {
+        for operator in operators {
+            let spawn = |node| Running(self.at(operator, node).spawn().unwrap());
+            let nodes = ["control", "worker"].map(spawn);
+            self.nodes.insert(operator, nodes.into());
+        }
+        until(|| self.run("status").output().unwrap().status.success());
+    }
+
+    fn list(&self, round: u64) {
+        self.ok(&format!("admin list budget orders.csv --round {round}"));
+    }
+
+    fn offer(&self, carrier: u8, round: u64, price: u32) {
+        self.ok(&format!(
+            r#"bidder carrier-{carrier} --round {round} bid offers 0 {{"price":{price}}}"#
+        ));
+    }
+
+    fn close(&self, round: u64) {
+        self.ok(&format!("admin close budget --round {round}"));
+    }
+
+    fn assert_bought(&self, round: u64, price: u32, left: u32) {
+        let results = self.ok(&format!("bidder buyer-0 --round {round} results"));
+        let expected = format!(r#"{{"price":{price},"left":{left}}}"#);
+        assert!(results.contains(&expected), "{results}");
+    }
+
+    /// Copies all that an operator has. Its nodes must be stopped.
+    fn copy(&self, from: &str, to: &str) {
+        fs::remove_dir_all(self.path(to)).ok();
+        let mut copy = Command::new("cp");
+        copy.arg("-a")
+            .args([self.path(from), self.path(to)])
+            .succeeds();
+    }
+
+    /// Kills every node, empties the disks of the operators from `first_lost` on, and takes the runbook's
+    /// steps. Gives the plan.
+    fn refound(&mut self, first_lost: u8, run: fn(&mut Command)) -> String {
+        self.nodes.clear();
+        fs::remove_dir_all(self.path("refounding")).ok();
+        for operator in first_lost..ALL.end {
+            for disk in ["control", "worker-0"] {
+                let disk = self.path(&format!("operator-{operator}/{disk}"));
+                fs::remove_dir_all(&disk).unwrap();
+                fs::create_dir(disk).unwrap();
+            }
+        }
+        let refusal = self.at(0, "refound report").fails();
+        let report = format!("refound report {}", refusal.split('`').nth(1).unwrap());
+        for operator in 0..first_lost {
+            run(&mut self.at(operator, &report));
+        }
+        assert!(self.at(0, "control").fails().contains("being refounded"));
+        let plan = self.at(0, "refound plan").succeeds();
+        assert_eq!(self.at(6, "refound plan").succeeds(), plan);
+        let hash = plan.split_whitespace().last().unwrap();
+        let sign = format!("refound sign {hash}");
+        assert!(self.at(2, &sign).fails().contains("--root"));
+        for operator in 2..ALL.end {
+            run(&mut self.at(operator, &format!("{sign} --root root-{operator}.key")));
+        }
+        for operator in ALL {
+            run(&mut self.at(operator, &format!("refound finish {hash}")));
+        }
+        assert!(self.at(0, &report).fails().contains("nothing was done"));
+        self.start(ALL);
+        plan
+    }
+}
+
+fn once(command: &mut Command) {
+    command.succeeds();
+}
+
+fn agent_offers(agent: &Agent, round: u64, price: u32) {
+    let request = format!("PUT /v1/rounds/{round}/bids/offers/0/0");
+    let (status, answer) = agent.ask(&request, &format!(r#"{{"price":{price}}}"#));
+    assert_eq!(
+        (status, &answer["status"]),
+        (200, &"saved".into()),
+        "{answer}"
+    );
+}
+
+#[test]
+fn four_lost_disks_cost_only_the_open_rounds_although_each_step_is_killed() {
+    let mut exchange = Exchange::new();
+    let agent = Agent::at(exchange.path("carrier-1"));
+    let _agent = agent.start();
+    exchange.offer(0, 0, 100);
+    // By the last of these, the first is in the cold stores.
+    (0..6).for_each(|round| exchange.close(round));
+    until(|| {
+        !exchange
+            .path("operator-0/worker-0/journal-record-d0-r0-s0-0")
+            .exists()
+    });
+    exchange.list(6);
+    exchange.offer(0, 6, 7);
+    exchange.offer(2, 6, 1);
+    agent_offers(&agent, 6, 8);
+    exchange.ok("admin revoke budget carrier-2");
+
+    let plan = exchange.refound(3, killed_and_repeated);
+    for line in [
+        "budget: 4 parties (1 revoked)",
+        "kept: rounds 0 to 5",
+        "VOID: round 6 and all later ones, with 3 sheets",
+    ] {
+        assert!(plan.contains(line), "{plan}");
+    }
+    let sheets = exchange
+        .run("bidder carrier-0 --round 6 sheets")
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&sheets.stdout).contains(r#""status":"void""#));
+    assert!(String::from_utf8_lossy(&sheets.stderr).contains("bid again"));
+    let revoked = r#"bidder carrier-2 --round 6 bid offers 0 {"price":1}"#;
+    assert!(exchange.run(revoked).fails().contains("revoked"));
+    agent.until("/v1/status", |it| it["void_from_round"] == 6);
+    agent_offers(&agent, 6, 30);
+    exchange.offer(0, 6, 40);
+    exchange.close(6);
+    exchange.assert_bought(6, 30, 870);
+
+    exchange.assert_bought(0, 100, 900);
+    for claim in ["award", "bids"] {
+        let proof = exchange.ok(&format!("bidder carrier-0 --round 0 prove {claim} 0"));
+        fs::write(exchange.path("proof.json"), proof).unwrap();
+        exchange.ok("verify proof.json --cluster cluster.toml");
+    }
+    exchange.ok("bidder buyer-0 audit");
+
+    // A successor is a cluster like any other.
+    assert!(exchange.refound(4, once).contains("kept: rounds 0 to 6"));
+    exchange.list(7);
+    exchange.offer(0, 7, 70);
+    exchange.close(7);
+    exchange.assert_bought(7, 70, 800);
+    exchange.assert_bought(6, 30, 870);
+    exchange.assert_bought(0, 100, 900);
+}
+
+#[test]
+fn a_round_that_is_agreed_and_not_stored_is_finished_on_its_bids() {
+    let mut exchange = Exchange::new();
+    exchange.offer(0, 0, 100);
+    exchange.close(0);
+    exchange.assert_bought(0, 100, 900);
+    exchange.list(1);
+    exchange.offer(0, 1, 50);
+    // Results come out before their records are stored. These links keep the books as they were then.
+    let mut shards = Vec::new();
+    for (operator, index) in (0..3).flat_map(|operator| [(operator, 0), (operator, 1)]) {
+        let journal =
+            |kind| format!("operator-{operator}/worker-0/journal-{kind}-d0-r1-s0-{index}");
+        let [books, record] = ["intake", "record"].map(|kind| exchange.path(&journal(kind)));
+        let kept = exchange.path(&format!("books-{operator}-{index}"));
+        Command::new("cp")
+            .arg("-al")
+            .args([&books, &kept])
+            .succeeds();
+        shards.push((books, record, kept));
+    }
+    exchange.close(1);
+    until(|| shards.iter().all(|(books, ..)| !books.exists()));
+    exchange.nodes.clear();
+    for (books, record, kept) in shards {
+        fs::remove_dir_all(record).unwrap();
+        fs::rename(kept, books).unwrap();
+    }
+
+    let plan = exchange.refound(3, once);
+    assert!(
+        plan.contains("to be finished on the agreed bids: round 1"),
+        "{plan}"
+    );
+    exchange.assert_bought(1, 50, 850);
+    exchange.ok("bidder carrier-0 --round 1 prove award 0");
+}
+
+#[test]
+fn a_result_that_the_survivors_hide_is_void_and_no_bidder_goes_back_for_it() {
+    let mut exchange = Exchange::new();
+    let agent = Agent::at(exchange.path("carrier-1"));
+    let _agent = agent.start();
+    exchange.offer(0, 0, 100);
+    exchange.close(0);
+    exchange.assert_bought(0, 100, 900);
+    exchange.list(1);
+    exchange.nodes.clear();
+    for operator in 0..3 {
+        exchange.copy(
+            &format!("operator-{operator}"),
+            &format!("early-{operator}"),
+        );
+    }
+    exchange.start(ALL);
+    exchange.ok("renew");
+    agent_offers(&agent, 1, 10);
+    exchange.close(1);
+    agent.until("/v1/awards", |it| it[0]["outputs"]["price"] == 10);
+    exchange.nodes.clear();
+    for operator in ALL {
+        exchange.copy(&format!("operator-{operator}"), &format!("late-{operator}"));
+    }
+    for operator in 0..3 {
+        exchange.copy(
+            &format!("early-{operator}"),
+            &format!("operator-{operator}"),
+        );
+    }
+
+    assert!(exchange.refound(3, once).contains("VOID: round 1 and"));
+    agent.until("/v1/awards", |it| it[0].is_null());
+    assert_eq!(
+        agent
+            .events("/v1/awards/stream?after=0", "")
+            .next()
+            .unwrap()["void"],
+        true
+    );
+    agent_offers(&agent, 1, 20);
+    exchange.close(1);
+    exchange.assert_bought(1, 20, 880);
+    agent.until("/v1/awards", |it| it[0]["outputs"]["price"] == 20);
+
+    // All of the old cluster comes back, at the same addresses.
+    exchange.nodes.clear();
+    for operator in ALL {
+        exchange.copy(&format!("late-{operator}"), &format!("operator-{operator}"));
+    }
+    forget_witnesses(&exchange);
+    exchange.start(ALL);
+    let ask = |party| exchange.run(&format!("bidder {party} --round 1 results"));
+    assert!(ask("carrier-0").output().unwrap().status.success());
+    let refusal = ask("buyer-0").args(["--patience", "5"]).fails();
+    assert!(refusal.contains("too few operators answer"), "{refusal}");
+}
+
+/// As a reboot does. Each witness names its data folder.
+fn forget_witnesses(exchange: &Exchange) {
+    let folder = exchange.path("operator-").display().to_string();
+    for file in fs::read_dir("/dev/shm").unwrap().flatten() {
+        if file
+            .file_name()
+            .to_string_lossy()
+            .starts_with("bulkhead-witness-")
+            && fs::read(file.path()).is_ok_and(|it| String::from_utf8_lossy(&it).contains(&folder))
+        {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! The successor's genesis, and the losses that it declares: rules G6 and G7. It is a pure function of
+//! the reports.
+
+use super::{
+    Report,
+    report::{CheckedReport, entries},
+    salvage::{Salvage, Survivors},
+};
+use anyhow::{Context, Result, anyhow, ensure};
+use bulkhead_consensus::BlockRef;
+use bulkhead_primitives::{Ancestor, Committee, Digest, OperatorId, Signed, Time, Window};
+use bulkhead_protocol::{
+    erasure::ErasedEpochs,
+    genesis::{Cluster, Genesis, Predecessor},
+    ledger::{Deployment, Entry, Ledger},
+    snapshot::Image,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    ops::Range,
+};
+
+type Reports = BTreeMap<OperatorId, CheckedReport>;
+
+pub struct Plan {
+    /// The longest that is shown, and the block at which its log ends.
+    pub(super) old: Ledger,
+    pub(super) tip: BlockRef,
+    /// The one from which the successor starts.
+    pub(super) ledger: Ledger,
+    pub(super) image: Image,
+    /// The epochs of which some seed is on no survivor's disk.
+    pub(super) erased: ErasedEpochs,
+    pub(super) reporters: BTreeSet<OperatorId>,
+    /// By deployment.
+    salvaged: Vec<Salvage>,
+}
+
+impl Plan {
+    /// `ignore` hears of each report that is left out.
+    pub fn of(
+        cluster: &Cluster,
+        reports: Vec<Signed<Report>>,
+        ignore: impl FnMut(OperatorId, anyhow::Error),
+    ) -> Result<Self> {
+        let reports = of_the_latest_cluster(cluster, reports, ignore)?;
+        let (old, tip) = longest_ledger(&reports);
+        let survivors = Survivors {
+            ledger: &old,
+            reports: reports.values().map(|it| &it.report).collect(),
+        };
+        let mut erased = ErasedEpochs::default();
+        let epochs = 0..old.next_epoch();
+        for epoch in epochs.clone().filter(|it| !survivors.have_seeds(*it)) {
+            erased.insert(epoch);
+        }
+        ensure!(
+            epochs.is_empty() || epochs.clone().any(|it| !erased.contains(it)),
+            "these reports do not have all the seeds of any epoch. It takes another operator's report"
+        );
+        let salvaged = old.deployments().iter().map(|it| survivors.salvage(it));
+        let salvaged: Vec<_> = salvaged.collect::<Result<_>>()?;
+
+        let roster = old.roster();
+        let ancestor = Ancestor {
+            genesis: *roster.genesis(),
+            void_from: salvaged.iter().map(|it| it.first_void).collect(),
+        };
+        let image = old.image_after_disaster(&ancestor);
+        let image = image.context("the ledger cannot go back to the first void round")?;
+        let mut ancestors = roster.lineage().clone();
+        ancestors.0.push(ancestor);
+        let reporters = BTreeSet::from_iter(reports.keys().copied());
+        let predecessor = Predecessor {
+            genesis: *roster.genesis(),
+            origin: *roster.origin(),
+            start: image.id(),
+            carried: Digest::of("losses", &(tip, &reporters, &erased, &salvaged)),
+            ancestors,
+        };
+        let genesis = Genesis {
+            predecessor: Some(Box::new(predecessor)),
+            ..old.genesis().clone()
+        };
+        Ok(Self {
+            ledger: Ledger::from_image(genesis, &image).context("the new ledger is impossible")?,
+            old,
+            tip,
+            image,
+            erased,
+            reporters,
+            salvaged,
+        })
+    }
+
+    /// That of the new genesis, which covers the losses.
+    pub fn id(&self) -> Digest {
+        *self.ledger.roster().genesis()
+    }
+
+    pub(super) fn keeps(&self, window: Window) -> bool {
+        self.ledger.roster().lineage().genesis_of(window).is_some()
+    }
+}
+
+/// An operator that has missed an earlier refounding reports on a cluster that is given up already.
+fn of_the_latest_cluster(
+    cluster: &Cluster,
+    reports: Vec<Signed<Report>>,
+    mut ignore: impl FnMut(OperatorId, anyhow::Error),
+) -> Result<Reports> {
+    let mut clusters = BTreeMap::<_, Reports>::new();
+    for signed in reports {
+        let signer = signed.signer;
+        match CheckedReport::of(signed, cluster) {
+            Ok(checked) => {
+                let roster = checked.ledger.roster();
+                let name = (roster.lineage().0.len(), *roster.genesis());
+                clusters.entry(name).or_default().insert(signer, checked);
+            }
+            Err(error) => ignore(signer, error),
+        }
+    }
+    let committee = Committee::of_size(cluster.operators.len());
+    // With so many disks fenced, the old cluster has no quorum left, and each quorum that it had is
+    // heard of. A disk that had not caught up stands for none that voted.
+    let needed = committee
+        .context("a cluster has 4 or 7 operators")?
+        .one_honest();
+    let fenced = |reports: &Reports| {
+        reports
+            .values()
+            .filter(|it| !it.report.is_rebuilding)
+            .count()
+    };
+    let most = clusters.values().map(fenced).max().unwrap_or(0);
+    let mut chosen = None;
+    for reports in clusters.into_values().rev() {
+        if chosen.is_none() && fenced(&reports) >= needed {
+            chosen = Some(reports);
+            continue;
+        }
+        for operator in reports.into_keys() {
+            ignore(
+                operator,
+                anyhow!("too few others are of its cluster, or that has a successor"),
+            );
+        }
+    }
+    chosen.with_context(|| {
+        format!("a plan takes the reports of {needed} operators that have kept their disks, and there are {most}")
+    })
+}
+
+fn longest_ledger(reports: &Reports) -> (Ledger, BlockRef) {
+    let longest = reports.values().max_by_key(|it| it.tip);
+    let CheckedReport { ledger, tip, .. } = longest.expect("there are reports");
+    let mut ledger = ledger.clone();
+    // A block that a survivor has voted for may be final on the lost disks, and a revocation in it
+    // confirmed. Any leader could have logged such an entry, so it does no harm if it was not.
+    let pending = reports.values().flat_map(|it| &it.report.log.pending);
+    let pending = pending.filter(|it| it.view > tip.view);
+    let pending = BTreeMap::from_iter(pending.map(|it| (it.block_ref(), it)));
+    for entry in entries(pending.into_values().flat_map(|it| &it.entries)) {
+        // The old cluster may have agreed on other seals or seeds. The rest are about its own log.
+        if !matches!(
+            entry,
+            Entry::Seal(_) | Entry::Epoch(_) | Entry::Incarnation(_) | Entry::Checkpoint(_)
+        ) {
+            ledger.apply(&entry).ok();
+        }
+    }
+    ledger.forget_old_windows();
+    (ledger, *tip)
+}
+
+fn rounds(range: Range<u64>) -> String {
+    match range.end - range.start {
+        0 => "no round".into(),
+        1 => format!("round {}", range.start),
+        _ => format!("rounds {} to {}", range.start, range.end - 1),
+    }
+}
+
+fn listed(numbers: impl IntoIterator<Item = impl ToString>) -> String {
+    Vec::from_iter(numbers.into_iter().map(|it| it.to_string())).join(", ")
+}
+
+fn describe(to: &mut fmt::Formatter, deployment: &Deployment, salvage: &Salvage) -> fmt::Result {
+    let name = &deployment.program.name;
+    let parties = deployment.admissions();
+    let first_void = salvage.first_void;
+    writeln!(
+        to,
+        "{name}: {} parties ({} revoked)",
+        parties.len(),
+        parties.revoked().len()
+    )?;
+    writeln!(to, "  kept: {}", rounds(0..first_void))?;
+    if salvage.first_unstored < first_void {
+        let unfinished = rounds(salvage.first_unstored..first_void);
+        writeln!(to, "  to be finished on the agreed bids: {unfinished}")?;
+    }
+    if !salvage.lost_rounds.is_empty() {
+        writeln!(
+            to,
+            "  LOST: records of rounds {}",
+            listed(&salvage.lost_rounds)
+        )?;
+    }
+    if first_void == deployment.first_future_round() {
+        return Ok(());
+    }
+    writeln!(
+        to,
+        "  VOID: round {first_void} and all later ones, with {} sheets of bids and {} posted auctions",
+        salvage.void_sheets, salvage.void_postings
+    )?;
+    if let Some(Window { round, stage, .. }) = salvage.last_agreed_void {
+        writeln!(
+            to,
+            "  VOID: results that bidders may have read, up to stage {stage} of round {round}"
+        )?;
+    }
+    if deployment.schedule.close != Time::NEVER {
+        writeln!(
+            to,
+            "  PAUSED: it closed a window every {} s. Nothing closes until `bulkhead admin schedule {name}`",
+            deployment.schedule.period.as_secs_f64()
+        )?;
+    }
+    Ok(())
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(
+            to,
+            "reports of operators {}",
+            listed(self.reporters.iter().map(|it| it.0))
+        )?;
+        writeln!(
+            to,
+            "the log of cluster {:.16} is kept up to view {}, with {} motions. If a reporter hides its end, any later result or motion is void",
+            self.old.roster().genesis().to_string(),
+            self.tip.view,
+            self.old.motions_enacted(),
+        )?;
+        for (deployment, salvage) in self.old.deployments().iter().zip(&self.salvaged) {
+            describe(to, deployment, salvage)?;
+        }
+        write!(to, "plan {}", self.id())
+    }
+}

@@ -1,0 +1,94 @@
+//! What a survivor shows the others: rule G5. It has no seed and no sheet.
+
+use anyhow::{Context, Result, ensure};
+use bulkhead_consensus::{BlockRef, Position, Verifier};
+use bulkhead_control::refounding::LogEnd;
+use bulkhead_primitives::{DeploymentId, Digest, Signed, Statement, codec};
+use bulkhead_protocol::{
+    genesis::Cluster,
+    ledger::{Entry, Ledger},
+    snapshot::Image,
+};
+use bulkhead_worker::refounding::Holdings;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Its log proves itself. The rest is only its signer's word.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub(super) log: LogEnd,
+    /// The disk is known to be new or old, so the operator's true one may be in use elsewhere.
+    pub(super) is_rebuilding: bool,
+    /// To the seeds that it has.
+    pub(super) commitments: BTreeSet<Digest>,
+    pub(super) shards: BTreeMap<(DeploymentId, u16), Holdings>,
+}
+
+impl Statement for Report {
+    const DOMAIN: &'static str = "disaster report";
+}
+
+/// A report that its signer has made in this cluster, with what its log adds up to.
+pub(super) struct CheckedReport {
+    pub report: Report,
+    pub ledger: Ledger,
+    pub tip: BlockRef,
+}
+
+/// Bytes that are no entry have no effect.
+pub(super) fn entries<'a>(
+    encoded: impl IntoIterator<Item = &'a Bytes>,
+) -> impl Iterator<Item = Entry> {
+    encoded.into_iter().filter_map(|it| codec::decode(it).ok())
+}
+
+impl CheckedReport {
+    pub fn of(signed: Signed<Report>, cluster: &Cluster) -> Result<Self> {
+        let (ledger, tip) = replay(&signed.statement.log, cluster)?;
+        ensure!(
+            signed.verify(ledger.roster()),
+            "that operator has not signed it"
+        );
+        Ok(Self {
+            report: signed.statement,
+            ledger,
+            tip,
+        })
+    }
+}
+
+/// Trusts nothing but the cluster's keys.
+pub(super) fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRef)> {
+    let genesis = end.genesis.statement.clone();
+    let founders = genesis.roster().context("it is in another format")?;
+    ensure!(
+        genesis.keys == cluster.keys() && end.genesis.verify(&founders),
+        "it is of a cluster with other keys"
+    );
+    let image = end.image.clone().map(Image::new);
+    let summary = end.summary.as_ref();
+    let named = summary.map(|it| it.statement.image).or(genesis.start());
+    // Otherwise one cheater could give the successor a ledger of its own making.
+    ensure!(
+        image.as_ref().map(Image::id) == named && summary.is_none_or(|it| it.verify(&founders)),
+        "its snapshot is not certified"
+    );
+    let ledger = match &image {
+        Some(image) => Ledger::from_image(genesis, image),
+        None => Ledger::new(genesis),
+    };
+    let mut ledger = ledger.context("its snapshot is of another release")?;
+    let start = match summary {
+        Some(summary) => Position::of_snapshot(&summary.statement, &ledger),
+        None => Position::genesis(ledger.roster()),
+    };
+    let mut verifier = Verifier::at(ledger.roster(), start);
+    for lot in &end.log {
+        verifier.extend(lot)?;
+        for entry in entries(lot.entries()) {
+            ledger.apply(&entry).ok();
+        }
+    }
+    Ok((ledger, verifier.tip()))
+}

@@ -1,0 +1,263 @@
+//! One operator's steps, on its own folders: rules G5 and G8. Each may be killed and repeated.
+//!
+//! An operator that has lost its disks takes the same steps on empty folders, but makes no report.
+
+use super::{Plan, Report};
+use crate::{
+    Consent,
+    consent::quorum_of,
+    data_folder::{DataFolder, PREDECESSOR},
+    node_folders::NodeFolders,
+};
+use anyhow::{Context, Result, ensure};
+use bulkhead_cold_store::Retention;
+use bulkhead_control::refounding::{
+    Contents, Homes, Remains, copy_results, read_log_end, read_vault,
+};
+use bulkhead_host::Runtime;
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Roster, SecretKey, Signed, Statement};
+use bulkhead_protocol::{
+    genesis::{Cluster, SignedGenesis},
+    operator::Operator,
+};
+use bulkhead_worker::refounding::{Holdings, read_holdings, window_of};
+use std::collections::BTreeMap;
+
+/// The folders of one operator, whose nodes must be stopped.
+pub struct Site<'a> {
+    key: SecretKey,
+    me: OperatorId,
+    folders: NodeFolders<'a>,
+    vault: Remains,
+}
+
+impl<'a> Site<'a> {
+    pub fn open(
+        runtime: &'a Runtime,
+        operator: &Operator,
+        cluster: &Cluster,
+        key: SecretKey,
+    ) -> Result<Self> {
+        let place = cluster.keys().iter().position(|it| it == key.public());
+        let place = place.context("this operator's key is not in the cluster's file")?;
+        let folders = NodeFolders::new(runtime, operator, key.public(), PREDECESSOR);
+        folders.all().try_for_each(DataFolder::shelve_originals)?;
+        let vault = runtime.block_on(read_vault(&folders.control.host()));
+        let vault = vault.with_context(|| {
+            format!(
+                "{} is of no use. Move it away, and go on with an empty folder",
+                folders.control
+            )
+        })?;
+        Ok(Self {
+            key,
+            me: OperatorId(place as u8),
+            folders,
+            vault,
+        })
+    }
+
+    pub fn operator(&self) -> OperatorId {
+        self.me
+    }
+
+    fn genesis(&self) -> Result<&SignedGenesis> {
+        self.vault.genesis.as_ref().with_context(|| {
+            format!(
+                "{} has no cluster, so there is nothing to report. Go on with `bulkhead refound plan`",
+                self.folders.control
+            )
+        })
+    }
+
+    /// The id of the cluster that a report would give up.
+    pub fn cluster(&self) -> Result<Digest> {
+        Ok(self.genesis()?.statement.id())
+    }
+
+    /// From here on, no node starts on this operator's folders until they have joined a successor.
+    pub fn report(&self) -> Result<Signed<Report>> {
+        let NodeFolders {
+            runtime, control, ..
+        } = &self.folders;
+        let genesis = self.genesis()?.clone();
+        let roster = genesis
+            .statement
+            .roster()
+            .context("the genesis has no committee")?;
+        ensure!(
+            control.plan_begun().is_none(),
+            "{control} is joining a plan. Go on with `bulkhead refound finish`"
+        );
+        // The lost machines may only be cut off, and could go on with us after we have reported.
+        for folder in self.folders.all() {
+            folder.fence(|_| false)?;
+        }
+        let seeds = self.vault.seeds.iter().flat_map(|(epoch, seeds)| {
+            seeds
+                .iter()
+                .map(|(holders, seed)| seed.commitment(*epoch, *holders))
+        });
+        let report = Report {
+            log: runtime.block_on(read_log_end(&control.host(), genesis))?,
+            is_rebuilding: self.vault.is_rebuilding,
+            commitments: seeds.collect(),
+            shards: self.holdings(&roster)?.1,
+        };
+        Ok(Signed::new(report, &roster, self.me, &self.key))
+    }
+
+    /// The worker that is to serve each shard, and what it has. Without a vault that names one, it is
+    /// the worker with the latest record.
+    fn holdings(
+        &self,
+        roster: &Roster,
+    ) -> Result<(Homes, BTreeMap<(DeploymentId, u16), Holdings>)> {
+        let mut homes = self.vault.homes.clone();
+        homes.retain(|_, address| self.folders.workers.contains_key(address));
+        let named = homes.clone();
+        let mut chosen = BTreeMap::<_, Holdings>::new();
+        for (address, folder) in &self.folders.workers {
+            let host = folder.host();
+            for (shard, holdings) in self
+                .folders
+                .runtime
+                .block_on(read_holdings(&host, roster))?
+            {
+                let is_home = match named.get(&shard) {
+                    Some(home) => home == address,
+                    None => {
+                        holdings.records.last()
+                            > chosen.get(&shard).and_then(|it| it.records.last())
+                    }
+                };
+                if is_home {
+                    homes.insert(shard, address.clone());
+                    chosen.insert(shard, holdings);
+                }
+            }
+        }
+        Ok((homes, chosen))
+    }
+
+    /// Fails unless the plan has all that this operator could add to it.
+    pub fn check(&self, plan: &Plan) -> Result<()> {
+        self.check_may_join(plan)?;
+        let has_survived = self
+            .cluster()
+            .is_ok_and(|it| it == *plan.old.roster().genesis());
+        ensure!(
+            !has_survived || self.vault.is_rebuilding || plan.reporters.contains(&self.me),
+            "the plan lacks this operator's report. Run `bulkhead refound report`, give that report to all, and make a new plan"
+        );
+        Ok(())
+    }
+
+    /// Two plans may both get a quorum's signatures. Each operator joins one, so only one can run.
+    fn check_may_join(&self, plan: &Plan) -> Result<()> {
+        let ancestors = plan.ledger.roster().lineage();
+        let leads_here = |genesis| genesis == plan.id() || ancestors.contains(&genesis);
+        for folder in self.folders.all() {
+            ensure!(
+                folder
+                    .membership()?
+                    .or(self.cluster().ok())
+                    .is_none_or(leads_here)
+                    && folder
+                        .plan_begun()
+                        .is_none_or(|it| it == plan.id().to_string()),
+                "{folder} has joined another plan, or is of another cluster"
+            );
+        }
+        Ok(())
+    }
+
+    /// It takes the operator's root key too, if the ledger names one.
+    pub fn sign(&self, plan: &Plan, root: Option<&SecretKey>) -> Result<Consent> {
+        self.check(plan)?;
+        if let Some(named) = plan.old.root(self.me) {
+            ensure!(
+                root.map(SecretKey::public) == Some(named),
+                "this takes the operator's root key, {named}. Name its file with `--root`"
+            );
+        }
+        let digest = plan.ledger.genesis().digest(&plan.id());
+        Ok(Consent {
+            signer: self.me,
+            signatures: vec![self.key.sign(&digest)],
+            by_root: root.map(|root| root.sign(&digest)),
+        })
+    }
+
+    /// Writes the new folders. This operator need be neither among the reporters nor among the signers.
+    pub fn finish(
+        &self,
+        plan: &Plan,
+        consents: &[Consent],
+        cold: Option<&Retention>,
+    ) -> Result<()> {
+        let genesis = certify(plan, consents)?;
+        self.check_may_join(plan)?;
+        let NodeFolders {
+            runtime,
+            control,
+            workers,
+            ..
+        } = &self.folders;
+        if control.membership()? == Some(plan.id()) {
+            return Ok(());
+        }
+        let is_kept = |journal: &str| window_of(journal).is_some_and(|it| plan.keeps(it));
+        // The vault is replaced where it is, so no copy of a seed is left that nobody would erase.
+        let is_vault = |journal: &str| journal.starts_with("vault-");
+        prepare(control, plan, is_vault)?;
+        let mut unfinished = Vec::new();
+        for (address, folder) in workers {
+            if folder.membership()? != Some(plan.id()) {
+                prepare(folder, plan, is_kept)?;
+                unfinished.push(address);
+            }
+        }
+
+        let (former, _) = self.holdings(plan.ledger.roster())?;
+        let homes = self.folders.homes(&plan.ledger, &former)?;
+        for address in unfinished {
+            self.folders
+                .commit_worker(address, &homes, &plan.ledger, self.me)?;
+        }
+        let (old, new) = (control.old_host(), control.host());
+        let cold = cold.map(|it| it.of(plan.old.roster().genesis(), self.me));
+        runtime.block_on(copy_results(&old, cold.as_ref(), &new, &plan.ledger))?;
+        self.folders.commit_control(Contents {
+            genesis,
+            image: plan.image.clone(),
+            seeds: self.vault.seeds.clone(),
+            erased: plan.erased.clone(),
+            homes,
+        })?;
+        self.folders
+            .all()
+            .try_for_each(DataFolder::shelve_originals)
+    }
+}
+
+/// Leaves nothing in the folder but the journals that stay.
+fn prepare(folder: &DataFolder, plan: &Plan, stays: impl Fn(&str) -> bool) -> Result<()> {
+    if !folder.is_fenced() {
+        folder.begin(plan.id())?;
+    }
+    folder.fence_node(&stays)?;
+    folder.clear(&stays)
+}
+
+fn certify(plan: &Plan, consents: &[Consent]) -> Result<SignedGenesis> {
+    let statement = plan.ledger.genesis().clone();
+    let signers = quorum_of(consents, &[statement.digest(&plan.id())], &plan.old)?;
+    Ok(SignedGenesis {
+        statement,
+        signatures: signers
+            .iter()
+            .map(|it| (it.signer, it.signatures[0]))
+            .collect(),
+    })
+}
