@@ -9,6 +9,9 @@ Four operators run on loopback, from port 9600 on, and close rounds as fast as t
 an award. Each of the others has a listed auction, and no bids. At each age it proves that
 award, and prints a line of JSON. With --cold, the operators have a cold store. With --folder, their
 files and logs are kept there. Put it, or else TMPDIR, on /dev/shm, or flushes set the pace.
+
+Workers pause before they store a record, which allows ten rounds a second. A build in which `LULL`
+(crates/worker/src/shard/lifecycle.rs) is 1 ms ages nearly three times as fast.
 """
 import argparse
 import json
@@ -24,6 +27,7 @@ from pathlib import Path
 OPERATORS = range(4)
 ROLES = {"control": [], "worker": ["--index", "0"]}
 FOLDERS = {"control": "control", "worker": "worker-0"}
+CHECKPOINT_ROUNDS = 32
 KEEP_ROUNDS = 16
 # The operator whose nodes are never restarted.
 STEADY = 2
@@ -93,6 +97,7 @@ class Site:
 
     def settle(self, rounds: int, is_cold: bool) -> None:
         """Vouchers and cold stores lag behind rounds at this pace."""
+        self.admin("list", "lane", "auctions.csv", f"--round={rounds}")
         for n in OPERATORS:
             worker = self.folder / f"operator-{n}/worker-0"
             wait_for((worker / f"journal-voucher-d0-r{rounds - 1}-s0-0").exists)
@@ -139,7 +144,6 @@ class Site:
                 figures[f"{disk}_{role}_cpu_ms"] = round(1000 * cpu_s)
         # With another operator's worker down, this bid needs the new one's receipt.
         self.kill(1, "worker")
-        self.admin("list", "lane", "auctions.csv", f"--round={rounds}")
         start_s = time.monotonic()
         self.run("bidder", "carrier", f"--round={rounds}", "bid", "offers", "0", OFFER)
         figures["first_bid_ms"] = round(1000 * (time.monotonic() - start_s))
@@ -180,10 +184,13 @@ def main() -> None:
             closed = 0
             for generation, rounds in enumerate(sorted(arguments.rounds), 1):
                 start_s = time.monotonic()
-                passing = [arguments.pass_rounds.resolve(), str(closed), str(rounds)]
-                subprocess.run(passing, cwd=site.folder, check=True)
-                closed = rounds
-                site.settle(rounds, arguments.cold)
+                # The vouchers that lag must not count as blocks since the last checkpoint.
+                for end in (rounds - 2 * CHECKPOINT_ROUNDS, rounds):
+                    if end > closed:
+                        passing = [arguments.pass_rounds.resolve(), str(closed), str(end)]
+                        subprocess.run(passing, cwd=site.folder, check=True)
+                        site.settle(end, arguments.cold)
+                        closed = end
                 ageing = {"ageing_s": round(time.monotonic() - start_s)}
                 print(json.dumps(site.measure(rounds, generation) | ageing), flush=True)
         finally:
