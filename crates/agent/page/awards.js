@@ -5,6 +5,7 @@
 import { call } from "./api.js";
 import { inWords } from "./fields.js";
 import { fill, make, names, refill, show, withUnits } from "./parts.js";
+import { learnNames, showProfile } from "./profiles.js";
 import { saveFile } from "./sending.js";
 
 const ROWS_IN_A_PAGE = 14;
@@ -89,6 +90,7 @@ export class Awards {
     this.#older.disabled = found.length === awards.length;
     fill(this.#note, latest ? "No award matches." : "No awards yet.").hidden = awards.length > 0;
 
+    awards.toReversed().forEach((award) => learnNames(award.profiles));
     const rows = awards.map((award) => this.#cells(award));
     const headings = [...new Set(rows.flatMap((row) => [...row.keys()]))];
     headings.sort((one, other) => Number(one === PROOF) - Number(other === PROOF));
@@ -107,7 +109,7 @@ export class Awards {
    * By heading.
    * @param {Award} award
    */
-  #cells({ id, time, deployment, round, auction, reference, parameters, outputs, units }) {
+  #cells({ id, time, deployment, round, auction, reference, parameters, outputs, units, profiles = {} }) {
     const program = deployment === this.#program.deployment ? this.#program : null;
     /** @type {Map<string, Child>} */
     const cells = new Map();
@@ -122,6 +124,8 @@ export class Awards {
       const text = show(written(value, `outputs.${name}`, program?.outputs.find((it) => it.name === name)?.schema));
       cells.set(name in parameters ? `${name} (output)` : name, text);
     }
+    const others = Object.entries(profiles).filter(([party]) => party !== this.#program.party);
+    if (others.length > 0) cells.set("With", others.map(showProfile));
     const onclick = () => saveFile(`awards/${id}/proof`, `award-${id}.json`);
     return cells.set(PROOF, make("button.link", { onclick, ariaLabel: `Save the proof of award ${id}` }, "Save"));
   }

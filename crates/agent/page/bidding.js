@@ -24,6 +24,7 @@ import {
   withSchemas,
   withUnits,
 } from "./parts.js";
+import { learnListedNames } from "./profiles.js";
 import { recall, remember } from "./preferences.js";
 import { giveNotice } from "./questions.js";
 import { Search } from "./search.js";
@@ -221,6 +222,9 @@ export class Bidding {
     this.#openGroups();
     this.#draw();
     if (this.#awaited) this.turnTo(this.#awaited);
+    if (!(await learnListedNames(round)) || this.#auctions !== auctions) return;
+    this.#search.limits.offer(auctions);
+    this.#draw();
   }
 
   // The same number is another auction in the next round, so nothing that was chosen or typed carries over.

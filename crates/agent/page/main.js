@@ -87,7 +87,8 @@ function showTrouble(heading, advice) {
   fill(byId("trouble"), make("strong", heading), " ", advice).hidden = !heading;
 }
 
-function showStatus({ cluster, operators: { total, connected, needed }, window, last_round: lastRound, void_from_round: voidFrom, colleague }) {
+function showStatus(status) {
+  const { cluster, operators: { total, connected, needed }, window, last_round: lastRound, void_from_round: voidFrom, colleague } = status;
   document.body.classList.toggle("read-only", cluster === "revoked" || colleague?.read_only === true);
   const troubles = {
     unreachable: [
@@ -97,7 +98,7 @@ function showStatus({ cluster, operators: { total, connected, needed }, window, 
     ],
     not_admitted: [
       "The operators do not know this bidder.",
-      "Check the deployment's name in bidder.toml, and ask them to admit your key. The agent keeps trying.",
+      "Check the deployment's name in bidder.toml, and ask them to admit your key or application. The agent keeps trying.",
     ],
     revoked: ["The operators have revoked this party.", "It can no longer bid or post. Ask the exchange why."],
     connected: voidFrom == null ? [] : [
@@ -105,7 +106,13 @@ function showStatus({ cluster, operators: { total, connected, needed }, window, 
       `Whatever was bid, posted or awarded before that for round ${voidFrom} or a later one is void. Send it again.`,
     ],
   };
+  const pause = [
+    "A device was removed from this account.",
+    `What was saved stands. You can bid and post again in round ${status.sends_from_round}.`,
+  ];
+  if (voidFrom == null && window?.round < status.sends_from_round) troubles.connected = pause;
   showTrouble(...(troubles[cluster] ?? []));
+  if (views && byId("identity").textContent !== identity(colleague)) fill(byId("identity"), identity(colleague));
   const words = { connected: `${connected} of ${total} operators`, connecting: "Connecting…" }[cluster];
   const lit = cluster === "connected" ? connected : 0;
   const tone = lit === total ? "good" : words ? "wait" : "bad";

@@ -18,6 +18,7 @@ import {
   withSchemas,
   withUnits,
 } from "./parts.js";
+import { learnNames } from "./profiles.js";
 import { saveFile } from "./sending.js";
 
 // The page knows no rule, so it takes zero, no and none to mean that nothing was won.
@@ -64,6 +65,7 @@ export class Results {
     const isFresh = key === this.#shown?.key && (this.#shown.isSettled || revision === this.#shown.revision);
     if (isFresh) return;
     const [stages, bids] = await Promise.all([call(`rounds/${round}/results`), call(`rounds/${round}/bids`)]);
+    learnNames(Object.fromEntries(stages.flatMap((it) => it.auctions).flatMap((it) => Object.entries(it.profiles ?? {}))));
     announceSetbacks("bid", round, bids);
     const over = bids.filter(
       (bid) => this.#program.inputs.find((it) => it.name === bid.input).stage < stages.length,

@@ -147,6 +147,15 @@ export interface Award extends Auction {
   reference: number | string | null;
   outputs: Values;
   units: Record<string, string>;
+  profiles?: Record<string, Profile>;
+}
+
+export interface Profile {
+  company: string;
+  carrier_number: string;
+  contact: string;
+  phone: string;
+  email: string;
 }
 
 export interface Limit {

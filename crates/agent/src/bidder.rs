@@ -10,6 +10,7 @@ use crate::{
     page,
     postings::PostingCache,
     problem::Problem,
+    profiles::ListedProfiles,
     program::Description,
     results,
     standing::StandingBids,
@@ -88,6 +89,7 @@ pub struct Bidder {
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     pub signing: RwLock<()>,
     pub posting_cache: PostingCache,
+    pub listed_profiles: ListedProfiles,
 }
 
 /// How the agent has come to a version of the rule.
@@ -110,8 +112,13 @@ impl AgentContext {
     pub fn open(host: Host, config: &Config, home: &Path) -> Result<Self> {
         let operators = config.cluster.operators.len();
         let started = host.now();
-        // One folder may serve with several keys in turn.
-        let key = config.key.public().to_string();
+        // One folder may serve with several parties in turn. Each goes by its first key.
+        let key = config
+            .former_keys
+            .last()
+            .unwrap_or(&config.key)
+            .public()
+            .to_string();
         let party_folder = home.join(format!("party-{}", &key[..16]));
         files::list_private_folder(&party_folder)?;
         Ok(Self {
@@ -200,12 +207,14 @@ impl AgentContext {
             following,
             signing: RwLock::default(),
             posting_cache: PostingCache::default(),
+            listed_profiles: ListedProfiles::default(),
         });
         self.awards.add_version(&bidder);
         // What was saved under this version has its results, also once the owner has left it.
         tokio::select! {
             biased;
             error = self.restart_would_help(&bidder.client, home) => Err(error.into()),
+            () = bidder.client.key_replaced() => Err(Error::KeyReplaced.into()),
             outcome = self.serve_and_move_on(&bidder, config, home, focus) => outcome,
             outcome = bidder.follow_results(start.unread) => outcome,
         }
@@ -319,6 +328,17 @@ impl Bidder {
         if self.client.is_revoked() {
             let reason = "nothing was sent, because the exchange has revoked this party; ask its administrators";
             return Err(Problem::new(StatusCode::FORBIDDEN, reason));
+        }
+        Ok(())
+    }
+
+    /// As [`Self::check_open`], for a window in which something is to be signed.
+    pub async fn check_signable(&self, window: Window) -> Result<(), Problem> {
+        self.check_open(window).await?;
+        let first_round = self.client.first_round_of_key();
+        if window.round < first_round {
+            let reason = format!("nothing was sent: {}", Error::KeyFromRound(first_round));
+            return Err(Problem::new(StatusCode::CONFLICT, reason));
         }
         Ok(())
     }

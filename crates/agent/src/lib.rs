@@ -26,6 +26,7 @@ mod port;
 pub mod postings;
 mod preferences;
 mod problem;
+mod profiles;
 mod program;
 mod proofs;
 mod results;

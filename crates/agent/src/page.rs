@@ -43,6 +43,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("posting-form.js"),
     page_file!("posting.js"),
     page_file!("preferences.js"),
+    page_file!("profiles.js"),
     page_file!("questions.js"),
     page_file!("results.js"),
     page_file!("rule.js"),

@@ -46,7 +46,7 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
 
 /// What this party calls the others
 ///
-/// The file names.json in its folder. The operators know parties only by role and number.
+/// The file names.json in its folder. The page shows these in the place of the profiles' companies.
 #[utoipa::path(get, path = "/v1/names", responses(
     (status = OK, description = "By party", body = BTreeMap<String, String>),
 ))]

@@ -4,13 +4,13 @@
 //! that they are read. So a crash can only make the agent fetch a window again. Windows from before
 //! the agent's time are fetched when somebody asks for them.
 
-use crate::{archive::Archive, bidder::Bidder};
+use crate::{archive::Archive, bidder::Bidder, profiles::Profile};
 use anyhow::Result;
 use bulkhead_client::{Client, Ending, Opened, Published};
 use bulkhead_primitives::Window;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::convert::Infallible;
+use std::{collections::BTreeMap, convert::Infallible};
 use utoipa::ToSchema;
 
 /// One stage of one round, verified and decrypted by the agent.
@@ -45,6 +45,9 @@ pub struct AuctionResult {
     /// The bidders who signed two versions of one bid.
     #[serde(rename = "named")]
     blamed: Vec<String>,
+    /// If it names this party or gives it a private output: the profiles of those whom it names, by party.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub profiles: BTreeMap<String, Profile>,
 }
 
 /// Where an agent takes up the results.
@@ -88,7 +91,11 @@ impl Bidder {
 
     /// The awards come first, since a window whose results are archived is not looked at again.
     async fn keep(&self, window: Window, published: &Published) -> Result<Results> {
-        let results = self.describe(window, published)?;
+        let mut results = self.describe(window, published)?;
+        let mut profiles = self.client.counterparties(published).await?;
+        for result in &mut results.auctions {
+            result.profiles = self.by_name(profiles.remove(&result.auction).unwrap_or_default());
+        }
         self.keep_awards(window, &results).await?;
         self.archive.keep_results(window, &results).await?;
         Ok(results)
@@ -156,6 +163,7 @@ impl Bidder {
             public: None,
             private: None,
             guilty: None,
+            profiles: BTreeMap::new(),
             blamed,
         };
         match &opened.ending {

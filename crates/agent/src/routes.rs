@@ -126,6 +126,7 @@ fn api(context: Arc<AgentContext>) -> Router {
         .merge(standing::routes())
         .merge(crate::following::routes())
         .merge(preferences::routes())
+        .merge(crate::profiles::routes())
         .merge(awards::routes())
         .merge(successor::routes())
         .merge(tokens::routes())

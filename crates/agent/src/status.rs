@@ -20,6 +20,8 @@ pub struct Status {
     window: Option<OpenWindow>,
     /// The first round for which auctions can still be posted. Null if this party may not post, or no such round will open.
     posting_round: Option<u64>,
+    /// The party can send nothing before this round, since a device was removed from its account. Usually 0.
+    sends_from_round: u64,
     /// Null unless the rule is retired. No round after this one will open.
     last_round: Option<u64>,
     /// Null unless the operators have just refounded their cluster after losing disks. Whatever was bid, posted or
@@ -101,6 +103,7 @@ impl AgentContext {
             },
             window: bidder.and_then(Bidder::open_window),
             posting_round: bidder.and_then(Bidder::posting_round),
+            sends_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_of_key()),
             last_round: bidder.and_then(Bidder::last_round),
             void_from_round: bidder.and_then(Bidder::void_from_round),
             latest_results: bidder

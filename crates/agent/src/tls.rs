@@ -35,6 +35,7 @@ use tokio_rustls::{
 const CERTIFICATE_FILE: &str = "agent.pem";
 
 /// How other machines are to reach the agent.
+#[derive(Clone)]
 pub struct Remote {
     pub listen: SocketAddr,
     /// The host name or address that they use.

@@ -1,15 +1,20 @@
 //! A bidder's folder: its key, the cluster that it trusts, and the journals of what it has signed.
 
-use crate::files;
+use crate::{
+    device::{self, Device},
+    files,
+};
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::Config;
+use bulkhead_client::{Config, Error};
+use bulkhead_host::{Runtime, Threads};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Digest, Party, PublicKey, Window};
+use bulkhead_primitives::{Digest, Party, PublicKey, SecretKey, Window};
 use bulkhead_protocol::{bidder::Welcome, genesis::Cluster};
 use serde::{Deserialize, Serialize};
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 const KEY: &str = "identity.key";
@@ -48,15 +53,20 @@ pub fn within(cluster: &Path, interface: &Interface, party: Party) -> PathBuf {
 
 /// Makes the folder, for its owner's eyes only. A key that is there already is kept.
 pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<PublicKey> {
+    configure(folder, cluster, deployment)?;
+    let key = files::read_or_create_key(&folder.join(KEY))?;
+    Ok(key.public().clone())
+}
+
+/// The same without a key.
+pub fn configure(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<()> {
     let settings = toml::to_string(&Settings {
         deployment: deployment.into(),
         cluster: cluster.clone(),
     })?;
     files::create_private_folder(folder)?;
     files::make_private(folder)?;
-    files::write_durably(&folder.join(SETTINGS), settings)?;
-    let key = files::read_or_create_key(&folder.join(KEY))?;
-    Ok(key.public().clone())
+    files::write_durably(&folder.join(SETTINGS), settings)
 }
 
 /// Gives the folder's lock too.
@@ -76,6 +86,73 @@ pub fn read(folder: &Path) -> Result<Config> {
 }
 
 pub fn read_of_any_format(folder: &Path) -> Result<Config> {
+    let (top, role) = role_within(folder);
+    let (cluster, deployment) = settings(&top)?;
+    files::make_private(folder)?;
+    if Device::is_in(&top) {
+        let device = Device::read(&top)?;
+        // The bare key serves until the registrar has let the account take its party over.
+        let awaits_adoption =
+            device.record.keyring.adopted_seed.is_some() && folder.join(KEY).exists();
+        if !awaits_adoption {
+            return device.config(cluster, deployment, role.as_deref());
+        }
+    }
+    let key = files::read_key(&folder.join(KEY))?;
+    Ok(Config::new(cluster, deployment, key))
+}
+
+/// The folder that has the settings, and the role if `folder` is a further one of an account's.
+fn role_within(folder: &Path) -> (PathBuf, Option<String>) {
+    if !folder.join(SETTINGS).exists()
+        && let Ok(whole) = folder.canonicalize()
+        && let Some((top, role)) = whole.parent().zip(whole.file_name())
+        && Device::is_in(top)
+    {
+        return (top.into(), Some(role.to_string_lossy().into()));
+    }
+    (folder.into(), None)
+}
+
+/// That of a party without an account, if the folder has one.
+pub fn bare_key(folder: &Path) -> Result<Option<SecretKey>> {
+    let file = folder.join(KEY);
+    file.exists().then(|| files::read_key(&file)).transpose()
+}
+
+/// Has the folder to itself, and runs a party on it. Whenever that ends with [`Error::KeyReplaced`], it fetches the
+/// account's new key, and begins again.
+pub fn run_as_party(
+    folder: &Path,
+    timeout: Duration,
+    mut party: impl FnMut(Config) -> Result<()>,
+) -> Result<()> {
+    let (mut config, _lock) = open(folder)?;
+    loop {
+        match party(config.clone()) {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::KeyReplaced)) => {}
+            outcome => return outcome,
+        }
+        let (top, _) = role_within(folder);
+        ensure!(
+            Device::is_in(&top),
+            "an account has taken this party over, and has other keys; use one of its devices"
+        );
+        let mut device = Device::read(&top)?;
+        let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+        let host = runtime.host_without_disk();
+        let view = runtime.block_on(host.timeout(timeout, device.refresh(&host, &config.cluster)));
+        view.ok_or(Error::Unanswered)??.context(device::REMOVED)?;
+        let bare_key = folder.join(KEY);
+        if bare_key.exists() {
+            fs::rename(&bare_key, bare_key.with_added_extension("replaced"))?;
+        }
+        config = read(folder)?;
+    }
+}
+
+/// The cluster that the folder trusts, and its deployment.
+pub fn settings(folder: &Path) -> Result<(Cluster, String)> {
     let file = folder.join(SETTINGS);
     let shown = folder.display();
     ensure!(
@@ -88,8 +165,7 @@ pub fn read_of_any_format(folder: &Path) -> Result<Config> {
         deployment,
         cluster,
     } = files::read_toml(&file)?;
-    let key = files::read_key(&folder.join(KEY))?;
-    Ok(Config::new(cluster, deployment, key))
+    Ok((cluster, deployment))
 }
 
 /// A note counts only if this matches. The file may be damaged, or the folder may have served another

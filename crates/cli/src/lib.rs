@@ -6,10 +6,12 @@
 //! its supervisor should not start it again.
 
 mod access;
+mod application;
 mod cold_store;
 pub mod commands;
 mod cost;
 mod deployment;
+mod device;
 mod disk_room;
 pub mod files;
 pub mod home;
@@ -38,6 +40,7 @@ Where to start:
   to see it work     bulkhead demo
   to write a rule    bulkhead new, check, test and explain      docs/tutorial.md
   to bid             bulkhead demo --serve, then agent          docs/bidding.md
+  to join a market   bulkhead account                           docs/accounts.md
   to be an operator  bulkhead configure, status and admin       docs/deployment.md";
 
 /// Operators compare the hashes of their circuits. Those take a while to work out, and clap wants

@@ -153,7 +153,8 @@ impl Client {
         naming: Option<Naming>,
         orders: Vec<Order>,
     ) -> Result<Vec<Ticket>, Error> {
-        let (epoch, listing) = self.listing_for(window.round, &orders).await;
+        let listing = self.listing_for(window.round, &orders);
+        let (epoch, listing) = self.unless_key_replaced(listing).await?;
         let chooses = orders.iter().any(|order| order.version.is_none());
         let keys = self.window_keys(window, epoch, chooses).await?;
         let client = self.clone();

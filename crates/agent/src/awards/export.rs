@@ -1,7 +1,7 @@
 //! An award as a row of named cells, for searching and for spreadsheets.
 
 use super::Award;
-use crate::program::Description;
+use crate::{profiles::Profile, program::Description};
 use anyhow::Result;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -37,29 +37,40 @@ impl Award {
         cells
     }
 
-    /// As `cells`, with units in the columns' names, and each party's name in a cell after it.
+    /// As `cells`, with units in the columns' names, and each party's name and profile in cells after it.
     fn spreadsheet_cells(&self, names: &BTreeMap<String, String>) -> Vec<(String, String)> {
         let mut cells = Vec::new();
         for (column, text) in self.cells() {
             let named = names
                 .get(&text)
                 .map(|name| (format!("{column} (name)"), name.clone()));
+            let profile = self
+                .profiles
+                .get(&text)
+                .into_iter()
+                .flat_map(Profile::cells);
+            let profile = Vec::from_iter(
+                profile.map(|(field, text)| (format!("{column} ({field})"), text.into())),
+            );
             match self.units.get(&column) {
                 Some(unit) => cells.push((format!("{column} ({unit})"), text)),
                 None => cells.push((column, text)),
             }
             cells.extend(named);
+            cells.extend(profile);
         }
         cells
     }
 
-    /// Whether each of these lower-case words is in some cell, or in the name of a party there.
+    /// Whether each of these lower-case words is in some cell, or in the name or profile of a party there.
     pub(super) fn has_words(&self, words: &[String], names: &BTreeMap<String, String>) -> bool {
         let mut texts = Vec::new();
         for (_, text) in self.cells() {
             texts.extend(names.get(&text).map(|name| name.to_lowercase()));
             texts.push(text.to_lowercase());
         }
+        let profiles = self.profiles.values().flat_map(Profile::cells);
+        texts.extend(profiles.map(|(_, text)| text.to_lowercase()));
         let has = |word: &str| texts.iter().any(|text| text.contains(word));
         words.iter().all(|word| {
             // An amount may be typed as the page shows it: `$2,400`.

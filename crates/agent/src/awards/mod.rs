@@ -16,6 +16,7 @@ pub use api::routes;
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
     files,
+    profiles::Profile,
     results::Results,
 };
 use anyhow::{Context, Result, ensure};
@@ -60,6 +61,9 @@ pub struct Award {
     /// The operators have since lost disks, and declared its round void. Lists and exports leave it out.
     #[serde(default)]
     void: bool,
+    /// Those of the parties that it names, as they were when the agent read the result. A party that was admitted by a bare key has none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    profiles: BTreeMap<String, Profile>,
 }
 
 /// One window's awards, as its file's name describes them.
@@ -312,6 +316,7 @@ impl Bidder {
                 outputs,
                 units: units.clone(),
                 void: false,
+                profiles: result.profiles.clone(),
             });
         }
         Ok(awards)

@@ -1,10 +1,8 @@
 //! Which results are awards. The agent knows no rule, so it goes by the outputs' types.
 
 use crate::results::AuctionResult;
-use bulkhead_language::{
-    interface::{Interface, Shape},
-    scalar::Scalar,
-};
+use bulkhead_client::account::{is_something, parties_named};
+use bulkhead_language::interface::{Interface, Shape};
 use serde_json::Value;
 
 /// A result is an award if any of these holds:
@@ -31,36 +29,6 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
     false
 }
 
-/// It goes by the shape, since anyone can put a party's name into a string.
 fn names(shape: &Shape, value: &Value, party: &str) -> bool {
-    match shape {
-        Shape::Scalar(Scalar::Party) | Shape::Member(_) => value == party,
-        Shape::Scalar(_) | Shape::Quantity(..) | Shape::Text(_) | Shape::Date => false,
-        Shape::Optional(inner) => names(inner, value, party),
-        Shape::Tuple(parts) => (0..parts.len()).any(|it| names(&parts[it], &value[it], party)),
-        Shape::Record(fields) => fields
-            .iter()
-            .any(|field| names(&field.shape, &value[&field.name], party)),
-        Shape::Array(item, _) | Shape::List(item) => {
-            let mut items = value.as_array().into_iter().flatten();
-            items.any(|value| names(item, value, party))
-        }
-        Shape::Table(_) => is_something(&value[party]),
-        Shape::Enum(enumeration) => enumeration.variants.iter().any(|variant| {
-            let payload = variant.payload.as_ref();
-            payload.is_some_and(|payload| names(payload, &value[&variant.name], party))
-        }),
-    }
-}
-
-/// Anything but none, false, zero and an empty string, or a collection of only those.
-fn is_something(value: &Value) -> bool {
-    match value {
-        Value::Null => false,
-        Value::Bool(flag) => *flag,
-        Value::Number(number) => number.as_u64() != Some(0),
-        Value::String(text) => !text.chars().all(|it| it == '0' || it == '.'),
-        Value::Array(items) => items.iter().any(is_something),
-        Value::Object(fields) => fields.values().any(is_something),
-    }
+    parties_named(shape, value).contains(&party)
 }

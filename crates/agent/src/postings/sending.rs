@@ -142,7 +142,7 @@ impl Bidder {
         let Some(window) = window.filter(|window| *window >= self.calendar().open) else {
             return conflict(format!("round {round} takes no more postings"));
         };
-        self.check_open(window).await?;
+        self.check_signable(window).await?;
         Ok(window)
     }
 }

@@ -242,6 +242,9 @@ impl Bidder {
         let Some((window, close)) = self.client.current_window() else {
             return Ok(());
         };
+        if window.round < self.client.first_round_of_key() {
+            return Ok(());
+        }
         // A window that is closed by hand has no time to compare an expiry with.
         let close = if close == Time::NEVER {
             self.host.wall_clock()

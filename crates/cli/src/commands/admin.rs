@@ -1,6 +1,8 @@
 mod limits;
 mod listing;
 mod pool;
+mod proposals;
+mod registrar;
 mod release;
 mod roster;
 mod successor;
@@ -19,7 +21,7 @@ use bulkhead_client::Admin;
 use bulkhead_deployment::{sizing, this_release};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{DeploymentId, Party, Time};
+use bulkhead_primitives::{DeploymentId, Digest, Party, Time};
 use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
     motion::{APPROVAL_ROUNDS, Change, Motion, Schedule},
@@ -37,7 +39,8 @@ const POLL: Duration = Duration::from_millis(50);
 /// Deploy programs, admit bidders, list auctions and set the schedule
 ///
 /// A change is made once five operators' administrators have run the same command, with the same
-/// arguments. Each command waits for that. With one key for all operators, as `bulkhead up` makes,
+/// arguments, or have approved it by its id. Each command waits for that.
+/// With one key for all operators, as `bulkhead up` makes,
 /// once is enough.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -67,7 +70,7 @@ enum Action {
         #[command(flatten)]
         check: Check,
     },
-    /// Admit bidders. A party keeps its first key for good
+    /// Admit bidders by their bare keys, without accounts
     ///
     /// By default each gets an equal part of its role's share of the capacity. If a role outgrows
     /// the number of members that its share was cut for, it is cut anew for those that have the
@@ -83,6 +86,22 @@ enum Action {
         file: Option<PathBuf>,
         #[command(flatten)]
         quota: limits::QuotaOptions,
+    },
+    /// Show who may admit accounts and how many, or name or dismiss that registrar
+    ///
+    /// The quotas are those that `admit` would give if the whole budget came at once.
+    Registrar(registrar::Options),
+    /// List the motions that some operators have approved, or show one in full
+    Pending {
+        /// The motion to show
+        #[arg(value_parser = proposals::id)]
+        id: Option<Digest>,
+    },
+    /// Approve a motion that `pending` lists
+    Approve {
+        /// All of its id
+        #[arg(value_parser = proposals::id)]
+        id: Digest,
     },
     /// Show the capacity and the quotas, or change them from the first round that is not yet open
     Limit {
@@ -299,6 +318,10 @@ impl AdminSession {
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }
+            Action::Registrar(options) => self.registrar(options).await,
+            Action::Pending { id: None } => self.list_proposals().await,
+            Action::Pending { id: Some(id) } => self.show_proposal(id).await,
+            Action::Approve { id } => self.approve(id).await,
             Action::Revoke { deployment, party } => self.revoke(&deployment, &party).await,
             Action::List {
                 deployment,
@@ -596,6 +619,9 @@ impl AdminSession {
     /// Enacts a motion, and reads the log until that shows it.
     async fn read_back(&self, name: &str, motion: Motion) -> Result<Deployment> {
         let id = motion.id();
+        if !self.is_alone {
+            eprintln!("The others can also run `bulkhead admin approve {id}`.");
+        }
         self.admin.enact(motion).await?;
         loop {
             let ledger = self.ledger().await?;

@@ -1,10 +1,14 @@
 use crate::home;
 use anyhow::{Result, ensure};
 use bulkhead_agent::{Agent, Remote};
-use bulkhead_client::Focus;
+use bulkhead_client::{Config, Focus};
 use bulkhead_devnet::local;
 use bulkhead_host::{Runtime, Threads};
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 /// Bid from a web page, or from any program by plain HTTP
 ///
@@ -71,11 +75,29 @@ pub fn run(
     }: Arguments,
 ) -> Result<()> {
     let remote = sharing.remote()?;
-    let (config, _lock) = home::open(&home)?;
+    let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
+    home::run_as_party(&home, Duration::MAX, |config| {
+        serve(
+            config,
+            &home,
+            port.unwrap_or(0),
+            remote.clone(),
+            focus.clone(),
+        )
+    })
+}
+
+fn serve(
+    config: Config,
+    home: &Path,
+    port: u16,
+    remote: Option<Remote>,
+    focus: Focus,
+) -> Result<()> {
     let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
     runtime.block_on(async {
         let interruption = local::interruption()?;
-        let mut agent = Agent::open(runtime.host(&home), config, &home, port.unwrap_or(0)).await?;
+        let mut agent = Agent::open(runtime.host(home), config, home, port).await?;
         if let Some(remote) = remote {
             let site = agent.share(remote).await?;
             eprintln!(
@@ -84,8 +106,8 @@ pub fn run(
             );
         }
         let address = agent.write_page()?;
-        crate::print_line(format!("Open {address}"))?;
-        let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
+        // A program that has read the first address may be gone when a new key brings the next.
+        crate::print_line_and_go_on(format!("Open {address}"))?;
         tokio::select! {
             biased;
             () = interruption => Ok(()),

@@ -1,6 +1,7 @@
 //! One file for each subcommand. The documentation of its `Arguments` is its `--help`.
 //! The public ones are those that `bulkhead-lab` offers too.
 
+mod account;
 mod admin;
 mod agent;
 mod audit;
@@ -25,6 +26,7 @@ mod merge;
 mod new;
 pub mod player;
 mod refound;
+mod registrar;
 mod renew;
 pub mod run;
 mod status;
@@ -73,12 +75,14 @@ subcommands! {
     Player => player,
 
     // For a bidder.
+    Account => account,
     Agent => agent,
     Bidder => bidder,
     Verify => verify,
 
     // For an operator.
     Admin => admin,
+    Registrar => registrar,
     Configure => configure,
     Keygen => keygen,
     Folder => folder,

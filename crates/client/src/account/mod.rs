@@ -1,8 +1,11 @@
 //! Opening and changing [accounts](bulkhead_protocol::account), accepting applications, and reading profiles.
 
+mod counterparties;
 mod directory;
 mod keys;
 mod registry;
 
+pub(crate) use counterparties::DirectoryCopy;
+pub use counterparties::{Profiles, is_something, parties_named};
 pub use keys::{AccountError, AccountKeys, Amendment, RecoveryCode};
 pub use registry::Registry;

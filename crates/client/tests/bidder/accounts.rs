@@ -240,3 +240,51 @@ fn administrators_find_a_motion_that_another_has_approved_and_enact_it_by_its_id
         assert_eq!(admin(5).proposals().await, []);
     });
 }
+
+const SECRET_WINNER: &str = "
+committee 7 tolerating 2;
+family Carrier;
+family Shipper;
+
+program lane(shipper: Shipper, miles: u16) {
+    input prices: [{ price: u32 }] from Carrier {read: sender, trust: sender};
+    let best = (endorse prices to {trust: all}).min_by(|it| it.price);
+    output winner to shipper = declassify best.map(|it| it.sender) to {read: shipper};
+}";
+
+#[test]
+fn a_shipper_makes_the_same_lookups_whoever_has_won_in_secret() {
+    let lookups_if = |price: u32, companies: &'static [&str]| {
+        let lookups = Arc::new(Mutex::new(BTreeSet::new()));
+        let heard = lookups.clone();
+        let setup = Setup {
+            source: SECRET_WINNER,
+            ..Setup::default()
+        };
+        test_with(setup, |exchange| async move {
+            let (_, record) = open_account(&exchange).await;
+            let (acme, _) = start(&exchange, "phone", &record).await.unwrap();
+            for (client, price) in [(&acme, price), (&exchange.client(CARRIER).await, 5)] {
+                let order = Order {
+                    input: 0,
+                    value: Some(json!({ "price": price })),
+                    ..offer(0, 0)
+                };
+                assert_eq!(send(client, order).await, Fate::Saved);
+            }
+            let listen = move |_, reply| {
+                if let Reply::Directory(answer) = &reply {
+                    heard.lock().insert(answer.lookup);
+                }
+                Some(reply)
+            };
+            let shipper = exchange.client_hearing(SHIPPER, Arc::new(listen)).await;
+            exchange.admin.close(WINDOW).await;
+            let published = shipper.results(WINDOW, &Focus::OWN).await.unwrap();
+            let profiles = shipper.counterparties(&published).await.unwrap();
+            assert!(profiles[&0].values().map(|it| &it.company).eq(companies));
+        });
+        lookups.lock().clone()
+    };
+    assert_eq!(lookups_if(1, &["Acme"]), lookups_if(9, &[]));
+}

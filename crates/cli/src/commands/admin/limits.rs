@@ -96,9 +96,9 @@ impl QuotaOptions {
 type Quotas = Vec<(Party, Quota)>;
 
 /// The motions that admit some parties.
-struct Plan {
-    room: RoomToMake,
-    newcomers: Quotas,
+pub(super) struct Plan {
+    pub room: RoomToMake,
+    pub newcomers: Quotas,
 }
 
 /// What must change before some parties are admitted.
@@ -111,6 +111,16 @@ pub(super) struct RoomToMake {
 }
 
 impl RoomToMake {
+    pub fn describe(&self, interface: &Interface) -> Vec<String> {
+        let mut lines = describe(interface, &self.lowered);
+        if !lines.is_empty() {
+            let heading =
+                "to make room, these have less from the first round that is not yet open:";
+            lines.insert(0, heading.into());
+        }
+        lines
+    }
+
     pub fn change(self, deployment: &Deployment) -> Option<Change> {
         (self != Self::default()).then_some(Change::Limit {
             deployment: deployment.id,
@@ -173,13 +183,7 @@ impl AdminSession {
         // Nobody's quota is lowered, and no batch is admitted, if some newcomer cannot come.
         deployment.are_newcomers(&batches.concat())?;
 
-        let mut lines = Vec::new();
-        if !room.lowered.is_empty() {
-            lines.push(
-                "to make room, these have less from the first round that is not yet open:".into(),
-            );
-            lines.extend(describe(&interface, &room.lowered));
-        }
+        let mut lines = room.describe(&interface);
         if let Some(change) = room.change(&deployment) {
             self.enact(&deployment, change).await?;
         }
@@ -364,7 +368,11 @@ fn plan_batches(
     Ok((room, batches))
 }
 
-fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Result<Plan> {
+pub(super) fn plan(
+    deployment: &Deployment,
+    parties: &[Party],
+    options: QuotaOptions,
+) -> Result<Plan> {
     let capacity = deployment.capacity();
     let round = deployment.first_future_round();
     let members = deployment.quotas(round);

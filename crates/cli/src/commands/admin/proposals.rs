@@ -1,0 +1,191 @@
+//! `admin pending` and `admin approve`: motions that other operators' administrators have made.
+//!
+//! Any one of them can make any motion, so what is shown comes from the motion itself, which its id covers.
+
+use super::AdminSession;
+use anyhow::{Context, Result, bail};
+use bulkhead_primitives::{Digest, OperatorId, Party};
+use bulkhead_protocol::{
+    ledger::Ledger,
+    motion::{Change, Motion, Schedule},
+};
+use futures::{StreamExt, stream};
+use std::{cmp::Reverse, time::Duration};
+
+/// An operator that claims a motion and does not show it may be cheating, or have restarted.
+const WAIT_FOR_A_MOTION: Duration = Duration::from_secs(8);
+/// A cheater can claim a thousand motions, and must not crowd out those of others.
+const SHOWN_OF_AN_OPERATOR_MAX: usize = 32;
+const FETCHED_AT_ONCE: usize = 32;
+
+pub fn id(text: &str) -> Result<Digest> {
+    let mut id = Digest::ZERO;
+    hex::decode_to_slice(text.trim(), &mut id.0).context("give all 64 digits of the id")?;
+    Ok(id)
+}
+
+impl AdminSession {
+    pub(super) async fn list_proposals(&self) -> Result<String> {
+        let mut proposals = self.admin.proposals().await;
+        proposals.sort_by_key(|(id, approvers)| (Reverse(approvers.len()), *id));
+        let claimed = proposals.len();
+        let mut counts = [0; 1 << u8::BITS];
+        proposals.retain(|(_, approvers)| {
+            approvers.iter().for_each(|it| counts[it.index()] += 1);
+            approvers
+                .iter()
+                .any(|it| counts[it.index()] <= SHOWN_OF_AN_OPERATOR_MAX)
+        });
+        let ledger = self.ledger().await?;
+        let describe = async |(id, approvers): (Digest, Vec<OperatorId>)| {
+            let motion = self.fetch(id).await.ok()?;
+            let is_ours = self
+                .admin
+                .operators()
+                .iter()
+                .all(|it| approvers.contains(it));
+            let awaits = if is_ours { "others" } else { "you" };
+            let names = Vec::from_iter(approvers.iter().map(ToString::to_string)).join(", ");
+            let summary = summary(&ledger, &motion.change);
+            Some(format!(
+                "{id}\n  {summary}\n  approved by {names}; awaits {awaits}"
+            ))
+        };
+        let described = stream::iter(proposals)
+            .map(describe)
+            .buffered(FETCHED_AT_ONCE);
+        let mut lines = Vec::from_iter(described.collect::<Vec<_>>().await.into_iter().flatten());
+        match claimed - lines.len() {
+            0 if claimed == 0 => lines.push("no motion awaits approval".into()),
+            0 => {}
+            more => lines.push(format!("{more} more are claimed, and not shown")),
+        }
+        Ok(harmless(&lines.join("\n")))
+    }
+
+    pub(super) async fn show_proposal(&self, id: Digest) -> Result<String> {
+        let mut change = self.fetch(id).await?.change;
+        let summary = summary(&self.ledger().await?, &change);
+        let mut source = String::new();
+        if let Change::Deploy { program, .. } = &mut change {
+            source = std::mem::take(&mut program.source);
+            // Our control node approves it only if its own compiler makes the same of the source.
+            program.compiled = None;
+        }
+        Ok(harmless(
+            format!("{summary}\n{change:#?}\n{source}").trim_end(),
+        ))
+    }
+
+    pub(super) async fn approve(&self, id: Digest) -> Result<String> {
+        let ledger = self.ledger().await?;
+        if ledger.has_enacted(&id) {
+            return Ok("that motion has been enacted already".into());
+        }
+        let motion = match self.fetch(id).await {
+            Ok(motion) => motion,
+            Err(_) if self.ledger().await?.has_enacted(&id) => {
+                return Ok("that motion has been enacted meanwhile".into());
+            }
+            Err(error) => bail!(error),
+        };
+        self.admin.enact(motion.clone()).await?;
+        while !self.ledger().await?.has_enacted(&id) {
+            self.host.sleep(super::POLL).await;
+        }
+        match &motion.change {
+            Change::Revoke { deployment, party } => {
+                self.until_party_is_sealed(*deployment, *party).await?
+            }
+            Change::Registrar { deployment, .. } => {
+                self.until_all_revoked_are_sealed(*deployment).await?
+            }
+            Change::Reschedule { deployment, .. } => self.until_in_force(*deployment).await?,
+            _ => {}
+        }
+        Ok(harmless(&format!(
+            "enacted: {}",
+            summary(&ledger, &motion.change)
+        )))
+    }
+
+    async fn fetch(&self, id: Digest) -> Result<Motion> {
+        let fetched = self
+            .host
+            .timeout(WAIT_FOR_A_MOTION, self.admin.proposal(id))
+            .await;
+        fetched.context("no operator shows a motion with that id; `admin pending` lists them")
+    }
+}
+
+/// In one line.
+fn summary(ledger: &Ledger, change: &Change) -> String {
+    const CHARACTERS_MAX: usize = 400;
+    let deployment = change.deployment().and_then(|id| ledger.deployment(id));
+    let party_name = |party: Party| {
+        let engine = deployment.and_then(|it| bulkhead_deployment::load(&it.program).ok());
+        let engine = engine.filter(|it| usize::from(party.role) < it.interface().roles.len());
+        engine.map_or(format!("{party:?}"), |it| it.interface().party_name(party))
+    };
+    let what = match change {
+        Change::Deploy { program, .. } => {
+            format!("deploy {:?}, program {}", program.name, program.hash)
+        }
+        Change::Admit { bidders, .. } => match &bidders[..] {
+            [one] => format!("admit {} with the key {}", party_name(one.party), one.key),
+            many => format!("admit {} parties", many.len()),
+        },
+        Change::Limit {
+            capacity, quotas, ..
+        } => {
+            let more = capacity.map_or("", |_| ", and the capacity");
+            format!("change the quotas of {} parties{more}", quotas.len())
+        }
+        Change::Revoke { party, .. } => format!("revoke {}", party_name(*party)),
+        Change::List {
+            round, parameters, ..
+        } => format!("list {} auctions in round {round}", parameters.len()),
+        Change::Reschedule { schedule, .. } if *schedule == Schedule::BY_HAND => {
+            "close windows by hand".into()
+        }
+        Change::Reschedule { schedule, .. } => format!(
+            "close round {} at Unix time {}, and then a window every {} s",
+            schedule.round,
+            schedule.close.unix_micros / 1_000_000,
+            schedule.period.as_secs_f64()
+        ),
+        Change::Retire { .. } => "retire it".into(),
+        Change::Succeed {
+            deployment,
+            bidders,
+            ..
+        } => {
+            let old = ledger
+                .deployment(*deployment)
+                .map_or("", |it| &it.program.name);
+            format!(
+                "make it the successor of {old:?}, with {} parties",
+                bidders.len()
+            )
+        }
+        Change::Registrar { appointment, .. } => super::registrar::summary(appointment),
+        other => format!("{other:?}"),
+    };
+    let mut line = String::from_iter(what.chars().take(CHARACTERS_MAX));
+    if line.len() < what.len() {
+        line += "... (cut short)";
+    }
+    match deployment {
+        Some(deployment) => format!("in {:?}: {line}", deployment.program.name),
+        None => line,
+    }
+}
+
+/// Another operator wrote some of the text, which must not steer our terminal.
+fn harmless(text: &str) -> String {
+    let escape = |it: char| match it {
+        '\n' | '\t' | '"' | '\'' | '\\' => it.to_string(),
+        _ => it.escape_debug().to_string(),
+    };
+    text.chars().map(escape).collect()
+}

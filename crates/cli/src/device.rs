@@ -1,0 +1,116 @@
+//! What a bidder's folder has if it is a device of an account: a key of its own, and a copy of the account's record.
+//!
+//! The folder itself acts in the account's first role. Each further role has a subfolder of that name.
+
+use crate::files;
+use anyhow::{Context, Result, ensure};
+use bulkhead_client::{
+    Config,
+    account::{AccountKeys, Registry},
+};
+use bulkhead_host::Host;
+use bulkhead_primitives::{SecretKey, codec};
+use bulkhead_protocol::{account::AccountRecord, genesis::Cluster, registry::AccountView, timing};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+const KEY: &str = "device.key";
+const RECORD: &str = "account.bin";
+pub const REMOVED: &str = "this device has been removed from its account; `bulkhead account HOME add-device` adds a new folder";
+
+pub struct Device {
+    pub folder: PathBuf,
+    pub key: SecretKey,
+    pub record: AccountRecord,
+}
+
+impl Device {
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(RECORD).exists()
+    }
+
+    /// For a folder that is to become a device.
+    pub fn key_in(folder: &Path) -> Result<SecretKey> {
+        files::read_or_create_key(&folder.join(KEY))
+    }
+
+    pub fn read(folder: &Path) -> Result<Self> {
+        let shown = folder.display();
+        ensure!(
+            Self::is_in(folder),
+            "{shown} has no account; `bulkhead account {shown} apply` opens one"
+        );
+        let file = folder.join(RECORD);
+        let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        Ok(Self {
+            folder: folder.into(),
+            key: files::read_key(&folder.join(KEY))?,
+            record: codec::decode(&bytes)
+                .ok()
+                .with_context(|| damaged(folder))?,
+        })
+    }
+
+    /// The agents of two roles may do this at once.
+    pub fn save(&self) -> Result<()> {
+        let write = || {
+            let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+            draft.write_all(&codec::encode(&self.record))?;
+            draft.as_file().sync_all()?;
+            draft.persist(self.folder.join(RECORD))?;
+            fs::File::open(&self.folder)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write in {}", self.folder.display()))?;
+        self.make_folders_for(&self.record)
+    }
+
+    pub fn make_folders_for(&self, record: &AccountRecord) -> Result<()> {
+        let mut further = record.keys.iter().skip(1);
+        further.try_for_each(|it| files::create_private_folder(&self.folder.join(&it.role)))
+    }
+
+    /// For the first role, unless another is given.
+    pub fn config(
+        &self,
+        cluster: Cluster,
+        deployment: String,
+        role: Option<&str>,
+    ) -> Result<Config> {
+        let keys = AccountKeys::open(&self.record, &self.key);
+        let role = role.or(self.record.keys.first().map(|it| it.role.as_str()));
+        let (keys, role) = keys.zip(role).with_context(|| damaged(&self.folder))?;
+        Ok(Config {
+            former_keys: keys.former_keys(role),
+            ..Config::new(cluster, deployment, keys.working_key(role))
+        })
+    }
+
+    /// Fetches the account, and keeps its record. `None` if the operators do not have this device in it.
+    pub async fn refresh(&mut self, host: &Host, cluster: &Cluster) -> Result<Option<AccountView>> {
+        let registry = Registry::connect(host, cluster, self.key.clone())?;
+        loop {
+            let view = registry.account(self.record.recovery_key).await;
+            let Some(view) = view.filter(|it| AccountKeys::open(&it.record, &self.key).is_some())
+            else {
+                return Ok(None);
+            };
+            if view.record.revision >= self.record.revision {
+                self.record = view.record.clone();
+                self.save()?;
+                return Ok(Some(view));
+            }
+            // Those who have answered are behind in the log.
+            host.sleep(timing::RETRY).await;
+        }
+    }
+}
+
+fn damaged(folder: &Path) -> String {
+    let shown = folder.display();
+    format!(
+        "{shown}/{RECORD} is damaged; remove it, and run `bulkhead account {shown} add-device` again"
+    )
+}
