@@ -217,9 +217,14 @@ impl Attempt {
                 let is_as_asked =
                     excerpt.cleared.shard == self.shard && shown.eq(&self.page.auctions);
                 let valid = is_as_asked && self.opener.verify(&excerpt);
-                self.opener.report(self.operator, &excerpt, valid);
+                self.opener.report(
+                    self.operator,
+                    excerpt.cleared.shard,
+                    excerpt.results.len(),
+                    valid,
+                );
                 if valid {
-                    return self.opener.open_all(excerpt.results).await;
+                    return self.opener.open_views(excerpt.results).await;
                 }
             }
             // It may be honest, and have restarted between two pieces.

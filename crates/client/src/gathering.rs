@@ -1,5 +1,7 @@
 //! Gathering one window's results from the operators' answers: rule H5 of `docs/protocol.md`.
 //!
+//! A bidder that waits for a close tries `extracts` first. This way is for one that comes later, or on whose extracts no quorum agrees.
+//!
 //! A result is believed on the five signatures of its window's head. Each operator sends its own
 //! with its answer, and until there are five the answers are only kept: nothing is opened, and
 //! everyone is still asked.
@@ -15,12 +17,16 @@
 use crate::{
     Client, Error, Opened,
     download::{Download, HEDGE},
+    extracts::Extracts,
     opener::Opener,
     quorum_rpc::{Inquiry, UnreadRoom},
 };
 use bulkhead_primitives::{AuctionId, Instant, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Answer, EXACT_WATCH_MAX, Interest, Part, REPLY_LIST_BYTES_MAX, Reply, Request},
+    bidder::{
+        Answer, EXACT_WATCH_MAX, Interest, Packing, Part, REPLY_LIST_BYTES_MAX, Reply, Request,
+    },
+    extract::Extract,
     motion::Program,
     page::{self, Delivery},
     result_view::ResultView,
@@ -73,6 +79,30 @@ pub(crate) async fn gather(
 
 /// What the operators agree is the answer to one question, in order of auction.
 async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Vec<Opened>, Error> {
+    let calendar = opener.client.known_calendar();
+    // Late readers do not come all at once, and need fewer operators to have the record at hand.
+    if calendar.is_some_and(|calendar| window < calendar.open) {
+        return watch_for_proofs(opener, window, also, BTreeSet::new()).await;
+    }
+    let mut extracts = Extracts::ask(opener.clone(), window, &also);
+    if let Some(results) = extracts.while_likely().await? {
+        return Ok(results);
+    }
+    tracing::info!(path = "proofs-asked-for", %window, "no quorum agrees on our extracts");
+    let overdue = std::mem::take(&mut extracts.overdue);
+    tokio::select! {
+        biased;
+        results = watch_for_proofs(opener, window, also, overdue) => results,
+        results = extracts.however_late() => results,
+    }
+}
+
+async fn watch_for_proofs(
+    opener: Arc<Opener>,
+    window: Window,
+    also: Interest,
+    overdue: BTreeSet<(OperatorId, u16)>,
+) -> Result<Vec<Opened>, Error> {
     let client = opener.client.clone();
     let shards = client.program().shards;
     let question = also.name();
@@ -87,13 +117,9 @@ async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Ve
     let request = Request::Watch {
         window,
         also: also.clone(),
+        packing: Packing::Excerpts,
     };
-    let watch = client.0.rpc.ask_all(&request, is_answer);
-    let mut watch = watch.pausing(WATCH_PAUSES).due_after(window);
-    if let Some(moment) = shortly_before_rush(&client, window) {
-        // A worker that was behind may have dropped the question, but has no use for it before then.
-        watch = watch.quiet_until(moment);
-    }
+    let watch = ask_to_watch(&client, window, &request, is_answer);
     let mut unsettled = Vec::new();
     for index in 0..shards {
         unsettled.push(ShardState::new(window.shard(index)));
@@ -103,19 +129,37 @@ async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Ve
         window,
         also,
         silent: client.committee().operators().collect(),
+        overdue,
         next_silence_check: None,
-        // At worst an operator answers for each shard apart. Its answer to a repetition may be close
-        // behind, and must not push out one with an excerpt, which is sent only once.
-        watch: watch.keeping_unread(UnreadRoom {
-            answers: 2 * usize::from(shards),
-            bytes: unchecked_bytes_max(shards),
-            bytes_of: reply_bytes,
-        }),
+        watch,
         unsettled,
         opened: BTreeMap::new(),
         results: Vec::new(),
     };
     gathering.run().await
+}
+
+/// Puts a `Watch` to every operator, and repeats it as seldom as is safe.
+pub(crate) fn ask_to_watch(
+    client: &Client,
+    window: Window,
+    request: &Request,
+    is_answer: impl Fn(&Reply) -> bool + Send + 'static,
+) -> Inquiry<Reply> {
+    let shards = client.program().shards;
+    let watch = client.0.rpc.ask_all(request, is_answer);
+    let mut watch = watch.pausing(WATCH_PAUSES).due_after(window);
+    if let Some(moment) = shortly_before_rush(client, window) {
+        // A worker that was behind may have dropped the question, but has no use for it before then.
+        watch = watch.quiet_until(moment);
+    }
+    // At worst an operator answers for each shard apart. Its answer to a repetition may be close
+    // behind, and must not push out one with an excerpt, which is sent only once.
+    watch.keeping_unread(UnreadRoom {
+        answers: 2 * usize::from(shards),
+        bytes: unchecked_bytes_max(shards),
+        bytes_of: reply_bytes,
+    })
 }
 
 /// A random moment at which the close is near, and the rush has not begun. `None` unless the close is still far.
@@ -143,6 +187,8 @@ struct Gathering {
     watch: Inquiry<Reply>,
     /// The operators that have not answered at all.
     silent: BTreeSet<OperatorId>,
+    /// See [`Extracts::overdue`]. They are not waited for again.
+    overdue: BTreeSet<(OperatorId, u16)>,
     /// `None` until the head is certified.
     next_silence_check: Option<Instant>,
     unsettled: Vec<ShardState>,
@@ -267,14 +313,19 @@ impl Gathering {
                     continue;
                 };
                 let valid = excerpt.cleared.shard == state.shard && self.opener.verify(&excerpt);
-                self.opener.report(claim.operator, &excerpt, valid);
+                self.opener.report(
+                    claim.operator,
+                    excerpt.cleared.shard,
+                    excerpt.results.len(),
+                    valid,
+                );
                 if valid {
                     news.extend(excerpt.results.into_iter().map(|it| (it.auction, it)));
                 }
             }
         }
         news.retain(|auction, _| !self.opened.contains_key(auction));
-        let opened = self.opener.open_all(news.into_values().collect()).await?;
+        let opened = self.opener.open_views(news.into_values()).await?;
         self.keep(opened);
         Ok(())
     }
@@ -336,6 +387,7 @@ impl Gathering {
         reachable
             .into_iter()
             .filter(is_sender)
+            .filter(|sender| !self.overdue.contains(&(*sender, state.shard.index)))
             .any(|sender| !state.has_heard(sender))
     }
 
@@ -411,15 +463,18 @@ fn unchecked_bytes_max(shards: u16) -> u64 {
 /// About what a reply takes in memory, which can be many times its length on the wire.
 fn reply_bytes(reply: &Reply) -> u64 {
     match reply {
-        Reply::Results(answer) => {
-            let parts_bytes = answer.parts.iter().map(|(_, part)| part.size_bytes());
-            let lists_bytes = size_of_val(&answer.parts[..]) + size_of_val(&answer.absent[..]);
-            let signatures_bytes = size_of_val(&answer.head.signatures[..]);
-            parts_bytes.sum::<u64>() + (lists_bytes + signatures_bytes) as u64
-        }
+        Reply::Results(answer) => answer_bytes(answer, Part::size_bytes),
+        Reply::Extracts(answer) => answer_bytes(answer, Extract::size_bytes),
         Reply::Certified(head) => size_of_val(&head.signatures[..]) as u64,
         _ => 0,
     }
+}
+
+fn answer_bytes<P>(answer: &Answer<P>, part_bytes: fn(&P) -> u64) -> u64 {
+    let parts_bytes = answer.parts.iter().map(|(_, part)| part_bytes(part));
+    let lists_bytes = size_of_val(&answer.parts[..]) + size_of_val(&answer.absent[..]);
+    let signatures_bytes = size_of_val(&answer.head.signatures[..]);
+    parts_bytes.sum::<u64>() + (lists_bytes + signatures_bytes) as u64
 }
 
 /// Gives each shard what an answer says of it, while all the operator's claims fit in `room_bytes`.

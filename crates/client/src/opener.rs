@@ -6,8 +6,9 @@ use crate::{
 use bulkhead_engine::Participant;
 use bulkhead_host::Task;
 use bulkhead_mpc_core::output_keys::OwnOutputKeys;
-use bulkhead_primitives::{Certificate, OperatorId, Outcome, SeedEpoch, Window};
+use bulkhead_primitives::{Certificate, OperatorId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
+    extract::ExtractedResult,
     result_view::ResultView,
     results::{Head, ProvedResults, SignedHead},
 };
@@ -77,29 +78,37 @@ impl Opener {
         excerpt.is_covered(&head.statement, shards, self.client.party())
     }
 
-    pub fn report(&self, operator: OperatorId, excerpt: &ProvedResults, valid: bool) {
+    pub fn report(&self, operator: OperatorId, shard: Shard, results: usize, valid: bool) {
         self.client.0.reporter.report(|| Event::Excerpt {
             operator,
-            shard: excerpt.cleared.shard,
-            results: excerpt.results.len(),
+            shard,
+            results,
             valid,
         });
+    }
+
+    /// The views must have been verified.
+    pub async fn open_views(
+        self: &Arc<Self>,
+        views: impl IntoIterator<Item = ResultView>,
+    ) -> Result<Vec<Opened>, Error> {
+        let extract = |view: ResultView| view.extract(self.client.party());
+        let results = views.into_iter().map(extract).collect();
+        self.open_all(results).await
     }
 
     /// The results must have been verified.
     pub async fn open_all(
         self: &Arc<Self>,
-        mut results: Vec<ResultView>,
+        mut results: Vec<ExtractedResult>,
     ) -> Result<Vec<Opened>, Error> {
-        let needs_keys = results
-            .iter()
-            .any(|result| self.own_ciphertext(result).is_some());
+        let needs_keys = results.iter().any(|result| result.ciphertext.is_some());
         let output_keys = if needs_keys {
             Some(self.output_keys.clone().await)
         } else {
             None
         };
-        let job = |results: Vec<ResultView>| {
+        let job = |results: Vec<ExtractedResult>| {
             let opener = self.clone();
             let output_keys = output_keys.clone();
             move || -> Result<Vec<Opened>, Error> {
@@ -120,28 +129,18 @@ impl Opener {
         Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
     }
 
-    fn own_ciphertext<'a>(&self, result: &'a ResultView) -> Option<&'a Vec<u8>> {
-        let Outcome::Result { private, .. } = &result.outcome else {
-            return None;
-        };
-        let (_, ciphertext) = private
-            .iter()
-            .find(|(recipient, _)| *recipient == self.client.party())?;
-        Some(ciphertext)
-    }
-
     fn open(
         &self,
-        result: ResultView,
+        result: ExtractedResult,
         output_keys: Option<&OwnOutputKeys>,
     ) -> Result<Opened, Error> {
-        let ciphertext = self.own_ciphertext(&result).cloned();
-        let ResultView {
+        let ExtractedResult {
             auction,
             parameters,
-            outcome,
+            guilty,
+            public,
             blamed,
-            ..
+            ciphertext,
         } = result;
         let mut private = None;
         if let Some(mut bytes) = ciphertext
@@ -157,9 +156,9 @@ impl Opener {
             let outputs = self.client.engine().finish(&participant, &bytes);
             private = Some(outputs.map_err(|error| Error::Program(error.to_string()))?);
         }
-        let ending = match outcome {
-            Outcome::Abort { guilty } => Ending::Abort { guilty },
-            Outcome::Result { public, .. } => Ending::Result { public, private },
+        let ending = match guilty {
+            Some(guilty) => Ending::Abort { guilty },
+            None => Ending::Result { public, private },
         };
         Ok(Opened {
             auction,

@@ -158,6 +158,17 @@ fn a_bid_whose_receipts_are_denied_counts() {
 }
 
 #[test]
+fn false_extracts_are_not_believed_and_make_nobody_ask_for_proofs() {
+    let lies = [
+        "cheated: gave extracts under a head of its own",
+        "cheated: hid a party's extracts",
+        "cheated: forged an extract",
+    ];
+    let staged = withstands(Cheat::FalseExtracts, &lies);
+    assert_eq!(staged.took("proofs-asked-for"), 0);
+}
+
+#[test]
 fn falling_silent_halfway_stops_nobody() {
     withstands(Cheat::Silent, &["cheated: fell silent halfway"]);
 }

@@ -14,6 +14,7 @@ use bulkhead_lab::{
 use bulkhead_primitives::{OperatorId, PublicKey, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
+    extract::Extract,
     feed::Feed,
 };
 use bulkhead_simulator::Machine;
@@ -75,6 +76,10 @@ impl Meddler for Observer {
         match &message {
             _ if seen.is_over => {}
             Message::Reply(Reply::Results(answer)) => {
+                seen.answers += 1;
+                seen.partial_answers += usize::from(!answer.absent.is_empty());
+            }
+            Message::Reply(Reply::Extracts(answer)) => {
                 seen.answers += 1;
                 seen.partial_answers += usize::from(!answer.absent.is_empty());
             }
@@ -225,7 +230,7 @@ fn a_bidders_frames_do_not_grow_with_the_shards_nor_the_siblings_frames_with_the
     let bidders = scenario.exchanges[0].keys.len();
     let seen = deliver(scenario, |_, _| Vec::new());
     assert!(seen.answers <= OPERATORS * bidders, "{}", seen.answers);
-    assert!(seen.certificates <= OPERATORS * bidders);
+    assert_eq!(seen.certificates, 0);
     assert_eq!((seen.partial_answers, seen.pages), (0, 0));
     let pairs = OPERATORS * SHARDS * (SHARDS - 1);
     assert!(seen.sibling_frames > 0);
@@ -299,7 +304,7 @@ fn while_the_shards_compute_a_repeated_watch_goes_to_one_sibling_and_not_to_all(
 
 #[test]
 fn two_cheaters_neither_change_nor_hold_up_results_from_many_shards() {
-    for cheat in [Cheat::Omit, Cheat::TwoFaced] {
+    for cheat in [Cheat::Omit, Cheat::TwoFaced, Cheat::FalseExtracts] {
         let mut scenario = market(4, 8, 1);
         scenario.cheats = [1, 2].map(|it| (OperatorId(it), vec![cheat])).into();
         let wait = deliver(scenario, |_, _| Vec::new()).longest_wait();
@@ -316,6 +321,9 @@ impl Meddler for NoExcerpts {
             for (_, part) in &mut answer.parts {
                 part.excerpt = None;
             }
+        }
+        if let Message::Reply(Reply::Extracts(answer)) = &mut message {
+            answer.parts = vec![(0, Extract::TooLong)];
         }
         vec![message]
     }

@@ -8,6 +8,7 @@
 use crate::{
     appeal::{Appeal, Ruling},
     close::Moves,
+    extract::Extract,
     facts_appeal::{FactsAppeal, FactsRuling},
     filter::Filter,
     genesis::Genesis,
@@ -76,6 +77,7 @@ pub enum Request {
     Watch {
         window: Window,
         also: Interest,
+        packing: Packing,
     },
     /// A piece of a published shard's [`Record`](crate::record::Record).
     Record {
@@ -175,6 +177,15 @@ impl Interest {
     pub fn name(&self) -> Digest {
         Digest::of("interest", self)
     }
+}
+
+/// How a watcher wants its results.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Packing {
+    /// As [`Reply::Extracts`], which are cheap, and of which a quorum must agree.
+    Extracts,
+    /// As [`Reply::Results`], with proofs, and then the head's certificate.
+    Excerpts,
 }
 
 /// An auction's number, and its parameters.
@@ -318,6 +329,7 @@ pub enum Reply {
     /// To `Hello`: the link's key is one that its account has replaced.
     KeyReplaced,
     Directory(DirectoryReply),
+    Extracts(Box<Answer<Extract>>),
 }
 
 /// All honest operators give the same page, however far each has got in the log.
@@ -332,7 +344,7 @@ pub struct PostedPage {
 
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Answer {
+pub struct Answer<P = Part> {
     /// The [name](Interest::name) of what was asked for. A party may have several questions open
     /// about one window, and the answer to a wider one would otherwise pass for that to a narrower.
     pub question: Digest,
@@ -340,7 +352,7 @@ pub struct Answer {
     /// The shards that it does not speak for, rising. Another answer may.
     pub absent: Vec<u16>,
     /// By rising shard. One that is neither here nor absent has nothing for the party.
-    pub parts: Vec<(u16, Part)>,
+    pub parts: Vec<(u16, P)>,
 }
 
 /// What one shard has for one party.

@@ -6,6 +6,7 @@ use crate::{
     appeal::{Grant, appeal_digest},
     bidder::{self, Selection, selection_digest},
     close::OutageReport,
+    extract::ExtractedResult,
     facts_appeal::{Facts, FactsAppeal},
     feed::{Feed, Report},
     folder::{Folder, Identity, NewGeneration, worker_seat},
@@ -51,6 +52,7 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Report>("worker's report");
     vectors.encodings::<Entry>("log entry");
     vectors.encodings::<Snapshot>("snapshot of the ledger");
+    vectors.encodings::<ExtractedResult>("result in an extract");
     vectors.encodings::<Record>("record of a shard");
     vectors.encodings::<Vec<Resolved>>("resolved postings");
     vectors.encodings::<VoucherPage>("page of a voucher");

@@ -25,6 +25,7 @@ pub mod circuits;
 pub mod close;
 pub mod draws;
 pub mod erasure;
+pub mod extract;
 pub mod facts_appeal;
 pub mod feed;
 pub mod filter;

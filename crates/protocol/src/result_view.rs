@@ -8,7 +8,11 @@
 //! A cheater must not pass off a bidder's output as none. So a bidder is shown either its own leaf,
 //! or the neighbours between which its leaf would be.
 
-use crate::{page::PAGE_BYTES, results::AuctionResult};
+use crate::{
+    extract::{ExtractedResult, ciphertext_for},
+    page::PAGE_BYTES,
+    results::AuctionResult,
+};
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, merkle};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::OnceLock};
@@ -119,6 +123,23 @@ impl ResultView {
             openings: *openings,
         };
         Some(Digest::of("auction result", &preimage))
+    }
+
+    /// What is left for `party` once the view has been verified.
+    pub fn extract(self, party: Party) -> ExtractedResult {
+        let ciphertext = ciphertext_for(&self.outcome, party).map(<[u8]>::to_vec);
+        let (guilty, public) = match self.outcome {
+            Outcome::Result { public, .. } => (None, public),
+            Outcome::Abort { guilty } => (Some(guilty), Vec::new()),
+        };
+        ExtractedResult {
+            auction: self.auction,
+            parameters: self.parameters,
+            guilty,
+            public,
+            blamed: self.blamed,
+            ciphertext,
+        }
     }
 
     /// At least what it takes on the wire.
@@ -248,7 +269,7 @@ impl AuctionResult {
         }
     }
 
-    fn openings_and_outputs(&self) -> (&[u8], &[u8]) {
+    pub(crate) fn openings_and_outputs(&self) -> (&[u8], &[u8]) {
         let (_, public, _) = parts(&self.outcome);
         // A record is hashed before it is believed, so the length may be anything.
         public.split_at(public.len().min(self.openings_bytes as usize))

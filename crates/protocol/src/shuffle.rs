@@ -88,6 +88,11 @@ impl Fragment {
 pub struct Participation(pub Vec<(Party, Vec<AuctionId>)>);
 
 impl Participation {
+    pub fn of(&self, party: Party) -> &[AuctionId] {
+        let own = self.0.binary_search_by_key(&party, |(party, _)| *party);
+        own.map_or(&[], |own| &self.0[own].1)
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of("participation", self)
     }

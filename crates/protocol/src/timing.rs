@@ -49,6 +49,20 @@ pub fn timeout(least: Duration, round_trip: Duration) -> Duration {
     least.max(3 * round_trip)
 }
 
+/// How much later than the others an honest operator may reach one bidder with the results of so many
+/// auctions, since it has many others to reach.
+pub fn delivery_spread(auctions: u32) -> Duration {
+    HEARTBEAT.min(Duration::from_micros(20) * auctions)
+}
+
+/// From a close until its results have left, other work is held back for so long at most.
+pub const DELIVERY_TIME_MAX: Duration = Duration::from_secs(4);
+
+/// How long after its close the results of so many auctions are not yet overdue.
+pub fn clearing_time(auctions: u32) -> Duration {
+    DELIVERY_TIME_MAX.min(Duration::from_millis(1) * auctions)
+}
+
 /// How long a connection waits for the other side's next step.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a gateway's question about the log may take, with its wait behind those of the

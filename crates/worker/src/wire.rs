@@ -3,8 +3,9 @@
 use bulkhead_host::{Host, Limits, LinkKind};
 use bulkhead_primitives::{DeploymentId, Party, Roster, Shard, Signed, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Interest, Part, REQUEST_BYTES_MAX},
+    bidder::{Interest, Packing, Part, REQUEST_BYTES_MAX},
     circuits::CircuitsSerial,
+    extract::Extract,
     incarnation::Incarnation,
     ledger::MirrorName,
     record::Piece,
@@ -209,6 +210,7 @@ pub struct Watch {
     pub ticket: Ticket,
     pub party: Party,
     pub also: Interest,
+    pub packing: Packing,
 }
 
 /// A shard's answer to many watches of one gateway.
@@ -219,7 +221,27 @@ pub struct ShardReport {
     /// Rising.
     pub answered: Vec<Range<Ticket>>,
     /// For those of them that the shard has anything for, rising.
-    pub parts: Vec<(Ticket, Part)>,
+    pub parts: Vec<(Ticket, Packed)>,
+}
+
+/// What a shard has for one watch, in the watch's [`Packing`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Packed {
+    Extract(Extract),
+    Excerpt(Part),
+}
+
+impl Packed {
+    pub fn size_bytes(&self) -> u64 {
+        match self {
+            Self::Extract(extract) => extract.size_bytes(),
+            Self::Excerpt(part) => part.size_bytes(),
+        }
+    }
+
+    pub fn has_excerpt(&self) -> bool {
+        matches!(self, Self::Excerpt(part) if part.excerpt.is_some())
+    }
 }
 
 /// A bidder's request on its way to the worker that serves its shard, or a reply on its way back.

@@ -1,7 +1,7 @@
 //! A party is told how an auction ends, even if it has no bid in that window, and is not
 //! told of auctions that do not concern it.
 
-use crate::{A_WHILE, exchange::*, test_with, test_with_four_shards_too};
+use crate::{A_WHILE, exchange::*, extracts::wait_for_close, test_with, test_with_four_shards_too};
 use bulkhead_client::{Client, Ending, Fate, Focus, Order};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::bidder::Reply;
@@ -74,6 +74,23 @@ fn a_bidder_of_the_first_stage_is_told_of_every_later_one() {
         exchange.machine(CARRIER).wipe();
         let carrier = exchange.client(CARRIER).await;
         assert_eq!(told(&carrier, windows[2]).await, [(2, json!({"price": 5}))]);
+    });
+}
+
+#[test]
+fn so_is_one_that_waits_for_each_close() {
+    let setup = Setup {
+        source: STAGES,
+        auctions: vec![Vec::new(); AUCTIONS],
+        ..Setup::default()
+    };
+    test_with_four_shards_too(setup, async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, first_input(2, json!(5))).await, Fate::Saved);
+        for stage in 0..3 {
+            let published = wait_for_close(&exchange, &carrier, Window { stage, ..WINDOW }).await;
+            assert_eq!(published.results.len(), 1, "in stage {stage}");
+        }
     });
 }
 
@@ -259,7 +276,9 @@ fn an_answer_says_nothing_of_the_shards_that_it_names_as_absent() {
             }
             Some(reply)
         });
-        let shipper = exchange.client_hearing(SHIPPER, first_shard_only).await;
+        let shipper = exchange
+            .client_hearing(SHIPPER, by_proofs(first_shard_only))
+            .await;
         assert_eq!(exchange.results(&shipper).await.len(), AUCTIONS);
         assert!(exchange.world.now() >= until);
     });

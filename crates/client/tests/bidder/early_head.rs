@@ -37,6 +37,7 @@ async fn watch_and_close(exchange: &Exchange, client: &Client) -> Published {
 fn signatures(reply: &Reply) -> Option<usize> {
     match reply {
         Reply::Results(answer) => Some(answer.head.signatures.len()),
+        Reply::Extracts(answer) => Some(answer.head.signatures.len()),
         Reply::Certified(head) => Some(head.signatures.len()),
         _ => None,
     }
@@ -116,7 +117,7 @@ fn a_bidder_that_hears_only_three_operators_is_sent_the_certificate_unasked() {
             Some(reply)
         });
         slow_control_nodes(&exchange);
-        let carrier = winner(&exchange, lie).await;
+        let carrier = winner(&exchange, by_proofs(lie)).await;
         watch_and_close(&exchange, &carrier).await;
         // Asking again would take at least 187 ms.
         let waited = exchange.world.now().since(*first_answer.get().unwrap());
@@ -147,7 +148,7 @@ fn two_operators_that_sign_another_head_first_are_neither_believed_nor_a_fork() 
             *counted.lock() += 1;
             Some(reply)
         });
-        let carrier = winner(&exchange, lie).await;
+        let carrier = winner(&exchange, by_proofs(lie)).await;
         roster.get_or_init(|| carrier.roster().clone());
         assert_eq!(exchange.results(&carrier).await, [(0, won(500))]);
         assert!(*forgeries.lock() >= 2);

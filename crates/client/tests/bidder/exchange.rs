@@ -12,6 +12,7 @@ use bulkhead_primitives::{Committee, OperatorId, Party, PublicKey, SecretKey, Wi
 use bulkhead_protocol::{
     admin::Phase,
     bidder::Reply,
+    extract::Extract,
     genesis::{Cluster, Contact},
     limits::Quota,
     motion::{Bidder, Change, Schedule},
@@ -85,6 +86,23 @@ pub type Lie = Arc<dyn Fn(OperatorId, Reply) -> Option<Reply> + Send + Sync>;
 
 /// Gives any number of replies in place of one.
 pub type Flood = Arc<dyn Fn(OperatorId, Reply) -> Vec<Reply> + Send + Sync>;
+
+/// Has a bidder that waits for a close turn to proofs as soon as it is answered.
+pub fn without_extracts(mut reply: Reply) -> Reply {
+    if let Reply::Extracts(answer) = &mut reply {
+        answer.parts = vec![(0, Extract::TooLong)];
+        answer.head.signatures.clear();
+    }
+    reply
+}
+
+/// For a lie about results that come with proofs.
+pub fn by_proofs(lie: Lie) -> Lie {
+    Arc::new(move |operator, reply| match reply {
+        Reply::Extracts(_) => Some(without_extracts(reply)),
+        reply => lie(operator, reply),
+    })
+}
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])

@@ -35,6 +35,7 @@ fn peak_mib(claimed_auctions: u32, pace: Flood) -> u64 {
                 Reply::Results(_) | Reply::Certified(_) if is_deaf.load(Relaxed) => None,
                 reply => Some(reply),
             });
+            let lie = by_proofs(lie);
             let lie: Flood = Arc::new(move |operator, reply| Vec::from_iter(lie(operator, reply)));
             let machine = exchange.machine(CARRIER);
             let carrier = exchange

@@ -169,7 +169,7 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
             reply => Some(reply),
         }
     });
-    let shipper = exchange.client_hearing(SHIPPER, lie).await;
+    let shipper = exchange.client_hearing(SHIPPER, by_proofs(lie)).await;
     let reading = async {
         shipper.results(WINDOW, &Focus::OWN).await.unwrap();
         exchange.world.now()
@@ -209,7 +209,7 @@ fn an_answer_that_is_close_behind_does_not_push_out_the_one_with_the_excerpt() {
                 vec![reply, Reply::Results(repeated)]
             }
             Reply::Page { .. } => panic!("an excerpt was lost, and had to be asked for"),
-            _ => vec![reply],
+            _ => vec![without_extracts(reply)],
         });
         let shipper = exchange.client_flooded(SHIPPER, with_repetitions).await;
         assert_eq!(notices(&exchange, &shipper).await, [0, 1, 0, 0, 0, 0, 0, 0]);

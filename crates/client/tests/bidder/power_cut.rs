@@ -89,7 +89,8 @@ fn a_bidder_whose_question_was_forgotten_asks_again_once_the_window_has_closed()
         let world = exchange.world.clone();
         let deaf_until = exchange.world.now() + Duration::from_secs(141);
         let lose_results: Lie = Arc::new(move |_, reply| {
-            let is_lost = matches!(reply, Reply::Results(_)) && world.now() < deaf_until;
+            let is_lost =
+                matches!(reply, Reply::Results(_) | Reply::Extracts(_)) && world.now() < deaf_until;
             (!is_lost).then_some(reply)
         });
         let shipper = exchange.client_hearing(SHIPPER, lose_results).await;

@@ -44,6 +44,7 @@ impl Meddler for Omit {
             Message::Note(Note::Intake(_, Intake::Sheets(sheets))) => sheets.clear(),
             Message::Reply(Reply::MySheets { sheets, .. }) => sheets.clear(),
             Message::Reply(Reply::Results(answer)) => answer.parts.clear(),
+            Message::Reply(Reply::Extracts(answer)) => answer.parts.clear(),
             Message::Reply(Reply::Page { bytes, .. }) => bytes.clear(),
             _ => {}
         }

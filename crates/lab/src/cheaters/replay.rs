@@ -30,7 +30,7 @@ fn kind(message: &Message) -> Option<&'static str> {
         Message::Note(Note::Vote(_)) => "replayed a vote",
         Message::Control(Control::Head(_)) => "replayed a head",
         Message::Reply(Reply::Receipt(_)) => "replayed a receipt",
-        Message::Reply(Reply::Results(_)) => "replayed results",
+        Message::Reply(Reply::Results(_) | Reply::Extracts(_)) => "replayed results",
         _ => return None,
     })
 }
@@ -117,6 +117,9 @@ fn readdress(old: &mut Message, new: Message) {
         (Message::Reply(Reply::Receipt(receipt)), Message::Reply(Reply::Receipt(new))) => {
             receipt.sheets = new.sheets;
             receipt.promise.statement.shard = new.promise.statement.shard;
+        }
+        (Message::Reply(Reply::Extracts(answer)), Message::Reply(Reply::Extracts(new))) => {
+            answer.head = new.head;
         }
         (Message::Reply(Reply::Results(answer)), Message::Reply(Reply::Results(new))) => {
             answer.head = new.head;

@@ -78,6 +78,7 @@ impl Meddler for SoreLoser {
                 (head.statement.window, Some(head.statement.shards))
             }
             Message::Reply(Reply::Results(answer)) => (answer.head.statement.window, None),
+            Message::Reply(Reply::Extracts(answer)) => (answer.head.statement.window, None),
             Message::Reply(Reply::Certified(head)) => (head.statement.window, None),
             Message::Reply(Reply::Page { name, .. }) => (name.shard.window, None),
             _ => return vec![message],

@@ -7,6 +7,7 @@ use bulkhead_intake::Message as Intake;
 use bulkhead_primitives::{Digest, Party, Shard, codec};
 use bulkhead_protocol::{
     bidder::{Part, Reply},
+    extract::Extract,
     results::{Head, ProvedResults, ShardResult},
     seal::{BookPrefix, Seal},
 };
@@ -97,6 +98,9 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
             for word in auctions.iter_mut().flat_map(|(_, parameters)| parameters) {
                 *word ^= 1;
             }
+        }
+        Message::Reply(Reply::Extracts(answer)) => {
+            answer.parts = vec![(0, Extract::Hash(Digest::ZERO))];
         }
         // An answer without an excerpt has only its head to lie about.
         Message::Reply(Reply::Results(answer))

@@ -155,6 +155,10 @@ impl Heard {
                 let head = &answer.head.statement;
                 self.once(Subject::Head(head.window), head.link())?;
             }
+            Message::Reply(Reply::Extracts(answer)) => {
+                let head = &answer.head.statement;
+                self.once(Subject::Head(head.window), head.link())?;
+            }
             Message::Control(Control::Seeds { seeds, .. }) => {
                 let may_hold = |holders: &bulkhead_mpc_core::Holders| match line.peer {
                     Peer::Operator(peer) => holders.contains(peer),

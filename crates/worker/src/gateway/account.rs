@@ -234,6 +234,16 @@ impl Account {
             }
         }
     }
+
+    /// The same for replies that share one write, on this thread.
+    pub fn relay_now(&self, frames: &[Bytes]) {
+        self.charge(frames.iter().map(Bytes::len).sum());
+        for outlet in &*self.outlets.lock() {
+            if let Outlet::Direct(link) = outlet {
+                link.send_now(frames.iter().cloned());
+            }
+        }
+    }
 }
 
 impl Outlet {

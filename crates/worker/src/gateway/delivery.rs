@@ -17,7 +17,7 @@ use crate::{
 };
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
-use bulkhead_protocol::bidder::{EXACT_WATCH_MAX, Interest};
+use bulkhead_protocol::bidder::{EXACT_WATCH_MAX, Interest, Packing, Reply};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -26,6 +26,9 @@ use tokio::sync::Notify;
 const SUBSCRIPTION_ENTRIES: usize = 1 << 18;
 /// What a watch costs its party for each shard that it goes to.
 const SHARD_WATCH_BYTES: usize = 32;
+
+/// So many answers are written by one heavy task, in about a millisecond.
+const ANSWERS_A_TASK: usize = 64;
 
 #[derive(Default)]
 pub struct Delivery {
@@ -75,7 +78,13 @@ impl Subscriber {
 }
 
 impl Gateway {
-    pub(super) fn watch(&self, account: &Account, window: Window, mut also: Interest) {
+    pub(super) fn watch(
+        &self,
+        account: &Account,
+        window: Window,
+        mut also: Interest,
+        packing: Packing,
+    ) {
         let view = self.worker.view();
         let deployment = view.deployment(account.deployment);
         let program = &deployment.program;
@@ -96,14 +105,19 @@ impl Gateway {
         }
         account.charge(SHARD_WATCH_BYTES * usize::from(program.shards));
         let watches = &self.delivery.watches;
-        watches
-            .lock()
-            .add(window, account.party, question, also, program.shards);
+        watches.lock().add(
+            window,
+            account.party,
+            question,
+            also,
+            packing,
+            program.shards,
+        );
         self.delivery.asked.notify_one();
     }
 
     /// Takes what a shard sends back, from this worker or from a sibling.
-    pub(super) fn hear_shard(&self, message: SiblingMessage) {
+    pub(super) fn hear_shard(self: &Arc<Self>, message: SiblingMessage) {
         let watches = &self.delivery.watches;
         let replies = match message {
             SiblingMessage::Relayed(Relayed {
@@ -122,10 +136,28 @@ impl Gateway {
         self.send_replies(replies);
     }
 
-    fn send_replies(&self, replies: Replies) {
-        for (deployment, party, reply) in replies {
+    fn send_replies(self: &Arc<Self>, mut replies: Replies) {
+        // These stay in order, since a certificate must follow its answer.
+        let has_proofs = |(_, _, reply): &mut (_, _, Reply)| !matches!(reply, Reply::Extracts(_));
+        for (deployment, party, reply) in replies.extract_if(.., has_proofs) {
             let account = self.account(deployment, party);
             account.relay(&codec::encode(&reply));
+        }
+        // The write is most of what an answer costs, so all cores share those, and no link's task is woken.
+        let mut replies = replies.into_iter();
+        while replies.len() > ANSWERS_A_TASK {
+            let some: Replies = replies.by_ref().take(ANSWERS_A_TASK).collect();
+            let gateway = self.clone();
+            let write = move || gateway.write_extracts(some);
+            self.worker.host.compute(write).detach();
+        }
+        self.write_extracts(replies.collect());
+    }
+
+    fn write_extracts(&self, replies: Replies) {
+        for (deployment, party, reply) in replies {
+            let account = self.account(deployment, party);
+            account.relay_now(&[codec::encode(&reply)]);
         }
     }
 

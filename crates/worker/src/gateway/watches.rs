@@ -5,10 +5,10 @@
 //! reports have paused, it leaves without the shards that are silent, and says which they are. So a
 //! dead worker costs its operator's bidders one pause, and only its own shard's results.
 
-use crate::wire::{ShardReport, Ticket, Watch};
+use crate::wire::{Packed, ShardReport, Ticket, Watch};
 use bulkhead_primitives::{DeploymentId, Digest, Instant, Party, Window};
 use bulkhead_protocol::{
-    bidder::{Answer, Interest, Part, Reply},
+    bidder::{Answer, Interest, Packing, Reply},
     page::PAGE_BYTES,
     results::SignedHead,
 };
@@ -53,13 +53,15 @@ struct Pending {
     /// Names what the bidder asked for, which `also` may go beyond.
     question: Digest,
     also: Interest,
+    packing: Packing,
     /// The head that the reports so far were made under.
     head: Option<Arc<SignedHead>>,
     /// By shard.
     progress: Vec<Progress>,
     /// How many shards are [`Progress::Awaited`].
     awaited: usize,
-    parts: BTreeMap<u16, Part>,
+    /// By rising shard.
+    parts: Vec<(u16, Packed)>,
     held_bytes: u64,
     /// When the latest of the reports that are held came, if any are.
     last_report: Option<Instant>,
@@ -75,12 +77,16 @@ impl Watches {
         party: Party,
         question: Digest,
         also: Interest,
+        packing: Packing,
         shards: u16,
     ) {
         let own = self.by_party.entry((window.deployment, party)).or_default();
         let mut same_window = own.clone();
         same_window.retain(|ticket| self.pending[ticket].window == window);
-        let is_same = |ticket: &&Ticket| self.pending[*ticket].question == question;
+        let is_same = |ticket: &&Ticket| {
+            let pending = &self.pending[*ticket];
+            pending.question == question && pending.packing == packing
+        };
         if let Some(&ticket) = same_window.iter().find(is_same) {
             // What we have told it may have been lost. If more is about to leave, it is only early.
             if !self.holding.contains(&ticket)
@@ -106,10 +112,11 @@ impl Watches {
             party,
             question,
             also,
+            packing,
             head: None,
             progress: vec![Progress::Awaited; shards.into()],
             awaited: shards.into(),
-            parts: BTreeMap::new(),
+            parts: Vec::new(),
             held_bytes: 0,
             last_report: None,
             was_sent: false,
@@ -162,6 +169,7 @@ impl Watches {
                         ticket,
                         party: pending.party,
                         also: also.clone(),
+                        packing: pending.packing,
                     });
                 }
             }
@@ -209,7 +217,7 @@ impl Watches {
         let mut complete = Vec::new();
         for (&ticket, pending) in &mut self.pending {
             let has_it = pending.head.as_ref().is_some_and(|it| it.claims_quorum());
-            if pending.window != head.statement.window || has_it {
+            if pending.window != head.statement.window || has_it || !pending.wants_certificate() {
                 continue;
             }
             // Also where nothing has been reported: the certificate may overtake the reports.
@@ -250,11 +258,11 @@ impl Watches {
             let Some(pending) = self.pending.get_mut(&ticket) else {
                 continue;
             };
-            let Some(answer) = pending.take_answer() else {
+            let Some(reply) = pending.take_reply() else {
                 continue;
             };
-            let is_over = pending.awaited == 0 && answer.head.claims_quorum();
-            let reply = Reply::Results(Box::new(answer));
+            let has_certificate = pending.head.as_ref().is_some_and(|it| it.claims_quorum());
+            let is_over = pending.awaited == 0 && (has_certificate || !pending.wants_certificate());
             replies.push((pending.window.deployment, pending.party, reply));
             if is_over {
                 self.remove(ticket);
@@ -288,6 +296,11 @@ impl Pending {
         self.was_sent && self.head.is_none()
     }
 
+    /// Whoever has extracts from a quorum has their signatures too.
+    fn wants_certificate(&self) -> bool {
+        self.packing == Packing::Excerpts
+    }
+
     fn start_over(&mut self) {
         self.progress.fill(Progress::Awaited);
         self.awaited = self.progress.len();
@@ -304,7 +317,7 @@ impl Pending {
     }
 
     /// False if the report brings nothing new.
-    fn hold(&mut self, index: u16, head: &Arc<SignedHead>, part: Option<Part>) -> bool {
+    fn hold(&mut self, index: u16, head: &Arc<SignedHead>, part: Option<Packed>) -> bool {
         let own = self.head.as_ref();
         let is_certified = own.is_some_and(|own| own.claims_quorum());
         if own.is_none_or(|own| own.statement != head.statement) {
@@ -317,7 +330,7 @@ impl Pending {
             return false;
         };
         // A long excerpt is sent only once, and the answer to a repetition may have overtaken it.
-        let has_excerpt = part.as_ref().is_some_and(|part| part.excerpt.is_some());
+        let has_excerpt = part.as_ref().is_some_and(Packed::has_excerpt);
         if *progress == Progress::Awaited {
             self.awaited -= 1;
         } else if !has_excerpt {
@@ -329,12 +342,28 @@ impl Pending {
         }
         if let Some(part) = part {
             self.held_bytes += part.size_bytes();
-            self.parts.insert(index, part);
+            match self.parts.binary_search_by_key(&index, |(it, _)| *it) {
+                Ok(place) => self.parts[place].1 = part,
+                Err(place) => self.parts.insert(place, (index, part)),
+            }
         }
         true
     }
 
-    fn take_answer(&mut self) -> Option<Answer> {
+    fn take_reply(&mut self) -> Option<Reply> {
+        Some(match self.packing {
+            Packing::Extracts => Reply::Extracts(self.take_answer(|part| match part {
+                Packed::Extract(extract) => Some(extract),
+                Packed::Excerpt(_) => None,
+            })?),
+            Packing::Excerpts => Reply::Results(self.take_answer(|part| match part {
+                Packed::Excerpt(part) => Some(part),
+                Packed::Extract(_) => None,
+            })?),
+        })
+    }
+
+    fn take_answer<P>(&mut self, unpack: fn(Packed) -> Option<P>) -> Option<Box<Answer<P>>> {
         let head = SignedHead::clone(self.head.as_ref()?);
         let mut absent = Vec::new();
         for (index, progress) in (0..).zip(&mut self.progress) {
@@ -346,12 +375,14 @@ impl Pending {
         }
         self.held_bytes = 0;
         self.last_report = None;
-        Some(Answer {
+        let parts = std::mem::take(&mut self.parts).into_iter();
+        let parts = parts.map(|(index, part)| Some((index, unpack(part)?)));
+        Some(Box::new(Answer {
             question: self.question,
             head,
             absent,
-            parts: std::mem::take(&mut self.parts).into_iter().collect(),
-        })
+            parts: parts.collect::<Option<_>>()?,
+        }))
     }
 }
 
@@ -359,7 +390,7 @@ impl Pending {
 mod tests {
     use super::*;
     use bulkhead_primitives::{OperatorId, Signature};
-    use bulkhead_protocol::results::Head;
+    use bulkhead_protocol::{bidder::Part, extract::Extract, results::Head};
     use bytes::Bytes;
     use std::time::Duration;
 
@@ -373,7 +404,7 @@ mod tests {
 
     impl Watches {
         fn ask(&mut self, window: Window, party: Party, also: Interest) {
-            self.add(window, party, also.name(), also, SHARDS);
+            self.add(window, party, also.name(), also, Packing::Excerpts, SHARDS);
         }
     }
 
@@ -414,7 +445,7 @@ mod tests {
             index,
             head,
             answered: vec![0..1, 1..2],
-            parts: vec![(1, part)],
+            parts: vec![(1, Packed::Excerpt(part))],
         }
     }
 
@@ -448,6 +479,34 @@ mod tests {
         assert_eq!(watches.paused_since(), None);
         assert_eq!(watches.certify(head(3, 5)).len(), 2);
         assert!(watches.certify(head(3, 5)).is_empty());
+        assert!(watches.pending.is_empty());
+    }
+
+    #[test]
+    fn a_watcher_of_extracts_is_sent_one_frame_and_no_certificate_after_it() {
+        let mut watches = Watches::default();
+        let also = Interest::NamingMe;
+        watches.add(
+            WINDOW,
+            party(0),
+            also.name(),
+            also,
+            Packing::Extracts,
+            SHARDS,
+        );
+        let mut replies = Replies::new();
+        for index in [2, 0, 1] {
+            let report = ShardReport {
+                parts: vec![(0, Packed::Extract(Extract::TooLong))],
+                ..report(index, head(3, 1), None)
+            };
+            replies.extend(watches.hear(report, NOW));
+            replies.extend(watches.certify(head(3, 5)));
+        }
+        let [(_, _, Reply::Extracts(answer))] = &replies[..] else {
+            panic!("there are {} replies", replies.len());
+        };
+        assert_eq!(answer.parts, [0, 1, 2].map(|it| (it, Extract::TooLong)));
         assert!(watches.pending.is_empty());
     }
 

@@ -6,10 +6,11 @@ use crate::{
 };
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{
-    AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle,
+    AuctionId, Committee, Digest, OperatorId, Outcome, Party, Shard, codec, merkle,
 };
 use bulkhead_protocol::{
     bidder::{Interest, Part, Reply},
+    extract::{Cutter, Extract},
     input_schema::InputSchema,
     page::{self, Delivery, PieceName},
     record::Carry,
@@ -29,9 +30,11 @@ use std::{
 pub struct ResultIndex {
     pub results: Arc<Results>,
     audience: Audience,
+    cutter: Cutter,
     me: OperatorId,
     committee: Committee,
     shards: u16,
+    clearing_shards: u16,
     /// The parties that we have sent a long excerpt as one of their senders.
     served: Mutex<BTreeSet<Party>>,
     pub drafting: Drafting,
@@ -39,19 +42,20 @@ pub struct ResultIndex {
 
 impl ResultIndex {
     pub fn new(server: &ShardServer, results: Arc<Results>) -> Self {
-        let mut bidders =
-            Audience::of_bidders(&results.participation, server.program.clearing_shards());
+        let mut audience = Audience::default();
         match &server.clearing.engine {
-            Ok(engine) => bidders.add_publicly_named(&results, engine),
+            Ok(engine) => audience.add_publicly_named(&results, engine),
             // We cannot read whom an outcome names, and a party must not miss its own.
-            Err(_) => bidders.is_everybody = true,
+            Err(_) => audience.is_everybody = true,
         }
         Self {
-            audience: bidders.with(&results, &server.program.form),
+            audience: audience.with(&results, &server.program.form),
+            cutter: Cutter::new(&results.auctions),
             results,
             me: server.worker.me,
             committee: server.worker.roster.committee(),
             shards: server.program.shards,
+            clearing_shards: server.program.clearing_shards(),
             served: Mutex::default(),
             drafting: Drafting::default(),
         }
@@ -83,6 +87,32 @@ impl ResultIndex {
         Some(Part { contents, excerpt })
     }
 
+    /// What a party is sent of its extract, unless that is empty, and how many bytes had to be cut for it.
+    pub fn extract(&self, shard: Shard, party: Party, also: &Interest) -> Option<(Extract, usize)> {
+        let places = self.places(party, also);
+        if places.is_empty() {
+            return None;
+        }
+        let mut named = self.audience.of(party).peekable();
+        let places = places.into_iter().map(|place| {
+            while named.next_if(|named| *named < place).is_some() {}
+            (place, named.peek() == Some(&place))
+        });
+        let bytes_max = page::unasked_bytes_max(self.shards) as usize;
+        let Some(bytes) = self
+            .cutter
+            .cut(&self.results.auctions, party, places, bytes_max)
+        else {
+            return Some((Extract::TooLong, bytes_max));
+        };
+        let cut_bytes = bytes.len();
+        let mut extract = Extract::Whole(bytes);
+        if !page::is_sender(self.me, party, shard, self.committee) {
+            extract = extract.name(self.shards);
+        }
+        Some((extract, cut_bytes))
+    }
+
     pub fn send_piece(&self, attestation: &Attestation, account: &Account, name: PieceName) {
         if let Some(bytes) = self.results.piece(attestation, account.party, &name) {
             account.tell(&Reply::Page { name, bytes });
@@ -104,7 +134,9 @@ impl ResultIndex {
                 .filter_map(|auction| self.results.place_of(*auction))
                 .collect(),
         };
-        let mut indexes: Vec<u32> = self.audience.of(party).chain(asked).collect();
+        let bids = self.results.participation.of(party).iter();
+        let bids = bids.map(|auction| auction / u32::from(self.clearing_shards));
+        let mut indexes: Vec<u32> = bids.chain(self.audience.of(party)).chain(asked).collect();
         indexes.sort();
         indexes.dedup();
         indexes
@@ -123,15 +155,13 @@ pub struct Results {
     long_pages: Mutex<BTreeMap<u32, Bytes>>,
 }
 
-/// For each party, the auctions in which it has a bid, is a parameter or gets an output, and
+/// For each party, the auctions in which it is a parameter or gets an output, and
 /// those whose public outcome names it.
 ///
 /// Bids choose the recipients, who need not even be admitted. So its size follows the number of
 /// such pairs, which the capacity pays for, and never the number of parties times that of auctions.
 #[derive(Default)]
 struct Audience {
-    /// The places of each party's bids, in any order.
-    bids: BTreeMap<Party, Vec<u32>>,
     /// Each parameter, recipient and publicly named party, with the place of its auction. Sorted.
     named: Vec<(Party, u32)>,
     /// Whether any auction may concern any party.
@@ -139,15 +169,6 @@ struct Audience {
 }
 
 impl Audience {
-    fn of_bidders(participation: &Participation, shards: u16) -> Self {
-        let mut audience = Self::default();
-        for (party, auctions) in &participation.0 {
-            let indexes = auctions.iter().map(|auction| auction / u32::from(shards));
-            audience.bids.insert(*party, indexes.collect());
-        }
-        audience
-    }
-
     /// A winner or a guilty party need not have a bid: another's bid, a constant or persistent state
     /// can name it. Only what every party may read is looked at, so being sent a result shows nothing.
     fn add_publicly_named(&mut self, results: &Results, engine: &Engine) {
@@ -176,15 +197,13 @@ impl Audience {
         self
     }
 
-    /// In any order, and some more than once.
+    /// Rising, and some more than once.
     fn of(&self, party: Party) -> impl Iterator<Item = u32> {
         let start = self.named.partition_point(|(other, _)| *other < party);
-        let named = self.named[start..]
+        self.named[start..]
             .iter()
             .take_while(move |(other, _)| *other == party)
-            .map(|(_, index)| *index);
-        let bids = self.bids.get(&party).into_iter().flatten().copied();
-        bids.chain(named)
+            .map(|(_, index)| *index)
     }
 }
 
@@ -314,11 +333,13 @@ mod tests {
             };
             let results = Results::new(vec![result], Carry(Vec::new()), Participation::default());
             Self {
+                cutter: Cutter::new(&results.auctions),
                 results: Arc::new(results),
                 audience: Audience::default(),
                 me: OperatorId(0),
                 committee: Committee::Seven,
                 shards: 1,
+                clearing_shards: 1,
                 served: Mutex::default(),
                 drafting: Drafting::default(),
             }

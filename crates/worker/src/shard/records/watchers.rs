@@ -5,11 +5,11 @@
 use crate::{
     gateway::{INTERESTS_MAX, Subscriber},
     shard::records::archive::Attested,
-    wire::{ShardReport, SiblingMessage, Ticket, Watch},
+    wire::{Packed, ShardReport, SiblingMessage, Ticket, Watch},
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::Party;
-use bulkhead_protocol::{bidder::Part, results::SignedHead};
+use bulkhead_protocol::{bidder::Packing, results::SignedHead};
 use parking_lot::Mutex;
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
@@ -31,7 +31,12 @@ impl Watchers {
             self.0.push((subscriber.clone(), Arc::default()));
             self.0.len() - 1
         });
-        keep_latest(Arc::make_mut(&mut self.0[index].1), new);
+        let watches = &mut self.0[index].1;
+        let is_known = |watch| watches.binary_search_by_key(&rank(watch), rank).is_ok();
+        // This spares a repetition the pass over all of them.
+        if !new.iter().all(is_known) {
+            keep_latest(Arc::make_mut(watches), new);
+        }
     }
 
     /// In the background, on several threads.
@@ -81,9 +86,13 @@ impl Drafting {
     }
 }
 
+fn rank(watch: &Watch) -> (Party, Reverse<Ticket>) {
+    (watch.party, Reverse(watch.ticket))
+}
+
 fn keep_latest(watches: &mut Vec<Watch>, new: &[Watch]) {
     watches.extend_from_slice(new);
-    watches.sort_by_key(|watch| (watch.party, Reverse(watch.ticket)));
+    watches.sort_by_key(rank);
     watches.dedup_by_key(|watch| watch.ticket);
     let mut party = None;
     let mut count = 0;
@@ -101,7 +110,7 @@ pub fn report_now(attested: &Attested, subscriber: &Subscriber, mut watches: Vec
     let deployment = attested.attestation.cleared.shard.window.deployment;
     let account = |watch: &Watch| subscriber.account(deployment, watch.party);
     watches.retain(|watch| account(watch).debt().is_zero());
-    let charge = |watch: &Watch, part: &Part| account(watch).charge(part.size_bytes() as usize);
+    let charge = |watch: &Watch, bytes| account(watch).charge(bytes);
     let send = |report| subscriber.tell(SiblingMessage::Report(report));
     report(attested, watches.iter().collect(), charge, send);
 }
@@ -109,7 +118,7 @@ pub fn report_now(attested: &Attested, subscriber: &Subscriber, mut watches: Vec
 fn report(
     attested: &Attested,
     mut watches: Vec<&Watch>,
-    charge: impl Fn(&Watch, &Part),
+    charge: impl Fn(&Watch, usize),
     send: impl Fn(ShardReport),
 ) {
     let attestation = &attested.attestation;
@@ -125,16 +134,18 @@ fn report(
     let mut answered = Vec::new();
     let mut size_bytes = 0;
     for watch in watches {
-        if !index.drafting.claim(watch) {
-            continue;
+        if watch.packing == Packing::Excerpts {
+            if !index.drafting.claim(watch) {
+                continue;
+            }
+            answered.push(watch);
         }
-        answered.push(watch);
         match report.answered.last_mut() {
             Some(run) if run.end == watch.ticket => run.end += 1,
             _ => report.answered.push(watch.ticket..watch.ticket + 1),
         }
-        if let Some(part) = index.part(attestation, watch.party, &watch.also) {
-            charge(watch, &part);
+        if let Some((part, work_bytes)) = pack(attested, watch) {
+            charge(watch, work_bytes);
             size_bytes += part.size_bytes();
             report.parts.push((watch.ticket, part));
         }
@@ -149,6 +160,23 @@ fn report(
     if !report.answered.is_empty() {
         send(report);
         index.drafting.release(&answered);
+    }
+}
+
+/// What the shard has for a watch, and what that has cost.
+fn pack(attested: &Attested, watch: &Watch) -> Option<(Packed, usize)> {
+    let index = &attested.result_index;
+    match watch.packing {
+        Packing::Extracts => {
+            let shard = attested.attestation.cleared.shard;
+            let (extract, cut_bytes) = index.extract(shard, watch.party, &watch.also)?;
+            Some((Packed::Extract(extract), cut_bytes))
+        }
+        Packing::Excerpts => {
+            let part = index.part(&attested.attestation, watch.party, &watch.also)?;
+            let size_bytes = part.size_bytes() as usize;
+            Some((Packed::Excerpt(part), size_bytes))
+        }
     }
 }
 
@@ -172,10 +200,11 @@ mod tests {
             ticket: 1,
             party: Party { number: 0, role: 0 },
             also: Interest::All,
+            packing: Packing::Excerpts,
         };
         let has_excerpt = Mutex::new(Vec::new());
         let send = |report: ShardReport| {
-            has_excerpt.lock().push(report.parts[0].1.excerpt.is_some());
+            has_excerpt.lock().push(report.parts[0].1.has_excerpt());
         };
         let repeat = || report(&attested, vec![&watch], |_, _| {}, send);
         report(&attested, vec![&watch], |_, _| repeat(), send);
@@ -190,6 +219,7 @@ mod tests {
             ticket,
             party: Party { number: 7, role: 0 },
             also: Interest::All,
+            packing: Packing::Excerpts,
         };
         let drafting = Drafting::default();
         assert!(drafting.claim(&watch(1)));
@@ -206,6 +236,7 @@ mod tests {
             ticket,
             party: Party { number, role: 0 },
             also: Interest::All,
+            packing: Packing::Excerpts,
         };
         let mut watches = Vec::new();
         for ticket in 1..=100 {
