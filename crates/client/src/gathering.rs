@@ -153,6 +153,8 @@ pub(crate) fn ask_to_watch(
         // A worker that was behind may have dropped the question, but has no use for it before then.
         watch = watch.quiet_until(moment);
     }
+    let auctions = client.known_count(window.round);
+    client.0.subscription.note_auctions(window.round, auctions);
     // At worst an operator answers for each shard apart. Its answer to a repetition may be close
     // behind, and must not push out one with an excerpt, which is sent only once.
     watch.keeping_unread(UnreadRoom {

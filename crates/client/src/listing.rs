@@ -10,11 +10,12 @@ use crate::{
     quorum_rpc::{Answers, repeated},
 };
 use bulkhead_host::{Fetch, Fetcher, Overlap};
-use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch};
+use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch, Window};
 use bulkhead_protocol::{
-    bidder::{Interest, Listed, Reply, Request, Selection, selection_digest},
+    bidder::{Calendar, Interest, Listed, Reply, Request, Selection, selection_digest},
     filter::Filter,
     input_schema::SenderRole,
+    ledger::OPEN_ROUNDS,
     limits::Quota,
     page::listing_page_length,
     timing,
@@ -32,6 +33,7 @@ use tokio::sync::Notify;
 /// A round that opens late, after a stall, may have little of its window left.
 const LISTING_PAUSES: RangeInclusive<Duration> =
     Duration::from_millis(250)..=Duration::from_secs(1);
+const UNOPENED_PAUSES: RangeInclusive<Duration> = Duration::from_secs(16)..=Duration::from_secs(64);
 const DIGEST_PAUSES: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(2);
 const PAGE_PAUSES: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(16);
 /// Up to so many auctions, seven copies cost less than the round trips that it takes to get just
@@ -45,6 +47,8 @@ pub type Listing = BTreeMap<AuctionId, Arc<[u64]>>;
 pub(crate) struct Known {
     epoch: SeedEpoch,
     strict_quota: Option<Quota>,
+    /// So many auctions it has at least.
+    count: u32,
     auctions: Listing,
     /// By the hash of an interest and a filter: every such auction below this number is here.
     searched: BTreeMap<Digest, AuctionId>,
@@ -233,6 +237,7 @@ impl Client {
     /// Learns the round's epoch and these few auctions. Gives a count that some honest operator has
     /// reached.
     async fn ask_everyone(&self, round: u64, wanted: Vec<AuctionId>, wait: Wait) -> u32 {
+        self.until_open(round).await;
         let committee = self.committee();
         let host = &self.0.host;
         let mut give_up = None;
@@ -274,16 +279,54 @@ impl Client {
         let nothing = Known {
             epoch: agreed.epoch,
             strict_quota: agreed.strict_quota,
+            count: 0,
             auctions: Listing::new(),
             searched: BTreeMap::new(),
         };
+        let mut listings = self.0.listings.lock();
+        let known = listings.entry(round).or_insert(nothing);
+        known.count = known.count.max(agreed.listed);
+        known.keep(agreed.auctions);
+        agreed.listed
+    }
+
+    /// Waits for a round to take bids. The calendar comes unasked, so a question that has no answer until then
+    /// is put only seldom, in case that news is lost.
+    async fn until_open(&self, round: u64) {
+        let is_open = |calendar: &Calendar| round < calendar.open.round.saturating_add(OPEN_ROUNDS);
+        if self.known_calendar().is_none_or(|it| is_open(&it)) {
+            return;
+        }
+        let opening = Window {
+            deployment: self.welcome().deployment,
+            round: round - OPEN_ROUNDS,
+            stage: self.program().form.stages - 1,
+        };
+        let request = Request::Auctions {
+            round,
+            wanted: Vec::new(),
+        };
+        let is_answer =
+            move |reply: &Reply| matches!(reply, Reply::Auctions { round: of, .. } if *of == round);
+        let inquiry = self.0.rpc.ask_all(&request, is_answer);
+        let inquiry = inquiry.pausing(UNOPENED_PAUSES).due_after(opening);
+        let one_honest = self.committee().one_honest();
+        tokio::select! {
+            biased;
+            _ = self.0.subscription.until(is_open) => {}
+            () = inquiry.until(|answers| (answers.len() >= one_honest).then_some(())) => {}
+        }
+        self.give_way_before(opening.next(self.program().form.stages))
+            .await;
+    }
+
+    /// How many auctions a round is known to have. Nobody is asked.
+    pub(crate) fn known_count(&self, round: u64) -> u32 {
         self.0
             .listings
             .lock()
-            .entry(round)
-            .or_insert(nothing)
-            .keep(agreed.auctions);
-        agreed.listed
+            .get(&round)
+            .map_or(0, |known| known.count)
     }
 
     /// One page, from the first operator that sends what t + 1 vouch for.

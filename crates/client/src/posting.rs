@@ -16,6 +16,7 @@ use bulkhead_protocol::{
     bidder::{PostedPage, Reply, Request},
     posting::{Posted, REPLY_POSTINGS_MAX},
     sheet::Refusal,
+    timing,
 };
 use rand::RngExt;
 use serde_json::Value as Json;
@@ -282,6 +283,8 @@ impl Client {
         if calendar.retired_before(round).is_some() {
             return None;
         }
+        self.give_way_before(sent_in.next(self.program().form.stages))
+            .await;
 
         let is_answer = move |reply: &Reply| match reply {
             Reply::Postings {
@@ -304,6 +307,7 @@ impl Client {
             .0
             .rpc
             .ask_all(&Request::Postings { round, after }, is_answer);
+        let inquiry = inquiry.pausing(timing::RESEND_MIN..=timing::RESEND_MAX / 2);
         let page = inquiry.until(judge).await?;
         let mut counts = self.0.listed_with_postings.lock();
         counts.insert(round, page.listed);

@@ -166,7 +166,13 @@ impl Prober {
                 Some(open) => open,
                 None => self.call_roll().await,
             };
-            self.rpc.repeat_overdue(open);
+            let is_being_cleared = |window| {
+                self.subscription
+                    .is_being_cleared(window, self.host.wall_clock())
+            };
+            if !self.rpc.first_awaited().is_some_and(is_being_cleared) {
+                self.rpc.repeat_overdue(open);
+            }
         }
     }
 

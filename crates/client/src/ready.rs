@@ -7,6 +7,7 @@ use bulkhead_protocol::{
     filter::Filter,
     ledger::OPEN_ROUNDS,
     page::listing_page_length,
+    timing,
 };
 use rand::RngExt;
 use std::{convert::Infallible, time::Duration};
@@ -78,6 +79,23 @@ impl Client {
             DELAY_MAX.min(calendar.schedule.period / 3)
         };
         self.0.host.rng().random_range(longest / 3..=longest)
+    }
+
+    /// Waits a moment if the window before this one has only just closed. All bidders turn to the next
+    /// once they have their results, and those that get theirs first would hold up the others'.
+    pub(crate) async fn give_way_before(&self, window: Window) {
+        let host = &self.0.host;
+        let previous = window.previous(self.program().form.stages);
+        let (Some(previous), Some(calendar)) = (previous, self.known_calendar()) else {
+            return;
+        };
+        let close = calendar.close_of(previous, self.program());
+        let now = host.wall_clock();
+        if calendar.open == window && close <= now && now.since(close) < timing::DELIVERY_TIME_MAX {
+            let spread = timing::delivery_spread(self.known_count(previous.round));
+            let pause = host.rng().random_range(spread..=2 * spread);
+            host.sleep(pause).await;
+        }
     }
 
     /// The next round takes bids already, so the bidder is ready for it before this one closes.

@@ -48,6 +48,9 @@ struct Observations {
     partial_answers: usize,
     certificates: usize,
     pages: usize,
+    /// Calendars that show the first window closed, and those of them that left before any head was signed.
+    calendars: usize,
+    early_calendars: usize,
     /// Subscriptions, reports and certificates.
     sibling_frames: usize,
     /// The watches in those subscriptions that were sent before any head was signed.
@@ -82,6 +85,10 @@ impl Meddler for Observer {
             Message::Reply(Reply::Extracts(answer)) => {
                 seen.answers += 1;
                 seen.partial_answers += usize::from(!answer.absent.is_empty());
+            }
+            Message::Reply(Reply::Calendar(calendar)) if calendar.open.round == 1 => {
+                seen.calendars += 1;
+                seen.early_calendars += usize::from(seen.first_head.is_none());
             }
             Message::Reply(Reply::Certified(_)) => seen.certificates += 1,
             Message::Reply(Reply::Page { .. }) => seen.pages += 1,
@@ -254,6 +261,48 @@ fn repeated_watches_are_few_and_only_late_ones_cost_the_siblings_frames() {
     );
     let frames_max = 3 * OPERATORS * SHARDS * (SHARDS - 1) + 2 * seen.late_watches;
     assert!(seen.sibling_frames <= frames_max, "{}", seen.sibling_frames);
+}
+
+#[test]
+fn the_news_of_a_close_waits_for_the_results() {
+    let mut scenario = market(2, 40, 1);
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(24);
+    let bidders = scenario.exchanges[0].keys.len();
+    let seen = deliver(scenario, |_, _| Vec::new());
+    assert!(seen.calendars >= seen.answers && seen.answers >= 5 * bidders);
+    // A bidder may probe one operator meanwhile.
+    assert!(seen.early_calendars <= bidders, "{}", seen.early_calendars);
+}
+
+#[test]
+fn but_not_for_results_that_are_stalled() {
+    let mut scenario = market(2, 40, 1);
+    scenario
+        .meddlers
+        .push(Box::new(|| Box::<SlowToCompute>::default()));
+    scenario.meddlers.push(Box::new(|| Box::new(NoProbes)));
+    let bidders = scenario.exchanges[0].keys.len();
+    let seen = deliver(scenario, |_, _| Vec::new());
+    assert!(seen.early_calendars >= OPERATORS * bidders);
+}
+
+/// Loses the questions about the calendar while the second round is the open one.
+struct NoProbes;
+
+impl Meddler for NoProbes {
+    fn incoming(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let deployment = insider.ledger.as_ref().and_then(|it| it.deployment(0));
+        let is_lost = deployment.is_some_and(|it| it.first_open().round == 1);
+        if is_lost && matches!(message, Message::Request(Request::Calendar)) {
+            return Vec::new();
+        }
+        vec![message]
+    }
 }
 
 /// Loses all that the operators compute with, for some seconds after the first window is agreed.

@@ -52,7 +52,7 @@ pub fn timeout(least: Duration, round_trip: Duration) -> Duration {
 /// How much later than the others an honest operator may reach one bidder with the results of so many
 /// auctions, since it has many others to reach.
 pub fn delivery_spread(auctions: u32) -> Duration {
-    HEARTBEAT.min(Duration::from_micros(20) * auctions)
+    HEARTBEAT.min(Duration::from_micros(50) * auctions)
 }
 
 /// From a close until its results have left, other work is held back for so long at most.

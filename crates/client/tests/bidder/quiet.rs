@@ -139,6 +139,27 @@ fn far_from_the_close_a_bidder_with_a_bid_gets_one_answer_in_four_seconds() {
 }
 
 #[test]
+fn a_bidder_that_waits_for_a_later_round_does_not_keep_asking_and_hears_of_it_at_once() {
+    test(|exchange| async move {
+        let close = start_clock(&exchange).await;
+        let host = exchange.machine(CARRIER).boot();
+        let carrier = Client::start(host.clone(), exchange.config(CARRIER))
+            .await
+            .unwrap();
+        let counting = async {
+            exchange.world.sleep(Duration::from_secs(10)).await;
+            let before = host.sent_bytes();
+            exchange.world.sleep(Duration::from_secs(150)).await;
+            host.sent_bytes() - before
+        };
+        let (_, sent_bytes) = futures::join!(carrier.auctions(2, Interest::All), counting);
+        // To ask every second would take over 3,000.
+        assert!(sent_bytes < 150, "{sent_bytes}");
+        assert!(exchange.world.now() < close + Duration::from_secs(1));
+    });
+}
+
+#[test]
 fn a_subscription_that_died_in_silence_is_back_before_the_next_round() {
     for (seed, before_close) in [(1, 150), (2, 40), (3, 21)] {
         Simulation::new(seed)

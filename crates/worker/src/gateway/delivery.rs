@@ -9,9 +9,11 @@
 
 use super::{
     Account, Gateway,
-    watches::{Replies, Watches},
+    subscription::HeldCalendars,
+    watches::{Replies, Watches, Wish},
 };
 use crate::{
+    precedence::Claim,
     view::FeedState,
     wire::{Relayed, SiblingMessage, Watch},
 };
@@ -35,6 +37,7 @@ pub struct Delivery {
     watches: Mutex<Watches>,
     asked: Notify,
     reported: Notify,
+    pub calendars: HeldCalendars,
 }
 
 /// A gateway, as a shard server on this worker reaches it.
@@ -104,21 +107,23 @@ impl Gateway {
             also = Interest::All;
         }
         account.charge(SHARD_WATCH_BYTES * usize::from(program.shards));
-        let watches = &self.delivery.watches;
-        watches.lock().add(
-            window,
-            account.party,
+        let wish = Wish {
             question,
             also,
             packing,
-            program.shards,
-        );
+        };
+        let claim = self.worker.precedence.claim(window);
+        let watches = &self.delivery.watches;
+        watches
+            .lock()
+            .add(window, account.party, wish, program.shards, claim);
         self.delivery.asked.notify_one();
     }
 
     /// Takes what a shard sends back, from this worker or from a sibling.
     pub(super) fn hear_shard(self: &Arc<Self>, message: SiblingMessage) {
         let watches = &self.delivery.watches;
+        let mut claim = None;
         let replies = match message {
             SiblingMessage::Relayed(Relayed {
                 deployment,
@@ -126,6 +131,7 @@ impl Gateway {
                 frame,
             }) => return self.account(deployment, party).relay(&frame),
             SiblingMessage::Report(report) => {
+                claim = Some(self.worker.precedence.claim(report.head.statement.window));
                 let replies = watches.lock().hear(report, self.worker.host.now());
                 self.delivery.reported.notify_one();
                 replies
@@ -133,10 +139,11 @@ impl Gateway {
             SiblingMessage::Certified(head) => watches.lock().certify(head),
             SiblingMessage::Subscribe(..) => return,
         };
-        self.send_replies(replies);
+        self.send_replies(replies, claim);
     }
 
-    fn send_replies(self: &Arc<Self>, mut replies: Replies) {
+    /// The `claim` is held until they have been written.
+    fn send_replies(self: &Arc<Self>, mut replies: Replies, claim: Option<Claim>) {
         // These stay in order, since a certificate must follow its answer.
         let has_proofs = |(_, _, reply): &mut (_, _, Reply)| !matches!(reply, Reply::Extracts(_));
         for (deployment, party, reply) in replies.extract_if(.., has_proofs) {
@@ -148,7 +155,11 @@ impl Gateway {
         while replies.len() > ANSWERS_A_TASK {
             let some: Replies = replies.by_ref().take(ANSWERS_A_TASK).collect();
             let gateway = self.clone();
-            let write = move || gateway.write_extracts(some);
+            let claim = claim.clone();
+            let write = move || {
+                gateway.write_extracts(some);
+                drop(claim);
+            };
             self.worker.host.compute(write).detach();
         }
         self.write_extracts(replies.collect());
@@ -157,7 +168,9 @@ impl Gateway {
     fn write_extracts(&self, replies: Replies) {
         for (deployment, party, reply) in replies {
             let account = self.account(deployment, party);
-            account.relay_now(&[codec::encode(&reply)]);
+            self.delivery
+                .calendars
+                .send_with(&account, codec::encode(&reply));
         }
     }
 
@@ -247,6 +260,6 @@ pub(super) async fn release(gateway: Arc<Gateway>) {
         host.sleep_until(paused_since + pause).await;
         // Those that are nearly due go too, or each would cost a pass of its own.
         let replies = watches.lock().release(paused_since + pause / 4);
-        gateway.send_replies(replies);
+        gateway.send_replies(replies, None);
     }
 }

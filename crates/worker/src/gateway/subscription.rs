@@ -2,16 +2,86 @@
 //! schedule, a close that an outage has moved, a retirement. Nobody then needs to keep asking.
 //! A bidder is told in the same way which worker takes its sheets, so that it can go there, and
 //! that it is revoked.
+//!
+//! That a window has closed when it was due is no news to a bidder. To say so to all would take the
+//! cores from the clearing, so that calendar is *held*, and shares a write with each bidder's results.
 
 use super::{Account, Gateway};
 use crate::view::FeedState;
 use bulkhead_host::Sender;
-use bulkhead_primitives::{DeploymentId, codec};
+use bulkhead_primitives::{DeploymentId, Party, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
     ledger::Deployment,
 };
-use std::{collections::BTreeMap, sync::Arc};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// Whoever sends one of them holds the lock meanwhile, so that it cannot overtake a newer calendar.
+#[derive(Default)]
+pub struct HeldCalendars(RwLock<BTreeMap<DeploymentId, HeldCalendar>>);
+
+struct HeldCalendar {
+    frame: Bytes,
+    told: Mutex<BTreeSet<Party>>,
+}
+
+impl HeldCalendars {
+    /// Sends a reply, after the held calendar if the party has not had that.
+    pub fn send_with(&self, account: &Account, reply: Bytes) {
+        let held = self.0.read();
+        if let Some(held) = held.get(&account.deployment)
+            && held.is_news_to(account.party)
+        {
+            account.relay_now(&[held.frame.clone(), reply]);
+        } else {
+            account.relay_now(&[reply]);
+        }
+    }
+}
+
+impl HeldCalendar {
+    /// True only once for each party.
+    fn is_news_to(&self, party: Party) -> bool {
+        self.told.lock().insert(party)
+    }
+}
+
+/// Sends the held calendar to all who have not had it.
+fn release_calendar(gateway: &Gateway, deployment: DeploymentId) {
+    let mut calendars = gateway.delivery.calendars.0.write();
+    let Some(held) = calendars.remove(&deployment) else {
+        return;
+    };
+    let told = held.told.into_inner();
+    for account in gateway.accounts.lock().values() {
+        if account.deployment == deployment && !told.contains(&account.party) {
+            account.relay(&held.frame);
+        }
+    }
+}
+
+/// The window that has closed between two calendars, if that was due and is all that has changed.
+fn due_close(
+    gateway: &Gateway,
+    deployment: &Deployment,
+    before: &Calendar,
+    now: &Calendar,
+) -> Option<Window> {
+    let program = &deployment.program;
+    let expected = Calendar {
+        open: before.open.next(program.form.stages),
+        moves: now.moves.clone(),
+        ..before.clone()
+    };
+    let has_moved = now.moves.total() != before.moves.total();
+    let was_due = before.close_of(before.open, program) <= gateway.worker.host.wall_clock();
+    (was_due && !has_moved && *now == expected).then_some(before.open)
+}
 
 /// Tells a new link how things stand. It must be among the account's outlets already, so that it
 /// misses no change.
@@ -103,6 +173,7 @@ fn shut_out_replaced_keys(gateway: &Gateway, before: &FeedState, now: &FeedState
 
 pub(super) async fn announce(gateway: Arc<Gateway>) {
     let mut announced: BTreeMap<DeploymentId, Calendar> = BTreeMap::new();
+    let mut releasing = BTreeMap::new();
     let mut view = gateway.worker.view();
     loop {
         for deployment in view.ledger.deployments() {
@@ -110,13 +181,30 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
             if announced.get(&deployment.id) == Some(&calendar) {
                 continue;
             }
-            let frame = codec::encode(&Reply::Calendar(calendar.clone()));
-            announced.insert(deployment.id, calendar);
-            for account in gateway.accounts.lock().values() {
-                if account.deployment == deployment.id {
-                    account.relay(&frame);
-                }
-            }
+            let held = HeldCalendar {
+                frame: codec::encode(&Reply::Calendar(calendar.clone())),
+                told: Mutex::default(),
+            };
+            releasing.remove(&deployment.id);
+            gateway
+                .delivery
+                .calendars
+                .0
+                .write()
+                .insert(deployment.id, held);
+            let before = announced.insert(deployment.id, calendar.clone());
+            let Some(closed) =
+                before.and_then(|it| due_close(&gateway, deployment, &it, &calendar))
+            else {
+                release_calendar(&gateway, deployment.id);
+                continue;
+            };
+            let own = gateway.clone();
+            let release = async move {
+                own.worker.after_delivery(closed).await;
+                release_calendar(&own, closed.deployment);
+            };
+            releasing.insert(deployment.id, gateway.worker.host.spawn(release));
         }
         let next = gateway.worker.view_after(&view).await;
         announce_homes(&gateway, &view, &next);

@@ -5,7 +5,10 @@
 //! reports have paused, it leaves without the shards that are silent, and says which they are. So a
 //! dead worker costs its operator's bidders one pause, and only its own shard's results.
 
-use crate::wire::{Packed, ShardReport, Ticket, Watch};
+use crate::{
+    precedence::Claim,
+    wire::{Packed, ShardReport, Ticket, Watch},
+};
 use bulkhead_primitives::{DeploymentId, Digest, Instant, Party, Window};
 use bulkhead_protocol::{
     bidder::{Answer, Interest, Packing, Reply},
@@ -67,19 +70,26 @@ struct Pending {
     last_report: Option<Instant>,
     /// Whether the shards have been told of it before.
     was_sent: bool,
+    /// Held until its first answer.
+    claim: Option<Claim>,
+}
+
+/// What a bidder asks for.
+pub struct Wish {
+    /// Names what it asked for, which `also` may go beyond.
+    pub question: Digest,
+    pub also: Interest,
+    pub packing: Packing,
 }
 
 impl Watches {
     /// Takes a bidder's request, or its repetition.
-    pub fn add(
-        &mut self,
-        window: Window,
-        party: Party,
-        question: Digest,
-        also: Interest,
-        packing: Packing,
-        shards: u16,
-    ) {
+    pub fn add(&mut self, window: Window, party: Party, wish: Wish, shards: u16, claim: Claim) {
+        let Wish {
+            question,
+            also,
+            packing,
+        } = wish;
         let own = self.by_party.entry((window.deployment, party)).or_default();
         let mut same_window = own.clone();
         same_window.retain(|ticket| self.pending[ticket].window == window);
@@ -120,6 +130,7 @@ impl Watches {
             held_bytes: 0,
             last_report: None,
             was_sent: false,
+            claim: Some(claim),
         };
         self.pending.insert(ticket, pending);
         self.unsent.entry(window).or_default().insert(ticket);
@@ -375,6 +386,7 @@ impl Pending {
         }
         self.held_bytes = 0;
         self.last_report = None;
+        self.claim = None;
         let parts = std::mem::take(&mut self.parts).into_iter();
         let parts = parts.map(|(index, part)| Some((index, unpack(part)?)));
         Some(Box::new(Answer {
@@ -389,6 +401,7 @@ impl Pending {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::precedence::Precedence;
     use bulkhead_primitives::{OperatorId, Signature};
     use bulkhead_protocol::{bidder::Part, extract::Extract, results::Head};
     use bytes::Bytes;
@@ -404,7 +417,22 @@ mod tests {
 
     impl Watches {
         fn ask(&mut self, window: Window, party: Party, also: Interest) {
-            self.add(window, party, also.name(), also, Packing::Excerpts, SHARDS);
+            self.ask_for(window, party, also, Packing::Excerpts);
+        }
+
+        fn ask_for(&mut self, window: Window, party: Party, also: Interest, packing: Packing) {
+            let wish = Wish {
+                question: also.name(),
+                also,
+                packing,
+            };
+            self.add(
+                window,
+                party,
+                wish,
+                SHARDS,
+                Precedence::default().claim(window),
+            );
         }
     }
 
@@ -485,15 +513,7 @@ mod tests {
     #[test]
     fn a_watcher_of_extracts_is_sent_one_frame_and_no_certificate_after_it() {
         let mut watches = Watches::default();
-        let also = Interest::NamingMe;
-        watches.add(
-            WINDOW,
-            party(0),
-            also.name(),
-            also,
-            Packing::Extracts,
-            SHARDS,
-        );
+        watches.ask_for(WINDOW, party(0), Interest::NamingMe, Packing::Extracts);
         let mut replies = Replies::new();
         for index in [2, 0, 1] {
             let report = ShardReport {

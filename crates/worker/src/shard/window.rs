@@ -373,6 +373,7 @@ impl WindowTask {
 
     async fn encode(&self, own: Arc<OwnResults>, publication: Publication) -> Result<Event, Error> {
         let worker = &self.server.worker;
+        worker.after_delivery(self.window).await;
         let spool = worker.spool();
         let encode =
             move || EncodedRecord::of(&publication, &own.agreed, &own.index.results, spool);

@@ -26,6 +26,7 @@ pub async fn until_settled(live: &WindowTask, computation: &Computation) {
         return;
     };
     server.archive.published(previous).await;
+    worker.after_delivery(previous).await;
     if computation.founder() != live.window {
         return worker.host.sleep(LULL).await;
     }

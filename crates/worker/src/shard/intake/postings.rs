@@ -81,6 +81,8 @@ async fn submit(server: &ShardServer, shard: Shard) -> Result<Infallible, DiskEr
     sheets.retain(|sheet| sheet.summary().postings > 0);
     let mut pages = Vec::new();
     if !sheets.is_empty() {
+        // Their pages fill the log, and every bidder then fetches the new listing.
+        worker.after_delivery(shard.window).await;
         let deployment = worker.view().deployment(server.deployment).clone();
         let cut = move || pages_of(shard, sheets, &deployment);
         pages = worker.host.compute(cut).await?;
