@@ -11,7 +11,7 @@ use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, Member, Scenario, stage},
 };
-use bulkhead_primitives::{OperatorId, PublicKey, Time, Window, codec};
+use bulkhead_primitives::{OperatorId, Party, PublicKey, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     extract::Extract,
@@ -93,7 +93,7 @@ impl Meddler for Observer {
             Message::Reply(Reply::Certified(_)) => seen.certificates += 1,
             Message::Reply(Reply::Page { .. }) => seen.pages += 1,
             Message::Other(frame) if matches!(link.peer, Peer::Own) => match codec::decode(frame) {
-                Ok(SiblingMessage::Relayed(_)) | Err(_) => {}
+                Ok(SiblingMessage::Relayed(_) | SiblingMessage::OutputKeys(_)) | Err(_) => {}
                 // A manifest of the shuffle starts with a random id, and so can decode as this.
                 Ok(SiblingMessage::Subscribe(shard, _)) if shard.window != Window::first(0) => {}
                 Ok(message) => {
@@ -417,6 +417,45 @@ fn bidders_that_come_back_read_windows_that_every_shard_has_only_on_disk() {
     };
     stage(0, scenario, script).unwrap();
     assert!(has_come_back);
+}
+
+/// Notes whose output keys a worker passes to its siblings, and may lose them.
+struct KeyTap {
+    parties: Arc<Mutex<BTreeSet<Party>>>,
+    loses: bool,
+}
+
+impl Meddler for KeyTap {
+    fn outgoing(&mut self, _: &mut Insider, link: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Other(frame) = &message
+            && let Ok(SiblingMessage::OutputKeys(passed)) = codec::decode(frame)
+        {
+            assert!(matches!(link.peer, Peer::Own));
+            let parties = passed.held.iter().map(|((party, _), _)| *party);
+            self.parties.lock().extend(parties);
+            if self.loses {
+                return Vec::new();
+            }
+        }
+        vec![message]
+    }
+}
+
+#[test]
+fn only_likely_recipients_have_output_keys_before_the_close_and_lost_ones_are_derived_after_it() {
+    for loses in [false, true] {
+        let mut scenario = market(4, 8, 2);
+        let parties = Arc::new(Mutex::new(BTreeSet::new()));
+        let shared = parties.clone();
+        scenario.meddlers.push(Box::new(move || {
+            let parties = shared.clone();
+            Box::new(KeyTap { parties, loses })
+        }));
+        let staged = stage(0, scenario, async |_| {}).unwrap();
+        assert_eq!(staged.took("output-keys-late") > 0, loses);
+        let carriers = parties.lock().iter().filter(|it| it.role == 0).count();
+        assert_eq!(carriers, CARRIERS as usize);
+    }
 }
 
 const DEAD_WORKERS: u16 = 10;

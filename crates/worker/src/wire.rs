@@ -1,7 +1,10 @@
 //! What workers send each other. Bidders' and control nodes' messages are in `bulkhead_protocol`.
 
 use bulkhead_host::{Host, Limits, LinkKind};
-use bulkhead_primitives::{DeploymentId, Party, Roster, Shard, Signed, Window, codec};
+use bulkhead_mpc_core::output_keys::HeldOutputKeys;
+use bulkhead_primitives::{
+    DeploymentId, Digest, Party, PublicKey, Roster, SeedEpoch, Shard, Signed, Window, codec,
+};
 use bulkhead_protocol::{
     bidder::{Interest, Packing, Part, REQUEST_BYTES_MAX},
     circuits::CircuitsSerial,
@@ -199,6 +202,18 @@ pub enum SiblingMessage {
     Report(ShardReport),
     /// Follows reports that had only the operator's own signature: the head under a quorum's.
     Certified(SignedHead),
+    /// From the shard that takes some parties' sheets, to one that may have outputs for them.
+    OutputKeys(PassedKeys),
+}
+
+/// This operator's part of some parties' output keys. It is secret, so it cannot be printed.
+#[derive(Serialize, Deserialize)]
+pub struct PassedKeys {
+    pub genesis: Digest,
+    pub deployment: DeploymentId,
+    pub epoch: SeedEpoch,
+    /// Each party comes with the key that it reads by.
+    pub held: Vec<((Party, PublicKey), HeldOutputKeys)>,
 }
 
 /// Names a watch, among all that one gateway's process ever has.

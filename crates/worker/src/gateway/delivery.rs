@@ -137,7 +137,7 @@ impl Gateway {
                 replies
             }
             SiblingMessage::Certified(head) => watches.lock().certify(head),
-            SiblingMessage::Subscribe(..) => return,
+            SiblingMessage::Subscribe(..) | SiblingMessage::OutputKeys(_) => return,
         };
         self.send_replies(replies, claim);
     }

@@ -88,6 +88,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
     let _asking = worker.host.spawn(log::pass_on(gateway.clone()));
     let _dialling = worker.host.spawn(relay::dial_siblings(gateway.clone()));
+    let _mailing = worker.host.spawn(relay::send_mail(gateway.clone()));
     let _subscribing = worker.host.spawn(delivery::subscribe(gateway.clone()));
     let _releasing = worker.host.spawn(delivery::release(gateway.clone()));
     let mut links = BTreeMap::<(Option<PublicKey>, bool), VecDeque<Task>>::new();

@@ -14,7 +14,10 @@ use super::{
     account::Outlet,
     bidder::{shard_of, weight_bytes},
 };
-use crate::wire::{Greeting, Relayed, SIBLING_LIMITS, SiblingMessage};
+use crate::{
+    shard::OutputKeys,
+    wire::{Greeting, Relayed, SIBLING_LIMITS, SiblingMessage},
+};
 use bulkhead_host::{Dial, Event, Events, Link, Sender, Task};
 use bulkhead_primitives::{DeploymentId, Instant, codec};
 use bulkhead_protocol::{bidder::Request, sheet::Refusal, timing};
@@ -165,6 +168,17 @@ pub async fn dial_siblings(gateway: Arc<Gateway>) {
     }
 }
 
+/// Sends what this worker's shards have for its siblings' shards.
+pub async fn send_mail(gateway: Arc<Gateway>) {
+    let mail = &gateway.worker.sibling_mail;
+    loop {
+        mail.until(|waiting| !waiting.is_empty()).await;
+        for (shard, message) in mail.update(std::mem::take) {
+            gateway.tell_sibling(shard.window.deployment, shard.index, &message);
+        }
+    }
+}
+
 async fn pass_back(gateway: Weak<Gateway>, address: String, mut events: Events) {
     loop {
         let event = events.recv().await;
@@ -208,6 +222,7 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
                     serve(gateway, &account, request);
                 }
             }
+            Ok(SiblingMessage::OutputKeys(passed)) => OutputKeys::take(&gateway.worker, passed),
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
                     let subscriber = Subscriber::new(gateway, Some(link.sender.clone()));

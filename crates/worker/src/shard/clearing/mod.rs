@@ -20,7 +20,7 @@ use crate::{
         clearing::{
             attempts::Effort,
             failure::CannotCompute,
-            output_keys::OutputKeys,
+            output_keys::{OutputKeys, ahead::derive_ahead},
             shuffle::{Page, inflow},
             table::{AgreedTable, SampleRequest, Table, UnresolvedBatch},
         },
@@ -139,8 +139,11 @@ impl Clearing {
         let pads = Arc::new(PadCache::for_bids(seeds.clone(), server.deployment, owners));
         let outputs = &self.engine.interface().outputs;
         let has_private = outputs.iter().any(|output| !output.public);
-        let output_keys =
-            OutputKeys::shared(&server.worker, server.deployment, &seeds, has_private);
+        let output_keys = OutputKeys::shared(&server.worker, server.deployment, &seeds);
+        let _deriving = has_private.then(|| {
+            self.host
+                .spawn(derive_ahead(live.clone(), output_keys.clone()))
+        });
 
         let bids = Arc::new(Mutex::new(Vec::new()));
         let room_bytes = TABLE_BYTES_MIN.max(self.bytes_before_the_close() / 16);

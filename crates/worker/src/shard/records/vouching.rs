@@ -258,7 +258,7 @@ impl Draft {
         let seeds = worker.view.find(|view| view.seeds_of(window)).await;
         let announcement = server.archive.announcement(window).await;
         let cleared = announcement.publication.cleared.clone();
-        let keys = OutputKeys::borrowed(worker, server.deployment, &seeds);
+        let keys = OutputKeys::shared(worker, server.deployment, &seeds);
         let keys_of = keys.in_window(window, &worker.view());
         let commit = move || own_columns(&announcement, &seeds, keys_of);
         let own = worker.host.compute(commit).await;

@@ -1,0 +1,161 @@
+//! Deriving output keys before the close, once in each operator.
+//!
+//! A window's likely recipients are the parties that have a sheet in it, and those that its auctions
+//! name. Each one's intake shard derives its keys, and passes them to the shards that clear those auctions.
+//! So a party that is only admitted costs nothing, and one that bids costs the same with any number of shards.
+//!
+//! Any of this may be lost or come late. The clearing then derives what it lacks.
+
+use super::OutputKeys;
+use crate::{
+    shard::{
+        clearing::gathering_pause,
+        window::{Lifecycle, WindowTask},
+    },
+    view::FeedState,
+    wire::{PassedKeys, SiblingMessage},
+};
+use bulkhead_primitives::Party;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+};
+
+/// So many parties' keys are derived before other heavy tasks get their turn.
+const PARTIES_AT_ONCE: usize = 4;
+/// The keys of so many parties are passed on together.
+const PARTIES_A_FRAME: usize = 256;
+
+/// For each party, the clearing shards that have yet to get its keys.
+type Wanted = BTreeMap<Party, BTreeSet<u16>>;
+
+/// How much of one intake shard of one window has been looked at.
+#[derive(Default)]
+struct Seen {
+    sheets: usize,
+    auctions: usize,
+    /// Each party with each shard that clears some of its bids. Being named does not count here: the
+    /// listing may have come before the party's admission, or before the sibling had started.
+    pairs: BTreeSet<(Party, u16)>,
+}
+
+pub async fn derive_ahead(live: WindowTask, keys: Arc<OutputKeys>) -> Infallible {
+    let WindowTask {
+        server,
+        window,
+        mailbox,
+    } = &live;
+    let worker = &server.worker;
+    let mut seen = Seen::default();
+    let mut previous = server.previous(*window);
+    loop {
+        let has_new_auctions = |view: &Arc<FeedState>| {
+            let deployment = view.deployment(window.deployment);
+            deployment.auctions(window.round).len() > seen.auctions
+        };
+        tokio::select! {
+            biased;
+            () = mailbox.sheets.until(|sheets| sheets.len() > seen.sheets) => {}
+            () = worker.view.until(has_new_auctions) => {}
+        }
+        worker.host.sleep(gathering_pause(&live)).await;
+        let wanted = Vec::from_iter(seen.take_news(&live));
+        for some in wanted.chunks(PARTIES_A_FRAME) {
+            // After the close only the real recipients are worth the time.
+            mailbox.until(|it| !Lifecycle::is_closed(it)).await;
+            let open = worker.view().deployment(window.deployment).first_open();
+            if let Some(previous) = previous.take_if(|previous| *previous < open) {
+                worker.after_delivery(previous).await;
+            }
+            derive_and_pass(&live, &keys, some).await;
+        }
+    }
+}
+
+impl Seen {
+    fn take_news(&mut self, live: &WindowTask) -> Wanted {
+        let server = &live.server;
+        let mut wanted = Wanted::new();
+        let mut want = |party, clearing| {
+            wanted.entry(party).or_default().insert(clearing);
+        };
+        for sheet in live.mailbox.sheets.read(|all| all[self.sheets..].to_vec()) {
+            self.sheets += 1;
+            for (clearing, _) in &sheet.summary().bids {
+                if self.pairs.insert((sheet.party(), *clearing)) {
+                    want(sheet.party(), *clearing);
+                }
+            }
+        }
+        let program = &server.program;
+        let view = server.worker.view();
+        let listing = view
+            .deployment(server.deployment)
+            .auctions(live.window.round);
+        for (auction, parameters) in (0..).zip(listing).skip(self.auctions) {
+            self.auctions += 1;
+            for party in program.form.parties(parameters) {
+                if program.intake_shard(party).index() == server.index {
+                    want(party, program.clearing_shard(auction).index());
+                }
+            }
+        }
+        wanted
+    }
+}
+
+async fn derive_and_pass(
+    live: &WindowTask,
+    keys: &Arc<OutputKeys>,
+    wanted: &[(Party, BTreeSet<u16>)],
+) {
+    let worker = &live.server.worker;
+    let window = live.window;
+    let mut readers = Vec::new();
+    // A view holds the seeds of every epoch, which must go when they are erased. So none is kept.
+    worker.view.read(|view| {
+        let deployment = view.deployment(window.deployment);
+        for (party, shards) in wanted {
+            let key = deployment.reading_key(*party, window);
+            readers.extend(key.map(|key| ((*party, key.clone()), shards)));
+        }
+    });
+    let unknown = readers.iter().map(|(reader, _)| reader);
+    let unknown = Vec::from_iter(unknown.filter(|reader| !keys.knows(reader)).cloned());
+    for some in unknown.chunks(PARTIES_AT_ONCE) {
+        let some = some.to_vec();
+        let keys = keys.clone();
+        let derive = move || {
+            for reader in &some {
+                keys.of(reader);
+            }
+        };
+        worker.host.compute(derive).await;
+    }
+
+    let mut by_shard = BTreeMap::<u16, Vec<_>>::new();
+    for (reader, shards) in readers {
+        for &index in shards {
+            // The shards of one worker share their keys.
+            if worker.server(window.deployment, index).is_none()
+                && let Some(held) = keys.of(&reader)
+            {
+                by_shard
+                    .entry(index)
+                    .or_default()
+                    .push((reader.clone(), held));
+            }
+        }
+    }
+    for (index, held) in by_shard {
+        let passed = PassedKeys {
+            genesis: *worker.view().ledger.roster().genesis(),
+            deployment: window.deployment,
+            epoch: keys.seeds.epoch(),
+            held,
+        };
+        let mail = (window.shard(index), SiblingMessage::OutputKeys(passed));
+        worker.sibling_mail.update(|waiting| waiting.push(mail));
+    }
+}
