@@ -21,7 +21,7 @@ use crate::{
     opener::Opener,
     quorum_rpc::{Inquiry, UnreadRoom},
 };
-use bulkhead_primitives::{AuctionId, Instant, OperatorId, Shard, Window, codec};
+use bulkhead_primitives::{AuctionId, Instant, OperatorId, Shard, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{
         Answer, EXACT_WATCH_MAX, Interest, Packing, Part, REPLY_LIST_BYTES_MAX, Reply, Request,
@@ -155,6 +155,13 @@ pub(crate) fn ask_to_watch(
     }
     let auctions = client.known_count(window.round);
     client.0.subscription.note_auctions(window.round, auctions);
+    if let Some(clearing) = client.0.subscription.clearing_span(window) {
+        let host = &client.0.host;
+        let moment = |time: Time| host.now() + time.since(host.wall_clock());
+        if clearing.start > host.wall_clock() {
+            watch = watch.resting(moment(clearing.start)..moment(clearing.end));
+        }
+    }
     // At worst an operator answers for each shard apart. Its answer to a repetition may be close
     // behind, and must not push out one with an excerpt, which is sent only once.
     watch.keeping_unread(UnreadRoom {

@@ -166,11 +166,9 @@ impl Prober {
                 Some(open) => open,
                 None => self.call_roll().await,
             };
-            let is_being_cleared = |window| {
-                self.subscription
-                    .is_being_cleared(window, self.host.wall_clock())
-            };
-            if !self.rpc.first_awaited().is_some_and(is_being_cleared) {
+            let awaited = self.rpc.first_awaited();
+            let clearing = awaited.and_then(|window| self.subscription.clearing_span(window));
+            if !clearing.is_some_and(|span| span.contains(&self.host.wall_clock())) {
                 self.rpc.repeat_overdue(open);
             }
         }

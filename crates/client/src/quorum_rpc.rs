@@ -18,7 +18,7 @@ use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem::discriminant,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::Arc,
     time::Duration,
 };
@@ -362,6 +362,7 @@ impl<Reply> QuorumRpc<Reply> {
             pauses: pause..=self.resend_max() / 2,
             pause,
             quiet_until: Instant::LONG_AGO,
+            rest: Range::default(),
             pause_cap: None,
             reminder,
         }
@@ -414,6 +415,8 @@ pub(crate) struct Inquiry<Reply> {
     /// See [`Self::capping_pauses`].
     pause_cap: Option<Box<dyn Fn() -> Duration + Send + Sync>>,
     quiet_until: Instant,
+    /// See [`Self::resting`].
+    rest: Range<Instant>,
     reminder: Sleep,
 }
 
@@ -431,13 +434,17 @@ impl<Reply> Inquiry<Reply> {
                 return answer;
             }
             tokio::select! {
-                            biased;
-                            () = self.answered.notified() => {}
-                            () = &mut self.reminder => {
-            self.remind();
-                                self.remind_in(self.pause * 2);
-                            }
-                        }
+                biased;
+                () = self.answered.notified() => {}
+                () = &mut self.reminder => {
+                    if self.rest.contains(&self.rpc.host.now()) {
+                        self.reminder = self.rpc.host.sleep_until(self.rest.end);
+                        continue;
+                    }
+                    self.remind();
+                    self.remind_in(self.pause * 2);
+                }
+            }
         }
     }
 
@@ -479,6 +486,12 @@ impl<Reply> Inquiry<Reply> {
         self.quiet_until = moment;
         self.pause = *self.pauses.end();
         self.reminder = self.rpc.host.sleep_until(moment);
+        self
+    }
+
+    /// A repeat that falls due in this span waits for its end.
+    pub fn resting(mut self, span: Range<Instant>) -> Self {
+        self.rest = span;
         self
     }
 

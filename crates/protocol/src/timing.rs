@@ -56,11 +56,11 @@ pub fn delivery_spread(auctions: u32) -> Duration {
 }
 
 /// From a close until its results have left, other work is held back for so long at most.
-pub const DELIVERY_TIME_MAX: Duration = Duration::from_secs(4);
+pub const DELIVERY_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// How long after its close the results of so many auctions are not yet overdue.
 pub fn clearing_time(auctions: u32) -> Duration {
-    DELIVERY_TIME_MAX.min(Duration::from_millis(1) * auctions)
+    DELIVERY_TIME_MAX.min(HEDGE + Duration::from_millis(1) * auctions)
 }
 
 /// How long a connection waits for the other side's next step.
