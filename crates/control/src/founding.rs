@@ -14,6 +14,10 @@
 //! 2. It *founds* on a genesis once a quorum has locked on it, or t + 1 have founded on it.
 //!
 //! Two quorums share an honest operator, so all who found do so on the same one.
+//!
+//! One cheater can stall that. The administrators then choose a genesis themselves (`by_word`).
+
+mod by_word;
 
 use crate::{
     Error, NodeContext,
@@ -25,7 +29,7 @@ use crate::{
 };
 use bulkhead_consensus::ConsensusEpoch;
 use bulkhead_folder::OwnFolder;
-use bulkhead_primitives::{OperatorId, Statement, codec};
+use bulkhead_primitives::{Digest, OperatorId, Signature, Statement, codec};
 use bulkhead_protocol::{
     admin::{Reply, Request, Status},
     folder::FolderId,
@@ -46,6 +50,8 @@ pub(crate) struct Progress {
     /// The id that our folder had when we signed the last of those.
     signed_on: FolderId,
     locked: Option<SignedGenesis>,
+    /// By our administrator. We then have no more part in the ceremony.
+    chosen: Option<Genesis>,
 }
 
 pub(crate) struct Founded {
@@ -86,6 +92,7 @@ pub(crate) async fn found(
         signed: Vec::new(),
         signed_on: folder.id(),
         locked: None,
+        chosen: None,
     });
     let everybody = context.committee.operators().collect();
     let ceremony = Ceremony::new(
@@ -105,6 +112,7 @@ pub(crate) async fn found(
         ceremony,
         signing: None,
         reports: BTreeMap::new(),
+        choices: BTreeMap::new(),
         workers: BTreeMap::new(),
     };
     founding.save().await?;
@@ -116,7 +124,8 @@ pub(crate) async fn found(
     let signed_on = founding.progress.signed_on;
     let workers = founding.workers;
     folder.join(genesis.statement.id()).await?;
-    let took_part = seeds.is_some();
+    let took_part =
+        seeds.is_some() || founding.progress.chosen.as_ref() == Some(&genesis.statement);
     // A folder that has been admitted again since it signed may be a backup, and the founder's seat
     // long gone. It claims the seat that it was admitted for, like any old disk.
     if took_part && signed_on == folder.id() {
@@ -161,6 +170,8 @@ struct Founding<'a> {
     /// The genesis for which the ceremony is gathering signatures.
     signing: Option<Genesis>,
     reports: BTreeMap<OperatorId, Report>,
+    /// The signatures on the genesis that our administrator has chosen.
+    choices: BTreeMap<OperatorId, Signature>,
     workers: BTreeMap<String, WorkerLink>,
 }
 
@@ -181,9 +192,12 @@ impl Founding<'_> {
                     self.tell(self.context.peers());
                     self.context.status.send_replace(self.status());
                 }
-                inbound = self.endpoint.next() => self.receive(inbound),
+                inbound = self.endpoint.next() => self.receive(inbound).await?,
             }
-            if self.progress.locked.is_none() {
+            if let Some(genesis) = self.chosen_by_a_quorum() {
+                return Ok(genesis);
+            }
+            if self.progress.locked.is_none() && self.progress.chosen.is_none() {
                 self.sign().await?;
                 self.lock().await?;
             }
@@ -198,11 +212,12 @@ impl Founding<'_> {
         self.vault.save().await
     }
 
-    fn receive(&mut self, inbound: Inbound) {
+    async fn receive(&mut self, inbound: Inbound) -> Result<(), Error> {
         match inbound {
             Inbound::Connected(peer) => self.tell([peer]),
             Inbound::Peer(from, message) => match *message {
                 Message::Founding(part) => self.hear_part(from, part),
+                Message::Chosen(signature) => self.hear_choice(from, signature),
                 Message::Locked(genesis) => self.hear_report(
                     from,
                     Report {
@@ -219,13 +234,17 @@ impl Founding<'_> {
                 ),
                 _ => {}
             },
-            Inbound::Admin(Request::Status, admin) => {
+            Inbound::Admin(request @ (Request::Status | Request::Found(_)), admin) => {
+                if let Request::Found(codes) = request {
+                    self.choose(&codes).await?;
+                }
                 _ = admin.send(codec::encode(&Reply::Status(self.status().into())))
             }
             Inbound::Worker(link) => _ = self.workers.insert(link.address.clone(), link),
             Inbound::Report(number, None) => self.workers.retain(|_, link| link.number != number),
             Inbound::Admin(..) | Inbound::Gateway(_) | Inbound::Report(..) => {}
         }
+        Ok(())
     }
 
     fn hear_part(&mut self, from: OperatorId, part: Part) {
@@ -255,11 +274,24 @@ impl Founding<'_> {
 
     fn tell(&self, peers: impl IntoIterator<Item = OperatorId>) {
         for peer in peers {
-            let message = match &self.progress.locked {
-                Some(genesis) => Message::Locked(genesis.clone()),
-                None => Message::Founding(self.ceremony.part_for(peer)),
+            let message = match (self.own_choice(), &self.progress.locked) {
+                (Some(signature), _) => Message::Chosen(signature),
+                (None, Some(genesis)) => Message::Locked(genesis.clone()),
+                (None, None) => Message::Founding(self.ceremony.part_for(peer)),
             };
             self.endpoint.send(peer, &message);
+        }
+    }
+
+    fn genesis(&self, nonces: Vec<Digest>, seeds: Vec<Digest>) -> Genesis {
+        let keys = self.context.config.cluster.keys();
+        Genesis {
+            format: FORMAT,
+            keys,
+            roots: self.context.config.cluster.roots(),
+            nonces,
+            seeds,
+            predecessor: None,
         }
     }
 
@@ -267,15 +299,7 @@ impl Founding<'_> {
         let Some(outcome) = self.ceremony.outcome() else {
             return Ok(());
         };
-        let keys = self.context.config.cluster.keys();
-        let genesis = Genesis {
-            format: FORMAT,
-            keys,
-            roots: self.context.config.cluster.roots(),
-            nonces: outcome.nonces.clone(),
-            seeds: outcome.commitments.clone(),
-            predecessor: None,
-        };
+        let genesis = self.genesis(outcome.nonces.clone(), outcome.commitments.clone());
         if self.progress.outcome_of(&genesis).is_none() {
             if self.progress.signed.len() == OUTCOMES_MAX {
                 return Ok(());
@@ -349,7 +373,8 @@ impl Founding<'_> {
                 locks += 1;
             }
             let founders = self.backers(statement).filter(|report| report.has_founded);
-            if locks >= committee.quorum() || founders.count() >= committee.one_honest() {
+            let is_locked = locks >= committee.quorum() && self.progress.chosen.is_none();
+            if is_locked || founders.count() >= committee.one_honest() {
                 return Some(genesis);
             }
         }
@@ -358,6 +383,10 @@ impl Founding<'_> {
 
     fn status(&self) -> Status {
         let awaited = match &self.progress.locked {
+            _ if self.progress.chosen.is_some() => {
+                let peers = self.context.peers();
+                peers.filter(|it| !self.choices.contains_key(it)).collect()
+            }
             Some(ours) => {
                 let agrees = |peer: &OperatorId| {
                     self.reports
@@ -370,6 +399,7 @@ impl Founding<'_> {
         };
         Status {
             operator: Some(self.context.me),
+            founding_code: Some(self.own_code()),
             ceremony_awaits: Some(awaited),
             worker_memory_bytes: self.context.config.policy.memory_bytes(),
             worker_disk_bytes: self.context.config.policy.disk_bytes(),

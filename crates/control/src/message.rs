@@ -84,6 +84,8 @@ pub enum Message {
         motion: Digest,
         encoded: bytes::Bytes,
     },
+    /// On the genesis that our administrator has chosen.
+    Chosen(Signature),
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -96,9 +98,11 @@ impl Message {
     /// that peer's results.
     pub(crate) fn rate_limiter(&self) -> (&'static str, usize) {
         match self {
-            Self::Founding(_) | Self::Locked(_) | Self::Founded(_) | Self::Renewing { .. } => {
-                ("ceremony", 32)
-            }
+            Self::Founding(_)
+            | Self::Chosen(_)
+            | Self::Locked(_)
+            | Self::Founded(_)
+            | Self::Renewing { .. } => ("ceremony", 32),
             Self::WantSeeds(_) | Self::Seeds { .. } | Self::Erased(_) => ("seeds", 32),
             Self::Approvals(_) => ("approvals", 256),
             Self::WantMotion(_) => ("wanted motions", 2),

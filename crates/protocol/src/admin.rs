@@ -15,6 +15,7 @@ use crate::{
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, SeedEpoch, Window, link::LinkStatus};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The largest encoded motion. Split long lists of bidders or auctions over several.
 pub const MOTION_BYTES_MAX: usize = 1_000_000;
@@ -61,6 +62,10 @@ pub enum Request {
     Proposals,
     /// The motion with this id. Each operator that has approved it may answer, or none.
     Proposal(Digest),
+    /// Founds the cluster without the first ceremony, with whoever is given the same
+    /// [codes](Status::founding_code). They must be a quorum's or more, and this node's among them. Answered
+    /// with `Status`.
+    Found(BTreeSet<u64>),
 }
 
 /// What only an administrator can know about disks.
@@ -171,6 +176,8 @@ pub struct Status {
     pub seeds: Vec<SeedEpoch>,
     /// While a ceremony goes on: whose part is missing, or does not match ours.
     pub ceremony_awaits: Option<Vec<OperatorId>>,
+    /// Until the node has a genesis: a number that its folder has drawn.
+    pub founding_code: Option<u64>,
     /// Who is to make the log's next block.
     pub leader: Option<OperatorId>,
     /// The view of the log's last final block.

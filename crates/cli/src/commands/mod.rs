@@ -18,6 +18,7 @@ mod evidence;
 mod explain;
 mod fmt;
 pub mod folder;
+mod found;
 mod generate;
 pub mod keygen;
 mod load;
@@ -93,6 +94,7 @@ subcommands! {
     Drain => drain,
     Renew => renew,
     Evidence => evidence,
+    Found => found,
     Refound => refound,
 
     // For the shell.

@@ -93,6 +93,12 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
             line("ceremony", format!("waiting for {}", list(awaited)));
         }
     }
+    if let Some(code) = status.founding_code {
+        line(
+            "code",
+            format!("{code}, for `bulkhead found` if a new cluster's ceremony does not end"),
+        );
+    }
     if let (Some(genesis), Some(leader)) = (status.genesis, status.leader) {
         line(
             "cluster",

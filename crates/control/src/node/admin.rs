@@ -16,7 +16,7 @@ const CLOSED_AHEAD_MAX: u64 = 16;
 impl Node {
     pub(super) async fn obey(&mut self, request: Request, admin: Sender) -> Result<(), Error> {
         let reply = match request {
-            Request::Status => Some(Reply::Status(self.status().into())),
+            Request::Status | Request::Found(_) => Some(Reply::Status(self.status().into())),
             Request::Log(question) => {
                 self.read_log_for_admin(question, admin.clone());
                 None
@@ -122,6 +122,7 @@ impl Node {
                 .collect(),
             epoch: self.ledger.epoch(),
             seeds: self.epochs.held.keys().copied().collect(),
+            founding_code: None,
             ceremony_awaits: self.renewal.awaited(),
             leader: Some(bulkhead_consensus::leader(self.context.committee, log.view)),
             log_tip: log.tip,
