@@ -85,8 +85,11 @@ impl Value {
         match (kind, self) {
             (_, Self::Waits(Histogram { counts, sum })) => {
                 let bounds = Histogram::BOUNDS_MS.map(|bound| bound as f64 / 1e3);
-                // The library writes this last bound as infinity.
-                let buckets: Vec<_> = bounds.into_iter().chain([f64::MAX]).zip(counts).collect();
+                let buckets: Vec<_> = bounds
+                    .into_iter()
+                    .chain([f64::INFINITY])
+                    .zip(counts)
+                    .collect();
                 let count = counts.iter().sum();
                 encoder.encode_histogram::<NoLabelSet>(sum.as_secs_f64(), count, &buckets, None)
             }
