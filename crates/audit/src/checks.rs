@@ -209,7 +209,7 @@ impl Auditor {
         let ledger = &replay.ledger;
         Findings {
             genesis: *ledger.roster().genesis(),
-            operators: ledger.roster().keys().to_vec(),
+            operators: ledger.genesis().keys.clone(),
             deployment: deployment.program.name.clone(),
             program: deployment.program.hash,
             blamed: ledger.blamed().iter().map(OperatorId::to_string).collect(),

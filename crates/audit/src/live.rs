@@ -275,7 +275,7 @@ async fn signed_genesis(client: &Client) -> Option<SignedGenesis> {
     while let Some(answer) = answers.next().await {
         if let Answer::Genesis(genesis) = answer
             && genesis.statement == client.welcome().genesis
-            && genesis.verify(client.roster())
+            && genesis.verify(&client.roster().of_founders())
         {
             return Some(genesis);
         }

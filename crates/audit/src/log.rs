@@ -80,7 +80,7 @@ impl Replay {
             None => Ledger::new(statement).context("the genesis has no committee")?,
         };
         ensure!(
-            genesis.verify(ledger.roster()),
+            genesis.verify(&ledger.roster().of_founders()),
             "the genesis is not signed by every operator"
         );
         Ok(Self {

@@ -93,6 +93,10 @@ pub struct Access {
 }
 
 impl Access {
+    pub fn cluster_file(&self) -> &Path {
+        &self.cluster
+    }
+
     pub fn cluster(&self) -> Result<Cluster> {
         let file = &self.cluster;
         ensure!(

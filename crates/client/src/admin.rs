@@ -7,10 +7,11 @@
 use crate::{
     Error, LogSource,
     quorum_rpc::{QuorumRpc, repeated},
+    roster::KnownOperators,
 };
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec,
+    AuctionId, Committee, DeploymentId, Digest, OperatorId, PublicKey, SecretKey, Window, codec,
 };
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
@@ -93,6 +94,7 @@ impl Tally {
 pub struct Admin {
     host: Host,
     cluster: Arc<Cluster>,
+    known: Arc<KnownOperators>,
     committee: Committee,
     operators: Vec<OperatorId>,
     rpc: Arc<QuorumRpc<Reply>>,
@@ -110,27 +112,25 @@ impl Admin {
         let rpc = QuorumRpc::new(host.clone(), committee);
         let operators = keys.keys().copied().collect();
         let mut connections = Vec::new();
+        let known = Arc::new(KnownOperators::new(host, cluster));
         for (operator, key) in keys {
-            let contact = cluster
-                .operators
-                .get(operator.index())
-                .ok_or(Error::Cluster)?;
-            let address = contact.control.clone();
-            let peer = contact.key.clone();
-            let dial = Dial {
-                address,
+            if !committee.contains(operator) {
+                return Err(Error::Cluster);
+            }
+            connections.push(host.spawn(keep_connected(
+                host.clone(),
+                known.clone(),
+                operator,
                 key,
-                peer,
-                limits: LIMITS,
-                greeting: None,
-            };
-            connections.push(host.spawn(keep_connected(host.clone(), dial, operator, rpc.clone())));
+                rpc.clone(),
+            )));
         }
         let host = host.clone();
         let cluster = Arc::new(cluster.clone());
         Ok(Self {
             host,
             cluster,
+            known,
             committee,
             operators,
             rpc,
@@ -147,7 +147,7 @@ impl Admin {
         Self::new(host, cluster, keys)
     }
 
-    /// The operators' addresses and public keys.
+    /// The operators' addresses and public keys, as they were given.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
@@ -428,7 +428,7 @@ impl Admin {
                 continue;
             };
             // A cheater can make a genesis that verifies, under keys of its own.
-            if genesis.statement.keys != self.cluster.keys() {
+            if genesis.statement.keys != self.cluster.first_keys() {
                 continue;
             }
             if let Some(roster) = genesis.statement.roster()
@@ -464,6 +464,10 @@ impl LogSource for Admin {
         &self.host
     }
 
+    fn latest_keys(&self) -> Vec<PublicKey> {
+        self.known.cluster().keys()
+    }
+
     fn log_operators(&self) -> Vec<OperatorId> {
         self.operators.clone()
     }
@@ -484,17 +488,66 @@ impl LogSource for Admin {
     }
 }
 
-async fn keep_connected(host: Host, dial: Dial, operator: OperatorId, rpc: Arc<QuorumRpc<Reply>>) {
+async fn keep_connected(
+    host: Host,
+    known: Arc<KnownOperators>,
+    operator: OperatorId,
+    key: SecretKey,
+    rpc: Arc<QuorumRpc<Reply>>,
+) {
+    loop {
+        let contact = known.contact(operator);
+        let dial = Dial {
+            address: contact.control.clone(),
+            key: key.clone(),
+            peer: contact.key.clone(),
+            limits: LIMITS,
+            greeting: None,
+        };
+        tokio::select! {
+            biased;
+            () = known.until_replaced(operator, &contact) => rpc.disconnected(operator),
+            () = converse(&host, &known, dial, operator, &rpc) => {}
+        }
+    }
+}
+
+async fn converse(
+    host: &Host,
+    known: &Arc<KnownOperators>,
+    dial: Dial,
+    operator: OperatorId,
+    rpc: &QuorumRpc<Reply>,
+) {
     let (sender, mut events) = host.dial(dial);
+    let search = || Some(host.spawn(look_for_new_keys(host.clone(), known.clone())));
+    let mut _searching = search();
     loop {
         match events.recv().await {
-            Event::Connected => rpc.connected(operator, sender.clone()),
-            Event::Disconnected => rpc.disconnected(operator),
-            Event::Frame(frame) => {
-                if let Ok(reply) = LIMITS.decode(&frame) {
-                    rpc.deliver(operator, reply);
-                }
+            Event::Connected => {
+                _searching = None;
+                rpc.connected(operator, sender.clone());
             }
+            Event::Disconnected => {
+                _searching = search();
+                rpc.disconnected(operator);
+            }
+            Event::Frame(frame) => match LIMITS.decode(&frame) {
+                Ok(Reply::Roster(history)) => known.learn(&history).await,
+                Ok(reply) => rpc.deliver(operator, reply),
+                Err(_) => {}
+            },
         }
+    }
+}
+
+/// An operator that cannot be reached may have another key or address by now.
+async fn look_for_new_keys(host: Host, known: Arc<KnownOperators>) {
+    let mut pause = timing::RETRY;
+    loop {
+        host.sleep(pause).await;
+        let contacts = known.cluster().operators;
+        futures::future::join_all(contacts.iter().map(|it| known.learn_from(&it.control))).await;
+        pause = timing::RESEND_MAX.min(pause * 2);
     }
 }

@@ -142,7 +142,7 @@ impl Client {
     ) -> Arc<OwnOutputKeys> {
         // The operators did not know the party's identity key then, so they used the seeds alone.
         if self.0.welcome.since > window {
-            let keys = Arc::unwrap_or_clone(self.early_output_keys().await);
+            let keys = Arc::unwrap_or_clone(self.early_output_keys(epoch).await);
             return Arc::new(keys.in_window(window, self.roster()));
         }
         let former = FormerKey::reading(&self.0.welcome.former_keys, window);
@@ -152,14 +152,14 @@ impl Client {
     }
 
     /// The operators have them for good, so they are not saved.
-    async fn early_output_keys(&self) -> Arc<OwnOutputKeys> {
-        if let Some(keys) = self.0.early_output_keys.get() {
+    async fn early_output_keys(&self, epoch: SeedEpoch) -> Arc<OwnOutputKeys> {
+        if let Some(keys) = self.0.early_output_keys.lock().get(&epoch) {
             return keys.clone();
         }
         let judge = |answers: &Answers<Reply>| {
             let mut held = Vec::new();
             for (operator, reply) in answers {
-                if let Reply::EarlyOutputKeys(keys) = &**reply
+                if let Reply::EarlyOutputKeys { keys, .. } = &**reply
                     && let Ok(keys) = codec::decode::<HeldOutputKeys>(keys)
                 {
                     held.push((*operator, keys));
@@ -168,10 +168,17 @@ impl Client {
             let shown = held.iter().map(|(operator, keys)| (*operator, keys));
             OwnOutputKeys::agreed(self.committee(), shown)
         };
-        let is_answer = |reply: &Reply| matches!(reply, Reply::EarlyOutputKeys(_));
-        let inquiry = self.0.rpc.ask_all(&Request::EarlyOutputKeys, is_answer);
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::EarlyOutputKeys { epoch: of, .. } => *of == epoch,
+            _ => false,
+        };
+        let inquiry = self
+            .0
+            .rpc
+            .ask_all(&Request::EarlyOutputKeys { epoch }, is_answer);
         let keys = Arc::new(inquiry.until(judge).await);
-        self.0.early_output_keys.get_or_init(|| keys).clone()
+        self.0.early_output_keys.lock().insert(epoch, keys.clone());
+        keys
     }
 
     /// They take nothing but our identity key and the log's commitments, so they are not saved.

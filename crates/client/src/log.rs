@@ -2,7 +2,7 @@
 
 use crate::Client;
 use bulkhead_host::Host;
-use bulkhead_primitives::OperatorId;
+use bulkhead_primitives::{OperatorId, PublicKey};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     log::{Answer, Question},
@@ -13,6 +13,9 @@ use bulkhead_protocol::{
 pub trait LogSource: Sync {
     /// Where the asker runs.
     fn host(&self) -> &Host;
+
+    /// The operators' keys, as far as the asker has followed their changes.
+    fn latest_keys(&self) -> Vec<PublicKey>;
 
     /// Who can be asked.
     fn log_operators(&self) -> Vec<OperatorId>;
@@ -28,6 +31,10 @@ pub trait LogSource: Sync {
 impl LogSource for Client {
     fn host(&self) -> &Host {
         &self.0.host
+    }
+
+    fn latest_keys(&self) -> Vec<PublicKey> {
+        self.0.operators.cluster().keys()
     }
 
     fn log_operators(&self) -> Vec<OperatorId> {

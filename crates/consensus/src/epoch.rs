@@ -89,9 +89,10 @@ pub(crate) struct Current {
 
 impl Current {
     pub fn at(roster: &Roster, position: &Position) -> Self {
+        let boundary = EpochBoundary::after(roster, position.ends.clone());
         Self {
-            rules: Rules::new(roster).in_epoch(position.epoch),
-            boundary: EpochBoundary::after(roster, position.ends.clone()),
+            rules: Rules::new(boundary.voters()).in_epoch(position.epoch),
+            boundary,
         }
     }
 
@@ -113,7 +114,11 @@ impl Current {
         if !self.boundary.ends_epoch(&last.entries) {
             return false;
         }
+        let serial = self.boundary.voters().serial();
         self.boundary.apply(&last.entries);
+        if self.boundary.voters().serial() != serial {
+            self.rules = Rules::new(self.boundary.voters());
+        }
         self.rules = self.rules.in_epoch(ConsensusEpoch { follows: last.view });
         true
     }

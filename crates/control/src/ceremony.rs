@@ -2,7 +2,7 @@
 //!
 //! 1. Each holder of a seed sends the other holders a contribution. The seed is the hash of them
 //!    all, so one honest holder makes it unpredictable to those outside. Its lasting part is that
-//!    of the epoch before, if there is one.
+//!    of the epoch before, if that had the same roster.
 //! 2. Each operator sends all a commitment to each of its seeds.
 //! 3. If every seed's holders agree, each operator saves its seeds and signs the list of
 //!    commitments.
@@ -58,6 +58,8 @@ pub(crate) struct Ceremony {
     draw: Draw,
     /// Our seeds of the epoch before. Empty in the first ceremony.
     previous: HeldSeeds,
+    /// Whether a key that had those has been retired.
+    is_new_roster: bool,
     parts: BTreeMap<OperatorId, Part>,
     seeds: Option<HeldSeeds>,
     /// To those seeds. Each takes a multiplication on a curve, so they are not made for each message.
@@ -86,6 +88,7 @@ impl Ceremony {
             epoch,
             draw,
             previous: HeldSeeds::new(),
+            is_new_roster: false,
             parts: BTreeMap::new(),
             seeds: None,
             commitments: BTreeMap::new(),
@@ -98,6 +101,13 @@ impl Ceremony {
         let seeds = previous.into_iter().flat_map(Seeds::iter);
         self.previous = seeds.map(|(holders, it)| (holders, it.clone())).collect();
         self
+    }
+
+    pub fn of_new_roster(self, is_new_roster: bool) -> Self {
+        Self {
+            is_new_roster,
+            ..self
+        }
     }
 
     /// The other participants.
@@ -176,8 +186,10 @@ impl Ceremony {
                 contributions.push(self.contribution(holders, member)?);
             }
             let mut seed = Seed::combine(contributions);
-            if let Some(previous) = self.previous.get(&holders) {
-                seed.inherit(previous);
+            match self.previous.get(&holders) {
+                Some(previous) if self.is_new_roster => seed.supersede(previous, self.epoch),
+                Some(previous) => seed.inherit(previous),
+                None => {}
             }
             seeds.insert(holders, seed);
         }

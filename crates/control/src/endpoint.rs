@@ -4,6 +4,7 @@
 use crate::{
     Error, NodeContext,
     message::{self, Greeting, Message, RATE_LIMITER_BYTES, RATE_LIMITER_PERIOD},
+    roster_desk::RosterDesk,
 };
 use bulkhead_host::{
     Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, RateLimiter, Sender, Task,
@@ -13,10 +14,11 @@ use bulkhead_protocol::{
     admin,
     feed::{Homes, Report},
     folder::FolderId,
-    genesis::{Contact, SignedGenesis},
+    genesis::{Cluster, Contact, SignedGenesis},
     log, timing,
 };
 use bytes::Bytes;
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -45,6 +47,8 @@ const GENESIS_BYTES: usize = 64 << 10;
 const UNGREETED_PER_PEER_MAX: usize = 4;
 const ADMIN_LINKS_MAX: usize = 256;
 const WORKER_LINKS_MAX: usize = 4096;
+/// For questions about the roster, of all callers together.
+const STRANGER_LINKS_MAX: usize = 256;
 
 pub(crate) enum Inbound {
     Peer(OperatorId, Box<Message>),
@@ -76,6 +80,9 @@ pub(crate) struct WorkerLink {
 }
 
 pub(crate) struct Endpoint {
+    pub roster_desk: Arc<RosterDesk>,
+    keys: Arc<Mutex<Vec<PublicKey>>>,
+    log: Mesh,
     mesh: Mesh,
     inbox: Inbox,
     host: Host,
@@ -101,7 +108,8 @@ fn marked(greeting: Greeting, mark: &[u8]) -> Bytes {
 struct Acceptor {
     host: Host,
     me: OperatorId,
-    keys: Vec<PublicKey>,
+    keys: Arc<Mutex<Vec<PublicKey>>>,
+    roster_desk: Arc<RosterDesk>,
     admin: PublicKey,
     control: Mesh,
     log: Mesh,
@@ -144,7 +152,8 @@ impl Endpoint {
             successor: successor.subscribe(),
             host: host.clone(),
             me: *me,
-            keys: config.cluster.keys(),
+            keys: Arc::new(Mutex::new(config.cluster.keys())),
+            roster_desk: Arc::default(),
             admin: config.admin.clone(),
             control: mesh.clone(),
             log: log.0.clone(),
@@ -154,6 +163,9 @@ impl Endpoint {
         let rate_limiter = RateLimiter::new(RATE_LIMITER_PERIOD);
         Ok((
             Self {
+                roster_desk: acceptor.roster_desk.clone(),
+                keys: acceptor.keys.clone(),
+                log: log.0.clone(),
                 mesh,
                 inbox,
                 host: host.clone(),
@@ -242,6 +254,18 @@ impl Endpoint {
         Some(message)
     }
 
+    /// From now on, nothing goes to any other key than these, and nothing more is read from one.
+    pub fn follow(&self, cluster: &Cluster, peers: impl Iterator<Item = OperatorId>) {
+        *self.keys.lock() = cluster.keys();
+        for peer in peers {
+            let contact = &cluster.operators[peer.index()];
+            for mesh in [&self.mesh, &self.log] {
+                mesh.insist_on(peer, &contact.key);
+                mesh.route(peer, &contact.control, &contact.key);
+            }
+        }
+    }
+
     pub fn dial_anew(&self, peer: OperatorId, contact: &Contact) {
         self.mesh.forget(peer);
         self.mesh.route(peer, &contact.control, &contact.key);
@@ -263,10 +287,11 @@ impl Endpoint {
 
 impl Acceptor {
     async fn run(self, mut listener: Listener) {
-        let mut links: BTreeMap<PublicKey, VecDeque<Task>> = BTreeMap::new();
+        let mut links: BTreeMap<Option<PublicKey>, VecDeque<Task>> = BTreeMap::new();
         for number in 0.. {
             let incoming = listener.accept().await;
-            let caller = incoming.peer().clone();
+            let caller =
+                Some(incoming.peer().clone()).filter(|_| incoming.kind() != LinkKind::Roster);
             let Some((task, links_max)) = self.admit(incoming, number) else {
                 continue;
             };
@@ -282,15 +307,29 @@ impl Acceptor {
     /// The task that serves a caller, and how many such that caller may have.
     fn admit(&self, incoming: Incoming, number: u64) -> Option<(Task, usize)> {
         let queue = self.queue.clone();
+        if incoming.kind() == LinkKind::Roster {
+            let desk = self.roster_desk.clone();
+            let answering = self
+                .host
+                .clone()
+                .answer_about_roster(incoming, move |it| desk.answer(&it));
+            return Some((self.host.spawn(answering), STRANGER_LINKS_MAX));
+        }
         if *incoming.peer() == self.admin {
             incoming.recognise();
+            let link = incoming.admit(ADMIN_LIMITS);
             return Some((
                 self.host
-                    .spawn(hear_admin(incoming.admit(ADMIN_LIMITS), queue)),
+                    .spawn(hear_admin(link, self.roster_desk.clone(), queue)),
                 ADMIN_LINKS_MAX,
             ));
         }
-        let operator = OperatorId(self.keys.iter().position(|key| key == incoming.peer())? as u8);
+        let place = self
+            .keys
+            .lock()
+            .iter()
+            .position(|key| key == incoming.peer());
+        let operator = OperatorId(place? as u8);
         incoming.recognise();
         if operator == self.me && incoming.kind() == LinkKind::Audit {
             let link = incoming.admit(GATEWAY_LIMITS);
@@ -335,13 +374,21 @@ impl Acceptor {
     }
 }
 
-async fn hear_admin(mut link: Link, queue: mpsc::Sender<Inbound>) {
+async fn hear_admin(mut link: Link, desk: Arc<RosterDesk>, queue: mpsc::Sender<Inbound>) {
+    let mut told = (0, 0);
     while let Some(Ok(request)) = link
         .receiver
         .recv()
         .await
         .map(|frame| codec::decode(&frame))
     {
+        if let Some(history) = desk.history()
+            && history.progress() != told
+        {
+            told = history.progress();
+            link.sender
+                .send(codec::encode(&admin::Reply::Roster(history)));
+        }
         queue
             .send(Inbound::Admin(request, link.sender.clone()))
             .await

@@ -69,7 +69,7 @@ pub(crate) async fn found(
     endpoint: &mut Endpoint,
 ) -> Result<Founded, Error> {
     if let Some(genesis) = vault.contents.genesis.clone() {
-        if genesis.statement.keys != context.config.cluster.keys() {
+        if genesis.statement.keys != context.config.cluster.first_keys() {
             return Err(Error::Config(
                 "this disk belongs to a cluster with other keys than the cluster file's",
             ));
@@ -262,7 +262,7 @@ impl Founding<'_> {
 
     fn hear_report(&mut self, from: OperatorId, report: Report) {
         let Report { genesis, .. } = &report;
-        if genesis.statement.keys == self.context.config.cluster.keys()
+        if genesis.statement.keys == self.context.config.cluster.first_keys()
             && genesis
                 .statement
                 .roster()
@@ -284,7 +284,7 @@ impl Founding<'_> {
     }
 
     fn genesis(&self, nonces: Vec<Digest>, seeds: Vec<Digest>) -> Genesis {
-        let keys = self.context.config.cluster.keys();
+        let keys = self.context.config.cluster.first_keys();
         Genesis {
             format: FORMAT,
             keys,

@@ -54,7 +54,7 @@ impl CheckedEntries {
 
     /// The same as [`Ledger::is_signed`].
     fn is_signed(&self, ledger: &Ledger, entry: &Entry) -> bool {
-        let digest = digest(entry);
+        let digest = digest(ledger, entry);
         if !self.contains(&digest) && !ledger.is_signed(entry) {
             return false;
         }
@@ -64,7 +64,7 @@ impl CheckedEntries {
 
     /// The same as [`Ledger::apply`].
     pub fn apply(&self, ledger: &mut Ledger, entry: &Entry) -> Result<(), Rejection> {
-        let digest = digest(entry);
+        let digest = digest(ledger, entry);
         if self.contains(&digest) {
             return ledger.replay(entry);
         }
@@ -74,9 +74,14 @@ impl CheckedEntries {
     }
 }
 
-/// It covers the signatures too.
-fn digest(entry: &Entry) -> Digest {
-    Digest::of("checked entry", entry)
+/// It covers the signatures too, and the keys. Otherwise an entry under a retired key would take
+/// effect only where it had been checked in time.
+fn digest(ledger: &Ledger, entry: &Entry) -> Digest {
+    let root = match entry {
+        Entry::Rotation(signed) => ledger.root(signed.rotation.operator),
+        _ => None,
+    };
+    Digest::of("checked entry", &(ledger.roster().serial(), root, entry))
 }
 
 pub(crate) struct LedgerJudge {
@@ -148,6 +153,8 @@ impl LedgerJudge {
             Entry::PartySeal(_) => Effect::Joint,
             // The ledger bounds these by the registrar's budget, and by each account's allowance of changes.
             Entry::Account(_) => Effect::Joint,
+            // The ledger bounds their number. No allowance pays, since a thief could use that up.
+            Entry::Rotation(_) | Entry::KeyChange(_) => Effect::Joint,
             // There is one for each cheater, ever.
             Entry::Evidence(_) => Effect::Joint,
         }
@@ -203,7 +210,14 @@ impl Judge for LedgerJudge {
     }
 
     fn still_counts(&self, bytes: &[u8]) -> bool {
-        codec::decode(bytes).is_ok_and(|entry| self.ledger.allows(&entry).is_ok())
+        let Ok(entry) = codec::decode(bytes) else {
+            return false;
+        };
+        // A signature ceases to hold only when its key is replaced.
+        let may_have_lapsed =
+            self.ledger.roster().serial() > 0 || matches!(entry, Entry::Rotation(_));
+        self.ledger.allows(&entry).is_ok()
+            && (!may_have_lapsed || self.checked.is_signed(&self.ledger, &entry))
     }
 
     fn try_after(&self, ancestors: &[&Block]) -> Trial {

@@ -9,6 +9,7 @@
 //! | comes back after a restart, whatever the disk holds | `node::rejoining` |
 //! | certifies snapshots, and starts from them | `node::checkpoints`, `snapshot_store`, `snapshot_fetch` |
 //! | renews, recovers and erases seeds | `node::renewal`, `node::epochs` |
+//! | certifies and follows changes of the operators' keys | `node::rosters`, `roster_desk` |
 //! | gathers approvals for its administrator's motions | `node::motions` |
 //! | lets only the folder that holds a worker's seat be fed | `node::seats` |
 //! | places shards on its workers, and feeds them | `placement`, `node::workers` |
@@ -30,6 +31,7 @@ mod placement;
 pub mod refounding;
 mod result_store;
 mod room;
+mod roster_desk;
 mod snapshot_fetch;
 mod snapshot_store;
 mod vault;
@@ -146,7 +148,7 @@ pub async fn run_judged(
         listen = context.config.listen,
         "the control node has started"
     );
-    let owner = Owner::control(context.key.public());
+    let owner = Owner::control(context.config.cluster.operators[context.me.index()].first_key());
     let mut folder = OwnFolder::open(&context.host, owner).await?;
     // A process that finds its address taken must stop before it touches the other's witness.
     let (mut endpoint, mut log_links) = endpoint::Endpoint::open(&context).await?;
@@ -202,7 +204,7 @@ impl NodeContext {
         ))?;
         let me = roster
             .operator(key.public())
-            .ok_or(Error::Config("this key is not in the cluster file"))?;
+            .ok_or(Error::Config("this key is not in the cluster file. After a change of the roster, run `bulkhead roster update`"))?;
         if roster.operator(&config.admin).is_some() {
             return Err(Error::Config(
                 "the administrator needs a key of its own, not an operator's",

@@ -9,6 +9,7 @@ use bulkhead_protocol::{
     incarnation::Incarnation,
     motion::Approval,
     results::{Head, ShardResult},
+    roster::{KeyChange, RosterHistory},
     snapshot::{Checkpoint, Piece, Summary},
 };
 use serde::{Deserialize, Serialize};
@@ -86,6 +87,10 @@ pub enum Message {
     },
     /// On the genesis that our administrator has chosen.
     Chosen(Signature),
+    /// My ledger wants this change next.
+    KeyChange(Box<Signed<KeyChange>>),
+    /// It goes before a `Snapshot`, whose signers the peer may not know.
+    Roster(RosterHistory),
 }
 
 pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
@@ -110,6 +115,8 @@ impl Message {
             Self::Cleared(_) => ("shards", 1024),
             Self::Head(_) | Self::Published(_) => ("windows", 128),
             Self::WantPublished(_) => ("questions", 8),
+            Self::KeyChange(_) => ("key changes", 8),
+            Self::Roster(_) => ("rosters", 1),
             Self::Standing(..) => ("standing", 16),
             Self::WantHeight { .. } | Self::Height { .. } => ("heights", 32),
             Self::Checkpoint(_) | Self::SnapshotVote(_) | Self::Snapshot(_) => ("checkpoints", 8),

@@ -70,7 +70,8 @@ pub enum Error {
     OtherCluster { folder: Digest, found: Digest },
     #[error(
         "this folder belongs to another operator's key, or to another kind of node. Mount the \
-         right disk, or make a new folder with `bulkhead folder`"
+         right disk, or make a new folder with `bulkhead folder`. After a rotation, this host needs the \
+         new cluster file"
     )]
     OtherOwner,
     #[error(
@@ -78,11 +79,16 @@ pub enum Error {
          this worker's seat with `bulkhead folder --replaces {holder}`"
     )]
     OtherSeat { holder: Generation },
+    #[error(
+        "this node's key has been retired. If its operator stays, give the node the new key and the \
+         cluster file from `bulkhead roster update`, and start it again"
+    )]
+    KeyRetired,
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
 
-/// Whose a folder is, by a digest of the operator's identity key.
+/// Whose a folder is, by a digest of the first identity key that its operator's place has had.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Owner {
     Control(Digest),

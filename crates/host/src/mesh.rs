@@ -35,10 +35,18 @@ struct Links {
     greeting: Mutex<Option<Bytes>>,
     deliveries: mpsc::UnboundedSender<Delivery<OperatorId>>,
     routes: RwLock<BTreeMap<OperatorId, Route>>,
-    adopted: Mutex<BTreeMap<OperatorId, VecDeque<Task>>>,
+    adopted: Mutex<BTreeMap<OperatorId, Adopted>>,
     /// Frames outlast their link in the inbox. So the room belongs to the operator, or each new
     /// link would add to it.
     inlets: Mutex<BTreeMap<(OperatorId, Caller), PeerInlet<OperatorId>>>,
+}
+
+/// The links that one operator has dialled.
+#[derive(Default)]
+struct Adopted {
+    links: VecDeque<(PublicKey, Task)>,
+    /// See [`Mesh::insist_on`].
+    only_key: Option<PublicKey>,
 }
 
 /// Who dialled a link. Ours have room of their own, so that a full inbox does not keep us from
@@ -189,9 +197,28 @@ impl Mesh {
         self.0.routes.write().remove(&operator);
     }
 
+    /// Ends every link with an operator that is under another key, and adopts no such link again.
+    pub fn insist_on(&self, operator: OperatorId, key: &PublicKey) {
+        let mut adopted = self.0.adopted.lock();
+        let adopted = adopted.entry(operator).or_default();
+        if adopted.only_key.as_ref() == Some(key) {
+            return;
+        }
+        adopted.only_key = Some(key.clone());
+        adopted.links.retain(|(peer, _)| peer == key);
+        let mut routes = self.0.routes.write();
+        routes.retain(|other, route| *other != operator || route.peer == *key);
+    }
+
     /// Hears `operator` on a link that it dialled. The caller has checked that the key is that
     /// operator's.
     pub fn adopt(&self, operator: OperatorId, link: Link) {
+        let mut adopted = self.0.adopted.lock();
+        let Adopted { links, only_key } = adopted.entry(operator).or_default();
+        // The key may have been retired since the caller checked it.
+        if only_key.as_ref().is_some_and(|key| *key != link.peer) {
+            return;
+        }
         // It is evidently up, so if we have been failing to reach it, now is the time to try.
         self.0
             .routes
@@ -206,13 +233,11 @@ impl Mesh {
                 inlet.deliver(Event::Frame(frame)).await;
             }
         });
-        let mut adopted = self.0.adopted.lock();
-        let tasks = adopted.entry(operator).or_default();
-        tasks.retain(|task| !task.is_finished());
-        if tasks.len() == ADOPTED_MAX {
-            tasks.pop_front();
+        links.retain(|(_, task)| !task.is_finished());
+        if links.len() == ADOPTED_MAX {
+            links.pop_front();
         }
-        tasks.push_back(task);
+        links.push_back((link.peer, task));
     }
 
     /// Queues a frame. Returns false if it was dropped for want of a route or of room.

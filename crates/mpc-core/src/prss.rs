@@ -68,12 +68,16 @@ pub struct Seed {
     /// [early output keys](Seeds::early_output_keys).
     #[serde(with = "codec::array")]
     lasting: [u8; 32],
+    /// The lasting parts from before each change of the roster, each with the first epoch that had
+    /// another. They mask nothing new.
+    superseded: Vec<(SeedEpoch, [u8; 32])>,
 }
 
 impl Seed {
     const ZERO: Self = Self {
         fresh: [0; 32],
         lasting: [0; 32],
+        superseded: Vec::new(),
     };
 
     pub fn generate(random: &mut impl CryptoRng) -> Self {
@@ -85,9 +89,16 @@ impl Seed {
 
     /// For tests.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self::from_parts(bytes, [0; 32])
+    }
+
+    /// One from before any change of the roster.
+    pub fn from_parts(fresh: [u8; 32], lasting: [u8; 32]) -> Self {
+        let superseded = Vec::new();
         Self {
-            fresh: bytes,
-            lasting: [0; 32],
+            fresh,
+            lasting,
+            superseded,
         }
     }
 
@@ -111,6 +122,18 @@ impl Seed {
     /// Takes over the lasting part of the same holders' seed of an earlier epoch.
     pub fn inherit(&mut self, earlier: &Self) {
         self.lasting = earlier.lasting;
+        self.superseded.clone_from(&earlier.superseded);
+    }
+
+    /// For the first epoch of a new roster, whose leaver knows the earlier lasting part for good. It
+    /// keeps that part only for the outputs that are under it already.
+    pub fn supersede(&mut self, earlier: &Self, epoch: SeedEpoch) {
+        self.superseded = [&earlier.superseded[..], &[(epoch, earlier.lasting)]].concat();
+    }
+
+    fn lasting_in(&self, epoch: SeedEpoch) -> &[u8; 32] {
+        let of_then = self.superseded.iter().find(|(end, _)| epoch < *end);
+        of_then.map_or(&self.lasting, |(_, lasting)| lasting)
     }
 
     /// Binds a seed to its place without revealing it. It is an X25519 public key, whose secret key
@@ -127,6 +150,9 @@ impl Seed {
         // So the commitment binds this part too, and no cheater can lend out a false one.
         hasher.update(&self.lasting);
         hasher.update(&codec::encode(&(epoch, holders)));
+        for (end, lasting) in &self.superseded {
+            hasher.update(&end.to_le_bytes()).update(lasting);
+        }
         Zeroizing::new(hasher.finalize().into())
     }
 }
@@ -215,7 +241,7 @@ impl Seeds {
         let seed = |holders| {
             let fresh = Digest::of("dealt seed", &(master, epoch, holders)).0;
             let lasting = Digest::of("dealt lasting seed", &(master, holders)).0;
-            (holders, Seed { fresh, lasting })
+            (holders, Seed::from_parts(fresh, lasting))
         };
         let held = |operator| Holders::including(committee, operator).map(seed).collect();
         committee
@@ -261,13 +287,23 @@ impl Seeds {
     }
 
     /// The keys to a party's outputs in the windows that were agreed before its admission, when no
-    /// identity key was known for it. They are the same in every epoch, so it can fetch them however
-    /// late it comes. They mask nothing else. For that party alone.
+    /// identity key was known for it. Every later epoch gives them too, so it can fetch them
+    /// however late it comes. They mask nothing else. For that party alone.
     pub fn early_output_keys(&self, deployment: DeploymentId, party: Party) -> HeldOutputKeys {
+        self.early_output_keys_of(self.epoch, deployment, party)
+    }
+
+    /// The same for the windows of this epoch or an earlier one.
+    pub fn early_output_keys_of(
+        &self,
+        epoch: SeedEpoch,
+        deployment: DeploymentId,
+        party: Party,
+    ) -> HeldOutputKeys {
         let label = Digest::of("early output keys", &(self.genesis, deployment, party));
         let keys = self
             .iter()
-            .map(|(holders, seed)| derive_key(&seed.lasting, &label, holders));
+            .map(|(holders, seed)| derive_key(seed.lasting_in(epoch), &label, holders));
         HeldOutputKeys(HeldPadKeys(keys.collect()))
     }
 

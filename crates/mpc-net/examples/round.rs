@@ -132,7 +132,7 @@ impl Operator {
         };
         let config = Config {
             host: self.host.clone(),
-            roster: roster.clone(),
+            roster: roster.clone().into(),
             key: self.key.clone(),
             seeds: self.seeds.clone(),
             shard: window.shard(0),

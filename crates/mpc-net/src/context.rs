@@ -10,7 +10,7 @@ use bulkhead_mpc_core::{
     CircuitsSerial, Evidence, Positions, Seeds, StockName, Template, TripleLayout, triples::Block,
 };
 use bulkhead_primitives::{
-    Committee, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement,
+    Committee, Instant, LiveRoster, OperatorId, SecretKey, Shard, Signed, Statement,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ const REQUEST_BYTES: u64 = 1 << 10;
 
 pub struct Context {
     pub host: Host,
-    pub roster: Roster,
+    pub roster: LiveRoster,
     pub committee: Committee,
     pub me: OperatorId,
     pub seeds: Arc<Seeds>,
@@ -81,7 +81,8 @@ impl Context {
         let committee = roster.committee();
         let me = seeds.operator();
         assert!(
-            seeds.committee() == committee && roster.key(me) == Some(key.public()),
+            seeds.committee() == committee
+                && (roster.key(me) == Some(key.public()) || roster.has_retired(key.public())),
             "the seeds are this key's"
         );
         Self {

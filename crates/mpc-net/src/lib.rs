@@ -57,7 +57,7 @@ use bulkhead_host::{Host, Spool, Task};
 use bulkhead_mpc_core::{
     CarryPads, CircuitsSerial, Evidence, PadCache, Seeds, StockCursor, TripleLayout, Usage,
 };
-use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard, Window};
+use bulkhead_primitives::{Digest, LiveRoster, OperatorId, SecretKey, Shard, Window};
 use bytes::Bytes;
 use context::Context;
 use exchange::Exchange;
@@ -72,7 +72,7 @@ const RETRY_TICK: Duration = Duration::from_millis(100);
 
 pub struct Config {
     pub host: Host,
-    pub roster: Roster,
+    pub roster: LiveRoster,
     pub key: SecretKey,
     /// This operator's, of the window's epoch.
     pub seeds: Arc<Seeds>,

@@ -15,6 +15,7 @@ pub mod merkle;
 mod names;
 mod outcome;
 mod signed;
+mod term;
 mod time;
 pub mod work;
 
@@ -24,4 +25,5 @@ pub use lineage::{Ancestor, Lineage};
 pub use names::{AuctionId, Committee, DeploymentId, OperatorId, Party, SeedEpoch, Shard, Window};
 pub use outcome::Outcome;
 pub use signed::{Certificate, Roster, Signed, Statement};
+pub use term::{LiveRoster, Term};
 pub use time::{Instant, Time};

@@ -1,6 +1,8 @@
 //! Statements that operators sign, alone and as a quorum.
 
-use crate::{Committee, Digest, Lineage, OperatorId, PublicKey, SecretKey, Signature, Window};
+use crate::{
+    Committee, Digest, Lineage, OperatorId, PublicKey, SecretKey, Signature, Term, Window,
+};
 use serde::{Deserialize, Serialize};
 
 /// Something that can be signed. Its domain keeps it from being taken for any other kind of
@@ -28,6 +30,9 @@ pub trait Statement: Serialize {
 }
 
 /// One cluster's operators: all that it takes to check what they sign.
+///
+/// An operator's key may have been replaced. A statement counts under the present key. One about a
+/// [window](Statement::window) also counts under a key that was retired after that window opened.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Roster {
     genesis: Digest,
@@ -35,6 +40,15 @@ pub struct Roster {
     lineage: Lineage,
     committee: Committee,
     keys: Vec<PublicKey>,
+    /// In the order of their retirement.
+    retired: Vec<RetiredKey>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+struct RetiredKey {
+    operator: OperatorId,
+    key: PublicKey,
+    term: Term,
 }
 
 impl Roster {
@@ -55,6 +69,7 @@ impl Roster {
             lineage: Lineage::default(),
             committee,
             keys,
+            retired: Vec::new(),
         })
     }
 
@@ -120,10 +135,92 @@ impl Roster {
             .find(|&operator| self.key(operator) == Some(key))
     }
 
+    /// Under the signer's present key.
     #[must_use]
     pub fn verify(&self, signer: OperatorId, digest: &Digest, signature: &Signature) -> bool {
-        self.key(signer)
-            .is_some_and(|key| key.verify(digest, signature))
+        self.verify_about(None, signer, digest, signature)
+    }
+
+    #[must_use]
+    pub fn verify_about(
+        &self,
+        window: Option<Window>,
+        signer: OperatorId,
+        digest: &Digest,
+        signature: &Signature,
+    ) -> bool {
+        let mut keys = self.keys_about(window, signer);
+        keys.any(|key| key.verify(digest, signature))
+    }
+
+    /// The keys under which an operator's word on a window counts, the present one first.
+    pub fn keys_about(
+        &self,
+        window: Option<Window>,
+        signer: OperatorId,
+    ) -> impl Iterator<Item = &PublicKey> {
+        // A retired key may be a thief's, and so has no say in any later round.
+        let counts = move |retired: &&RetiredKey| {
+            retired.operator == signer && window.is_some_and(|it| retired.term.covers(it))
+        };
+        let retired = self.retired.iter().filter(counts).map(|it| &it.key);
+        self.key(signer).into_iter().chain(retired)
+    }
+
+    /// The roster in which `key` has replaced this operator's, which had that term. `None` if there is
+    /// no such operator, or the key is not new.
+    pub fn with_key(&self, operator: OperatorId, key: &PublicKey, term: Term) -> Option<Self> {
+        if self.has_had(key) {
+            return None;
+        }
+        let mut next = self.clone();
+        let key = std::mem::replace(next.keys.get_mut(operator.index())?, key.clone());
+        next.retired.push(RetiredKey {
+            operator,
+            key,
+            term,
+        });
+        Some(next)
+    }
+
+    /// As it was before any key was replaced.
+    #[must_use]
+    pub fn of_founders(&self) -> Self {
+        let mut first = self.clone();
+        while let Some(retired) = first.retired.pop() {
+            first.keys[retired.operator.index()] = retired.key;
+        }
+        first
+    }
+
+    /// How many keys have been replaced.
+    pub fn serial(&self) -> usize {
+        self.retired.len()
+    }
+
+    pub fn has_retired(&self, key: &PublicKey) -> bool {
+        self.retired.iter().any(|retired| retired.key == *key)
+    }
+
+    pub fn has_had(&self, key: &PublicKey) -> bool {
+        self.keys.contains(key) || self.has_retired(key)
+    }
+
+    /// Stands for the genesis in a statement that must mean nothing to whoever has missed a change of
+    /// keys.
+    pub fn genesis_and_serial(&self) -> Digest {
+        if self.retired.is_empty() {
+            return self.genesis;
+        }
+        Digest::of("serial of a roster", &(self.genesis, self.serial()))
+    }
+
+    /// Covers the genesis, and every key that there has been with its term.
+    pub fn id(&self) -> Digest {
+        if self.retired.is_empty() {
+            return self.genesis;
+        }
+        Digest::of("roster", &(self.genesis, &self.keys, &self.retired))
     }
 }
 
@@ -147,7 +244,8 @@ impl<T: Statement> Signed<T> {
 
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
-        roster.verify(
+        roster.verify_about(
+            self.statement.window(),
             self.signer,
             &self.statement.digest_in(roster),
             &self.signature,
@@ -201,9 +299,9 @@ impl<T: Statement> Certificate<T> {
         if self.signatures.len() != roster.committee().quorum() || !are_distinct {
             return false;
         }
-        self.signatures
-            .iter()
-            .all(|(signer, signature)| roster.verify(*signer, &digest, signature))
+        self.signatures.iter().all(|(signer, signature)| {
+            roster.verify_about(self.statement.window(), *signer, &digest, signature)
+        })
     }
 }
 

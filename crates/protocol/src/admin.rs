@@ -11,6 +11,7 @@ use crate::{
     log,
     motion::{Motion, Serials},
     release::{ProtocolVersion, Release},
+    roster::RosterHistory,
 };
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, SeedEpoch, Window, link::LinkStatus};
 use bytes::Bytes;
@@ -153,6 +154,8 @@ pub enum Reply {
         motion: Digest,
         encoded: Bytes,
     },
+    /// Goes before an answer, if an operator's key has been replaced since the link's last.
+    Roster(RosterHistory),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

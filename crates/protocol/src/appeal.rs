@@ -109,6 +109,11 @@ pub struct Grant {
 
 impl Statement for Grant {
     const DOMAIN: &'static str = "grant of versions";
+
+    /// Cheaters could pass it on to a bidder from whom they hide a change of the roster.
+    fn digest_in(&self, roster: &Roster) -> Digest {
+        self.digest(&roster.genesis_and_serial())
+    }
 }
 
 /// Whether none is from an incarnation that another shows to have ended, as under V3. A cheater that lies

@@ -24,6 +24,7 @@ use crate::{
     record::Piece,
     registry::{DirectoryReply, DirectoryRequest},
     results::SignedHead,
+    roster::RosterHistory,
     sheet::{Refusal, Sheet, SheetId},
     versions::{Reservation, Reserved, VersionRange},
     voucher::VoucherExcerpt,
@@ -113,8 +114,10 @@ pub enum Request {
     },
     /// "Your answer is void by this announcement of your own." It has no reply.
     Superseded(Box<Signed<NewIncarnation>>),
-    /// The keys to the party's outputs from before its admission.
-    EarlyOutputKeys,
+    /// The keys to the party's outputs from before its admission, in the windows of this epoch.
+    EarlyOutputKeys {
+        epoch: SeedEpoch,
+    },
     /// The gateway asks its control node. It keeps only a party's latest question.
     Log(log::Question),
     /// For a range that `Reserve` has not brought in time. It moves a close only in the shard's rush.
@@ -296,7 +299,10 @@ pub enum Reply {
         answer: Box<Reserved>,
     },
     /// The operator's part of them, encoded.
-    EarlyOutputKeys(Bytes),
+    EarlyOutputKeys {
+        epoch: SeedEpoch,
+        keys: Bytes,
+    },
     Log(log::Question, log::Answer),
     /// The gateway does not hear its control node, or a sibling that has one of the shards. It says
     /// so before a welcome, and at each request, which it still serves as well as it can.
@@ -330,6 +336,8 @@ pub enum Reply {
     KeyReplaced,
     Directory(DirectoryReply),
     Extracts(Box<Answer<Extract>>),
+    /// Sent before the welcome and whenever it grows, once an operator's key has been replaced.
+    Roster(RosterHistory),
 }
 
 /// All honest operators give the same page, however far each has got in the log.

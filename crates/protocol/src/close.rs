@@ -63,6 +63,10 @@ pub struct OutageReport {
 
 impl Statement for OutageReport {
     const DOMAIN: &'static str = "outage report";
+
+    fn window(&self) -> Option<Window> {
+        Some(self.shard.window)
+    }
 }
 
 /// An entry of the log that moves a window's close.

@@ -33,6 +33,11 @@ pub struct Facts {
 
 impl Statement for Facts {
     const DOMAIN: &'static str = "facts for a bidder";
+
+    /// Cheaters could pass it on to a bidder from whom they hide a change of the roster.
+    fn digest_in(&self, roster: &Roster) -> Digest {
+        self.digest(&roster.genesis_and_serial())
+    }
 }
 
 /// How such an appeal has ended. The bidder checks it, and needs it from one worker only.

@@ -26,13 +26,28 @@ pub struct Contact {
     pub key: PublicKey,
     /// The offline key with which it replaces `key`. Only a founding reads this: see [`Genesis::roots`].
     pub root: Option<PublicKey>,
+    /// The keys that this place has had before, oldest first. `bulkhead roster update` writes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former: Vec<PublicKey>,
     /// Where its control node listens, as `host:port`.
     pub control: String,
     /// Some of its workers. A bidder needs only one of them.
     pub gateways: Vec<String>,
 }
 
+impl Contact {
+    pub fn first_key(&self) -> &PublicKey {
+        self.former.first().unwrap_or(&self.key)
+    }
+}
+
 impl Cluster {
+    /// The founders' keys, which the genesis has.
+    pub fn first_keys(&self) -> Vec<PublicKey> {
+        let keys = self.operators.iter().map(Contact::first_key);
+        keys.cloned().collect()
+    }
+
     pub fn roots(&self) -> Vec<Option<PublicKey>> {
         let roots = self.operators.iter().map(|contact| contact.root.clone());
         roots.collect()
@@ -149,7 +164,8 @@ impl SignedEpoch {
         if !are_distinct || participants.len() < roster.committee().quorum() {
             return false;
         }
-        let digest = self.statement.digest(roster.genesis());
+        // Seeds that were made before a change of the roster must not pass for later ones.
+        let digest = self.statement.digest(&roster.id());
         let mut signed = participants.iter().zip(&self.signatures);
         self.signatures.len() == participants.len()
             && signed.all(|((signer, _), signature)| roster.verify(*signer, &digest, signature))

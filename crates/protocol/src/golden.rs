@@ -21,6 +21,7 @@ use crate::{
     record::{Carry, Record},
     registry,
     results::{AuctionResult, Head, ShardResult},
+    roster::{KeyChange, RosterReply, RosterRequest, Rotation},
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
     sheet::{Header, Sheet},
     sighting::Sighting,
@@ -31,7 +32,7 @@ use crate::{
 };
 use bulkhead_mpc_core::PadPart;
 use bulkhead_primitives::{
-    Digest, Outcome, Party,
+    Digest, OperatorId, Outcome, Party, Roster, Term,
     golden::{GENESIS, Vectors, sample},
 };
 
@@ -56,6 +57,8 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Record>("record of a shard");
     vectors.encodings::<Vec<Resolved>>("resolved postings");
     vectors.encodings::<VoucherPage>("page of a voucher");
+    vectors.encodings::<RosterRequest>("request about the roster");
+    vectors.encodings::<RosterReply>("reply about the roster");
     vectors.encodings::<Folder>("data folder");
     vectors.encodings::<Identity>("identity of a folder");
 
@@ -76,6 +79,12 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
     vectors.statement::<Checkpoint>();
+    vectors.statement::<KeyChange>();
+    vectors.digest("rotation", sample::<Rotation>().digest(&[sample()]));
+    let founders = Roster::new(GENESIS, crate::fixtures::ledger(1).genesis().keys.clone()).unwrap();
+    let new_key = crate::fixtures::operator_key(OperatorId(9));
+    let roster = founders.with_key(OperatorId(1), new_key.public(), Term::Before(vec![2]));
+    vectors.digest("id of a roster", roster.unwrap().id());
     vectors.statement::<Summary>();
     vectors.value("id of an image", &Image::new("an image".into()).id());
     vectors.statement::<Grant>();

@@ -8,7 +8,7 @@
 //! the set. A revoked party's later sheets are [struck](crate::party_seal) out of it.
 
 use crate::{incarnation::Incarnation, sheet::SheetId};
-use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement};
+use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement, Window};
 use serde::{Deserialize, Serialize};
 
 /// The start of a book, named by its content.
@@ -40,6 +40,10 @@ pub struct Seal {
 
 impl Statement for Seal {
     const DOMAIN: &'static str = "seal";
+
+    fn window(&self) -> Option<Window> {
+        Some(self.shard.window)
+    }
 }
 
 /// "I have checked every sheet of this book, and have it and them on my disk."
@@ -53,6 +57,10 @@ pub struct AvailabilityAck {
 
 impl Statement for AvailabilityAck {
     const DOMAIN: &'static str = "hold";
+
+    fn window(&self) -> Option<Window> {
+        Some(self.seal.shard.window)
+    }
 }
 
 /// A seal that is ready for the log.

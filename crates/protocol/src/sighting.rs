@@ -14,7 +14,7 @@ use bulkhead_primitives::{
 };
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The largest group. It bounds the paths that a signer can make us keep.
 pub const SIGHTING_SHEETS_MAX: usize = 256;
@@ -84,7 +84,7 @@ impl GroupSighting {
         let tree = merkle::Tree::new(self.ids.clone());
         let sheets = tree.root();
         let digest = Sighting { shard, sheets }.digest_in(roster);
-        if !roster.verify(signer, &digest, &self.signature) {
+        if !roster.verify_about(Some(shard.window), signer, &digest, &self.signature) {
             return None;
         }
         Some(CheckedSighting {
@@ -153,6 +153,7 @@ pub fn are_all_sighted<'a>(
     random: &mut impl CryptoRng,
 ) -> bool {
     let mut claims = BTreeMap::new();
+    let mut under_any_key = BTreeSet::new();
     for (id, sightings) in sheets {
         // Cheaters alone can sign for a sheet at any time.
         if sightings.len() != roster.committee().one_honest()
@@ -174,11 +175,26 @@ pub fn are_all_sighted<'a>(
                 shard,
                 sheets: root,
             };
+            // A batch takes one key for each signature.
+            let window = Some(shard.window);
+            if roster.keys_about(window, sighting.signer).nth(1).is_some() {
+                under_any_key.insert((
+                    sighting.signer,
+                    statement.digest_in(roster),
+                    sighting.signature,
+                ));
+                continue;
+            }
             // The signature is part of the name. Otherwise we might keep a false one unchecked, and
             // our peers would take us for the forger.
             claims
                 .entry((sighting.signer, root, sighting.signature))
                 .or_insert_with(|| (key, statement.digest_in(roster), sighting.signature));
+        }
+    }
+    for (signer, digest, signature) in &under_any_key {
+        if !roster.verify_about(Some(shard.window), *signer, digest, signature) {
+            return false;
         }
     }
     let claims: Vec<_> = claims.into_values().collect();

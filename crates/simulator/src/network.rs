@@ -379,7 +379,7 @@ impl Network for Port {
                 executor.timer(executor.span_in(&CONNECT_TIMEOUT)).await;
                 return Err(ErrorKind::TimedOut.into());
             }
-            if listening.key != *peer {
+            if listening.key != *peer && kind.checks_peer() {
                 return Err(ErrorKind::PermissionDenied.into());
             }
             let (ours, theirs) = pipe::pair((self, key.public()), (&listening.port, peer), kind);

@@ -190,6 +190,7 @@ enum Action {
         quota: limits::QuotaOptions,
     },
     Root(roster::Root),
+    Replace(Box<roster::Replace>),
     /// Make the rounds that are open the last
     Retire {
         /// The name under which the program is deployed
@@ -351,6 +352,7 @@ impl AdminSession {
                 self.warn_of_overrun(&successor).await?;
                 Ok(done)
             }
+            Action::Replace(replace) => self.replace(*replace).await,
             Action::Root(root) => self.give_root(root).await,
             Action::Retire { deployment: name } => {
                 let (deployment, _) = self.find(&name).await?;

@@ -48,7 +48,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     let found = PublicRecord::audit_folder(&folder)?;
     if let Some(file) = cluster {
-        let keys = files::read_toml::<Cluster>(&file)?.keys();
+        let keys = files::read_toml::<Cluster>(&file)?.first_keys();
         ensure!(
             found.operators == keys,
             "the record is not signed by the operators of {}",

@@ -29,6 +29,7 @@ pub mod player;
 mod refound;
 mod registrar;
 mod renew;
+mod roster;
 pub mod run;
 mod status;
 mod test;
@@ -93,6 +94,7 @@ subcommands! {
     Vouch => vouch,
     Drain => drain,
     Renew => renew,
+    Roster => roster,
     Evidence => evidence,
     Found => found,
     Refound => refound,

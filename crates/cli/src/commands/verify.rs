@@ -35,7 +35,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let file = arguments.file.display();
-    let operators = files::read_toml::<Cluster>(&arguments.cluster)?.keys();
+    let operators = files::read_toml::<Cluster>(&arguments.cluster)?.first_keys();
     let text = fs::read_to_string(&arguments.file);
     let text = text.with_context(|| format!("cannot read {file}"))?;
     let proves = proof::verify_file(&text, &operators);

@@ -49,11 +49,11 @@ pub fn host(runtime: &Runtime, process: &Process) -> Result<Host> {
     })
 }
 
-/// Whether a node has stopped because another folder holds its seat.
+/// Whether a node has stopped because another folder holds its seat, or another key its place.
 pub fn is_retired(error: &anyhow::Error) -> bool {
     matches!(
         of_folder(error),
-        Some(bulkhead_folder::Error::Retired { .. })
+        Some(bulkhead_folder::Error::Retired { .. } | bulkhead_folder::Error::KeyRetired)
     )
 }
 

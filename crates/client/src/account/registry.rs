@@ -4,6 +4,7 @@ use super::{AccountError, Amendment, RecoveryCode, directory::DirectoryReader};
 use crate::{
     Error,
     quorum_rpc::{Answers, Inquiry, QuorumRpc, repeated},
+    roster::KnownOperators,
 };
 use bulkhead_host::{Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, SecretKey};
@@ -40,8 +41,15 @@ impl Registry {
         let committee = Committee::of_size(cluster.operators.len()).ok_or(Error::Cluster)?;
         let rpc = QuorumRpc::new(host.clone(), committee);
         let mut connections = Vec::new();
-        for (operator, contact) in committee.operators().zip(cluster.operators.clone()) {
-            let staying = stay_connected(host.clone(), operator, contact, key.clone(), rpc.clone());
+        let known = Arc::new(KnownOperators::new(host, cluster));
+        for operator in committee.operators() {
+            let staying = follow(
+                host.clone(),
+                operator,
+                known.clone(),
+                key.clone(),
+                rpc.clone(),
+            );
             connections.push(host.spawn(staying));
         }
         Ok(Self {
@@ -218,17 +226,36 @@ impl Registry {
     }
 }
 
-/// Goes on to the operator's next gateway whenever one is silent, since it may hang.
-async fn stay_connected(
+async fn follow(
     host: Host,
     operator: OperatorId,
-    contact: Contact,
+    known: Arc<KnownOperators>,
     key: SecretKey,
     rpc: Arc<QuorumRpc<Named>>,
 ) {
+    loop {
+        let contact = known.contact(operator);
+        tokio::select! {
+            biased;
+            () = known.until_replaced(operator, &contact) => rpc.disconnected(operator),
+            () = stay_connected(&host, operator, &contact, &known, &key, &rpc) => return,
+        }
+    }
+}
+
+/// Goes on to the operator's next gateway whenever one is silent, since it may hang.
+async fn stay_connected(
+    host: &Host,
+    operator: OperatorId,
+    contact: &Contact,
+    known: &KnownOperators,
+    key: &SecretKey,
+    rpc: &QuorumRpc<Named>,
+) {
     let first = host.rng().random_range(0..contact.gateways.len().max(1));
     for address in contact.gateways.iter().cycle().skip(first) {
-        let connecting = host.connect(address, &key, &contact.key, LIMITS);
+        known.learn_from(address).await;
+        let connecting = host.connect(address, key, &contact.key, LIMITS);
         if let Some(Ok(mut link)) = host.timeout(timing::STEP_TIMEOUT, connecting).await {
             rpc.connected(operator, link.sender.clone());
             let patience = timing::LOG_ANSWER_TIMEOUT;

@@ -7,7 +7,7 @@ use super::{
 use crate::{observer::Event, sheet::SheetWithValues};
 use bulkhead_host::Rng;
 use bulkhead_primitives::{
-    DeploymentId, Instant, OperatorId, Party, Roster, SecretKey, Shard, Signed, Time, Window,
+    DeploymentId, Instant, LiveRoster, OperatorId, Party, SecretKey, Shard, Signed, Time, Window,
 };
 use bulkhead_protocol::{
     bidder::Request,
@@ -27,7 +27,7 @@ pub(crate) struct Identity {
     pub party: Party,
     pub deployment: DeploymentId,
     pub program: Program,
-    pub roster: Roster,
+    pub roster: LiveRoster,
 }
 
 impl Identity {

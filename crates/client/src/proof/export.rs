@@ -131,6 +131,7 @@ impl Client {
     fn proof_of(&self, claim: Claim) -> Proof {
         Proof {
             subject: self.welcome().clone(),
+            rosters: self.0.operators.history(),
             claim,
         }
     }

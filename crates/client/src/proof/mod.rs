@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     receipt::{Receipt, ReceiptTally},
     result_view::ResultView,
     results::{Head, ProvedResults},
+    roster::RosterHistory,
     sheet::Sheet,
     voucher::{Disclosure, Voucher, program_digest},
 };
@@ -34,6 +35,8 @@ pub struct Proof {
     pub subject: Welcome,
     /// What is proved of them.
     pub claim: Claim,
+    /// Leads from the founders' keys to those that have signed.
+    pub rosters: RosterHistory,
 }
 
 /// What a [`Proof`] is of.
@@ -172,7 +175,7 @@ impl Proof {
         Ok(text + "\n")
     }
 
-    /// What it proves to someone who trusts these keys. It may compile the rule, which is heavy work.
+    /// What it proves to someone who trusts these founders' keys. It may compile the rule, which is heavy work.
     pub fn verify(&self, operators: &[PublicKey]) -> Result<Json, Unproven> {
         // Every signature covers the genesis, so the trusted keys vouch for the one in the proof.
         let genesis = &self.subject.genesis;
@@ -181,6 +184,7 @@ impl Proof {
         }
         let roster = genesis.roster_in_any_format();
         let roster = roster.ok_or(Unproven::OtherCluster)?;
+        let roster = self.rosters.verify(&roster).ok_or(Unproven::OtherCluster)?;
         match &self.claim {
             Claim::Award { result, disclosure } => {
                 self.verify_award(&roster, result, disclosure.as_ref())

@@ -278,7 +278,7 @@ fn two_liars_that_answer_first_do_not_spoil_such_an_output() {
         let party = admit_a_latecomer(&exchange).await;
         let lies = Mutex::new(BTreeSet::new());
         let lie: Lie = Arc::new(move |operator, reply| {
-            let Reply::EarlyOutputKeys(keys) = &reply else {
+            let Reply::EarlyOutputKeys { epoch, keys } = &reply else {
                 return Some(reply);
             };
             let mut lies = lies.lock();
@@ -289,7 +289,10 @@ fn two_liars_that_answer_first_do_not_spoil_such_an_output() {
             // The first byte counts the keys.
             let mut keys = keys.to_vec();
             keys[1..].fill(1);
-            Some(Reply::EarlyOutputKeys(keys.into()))
+            Some(Reply::EarlyOutputKeys {
+                epoch: *epoch,
+                keys: keys.into(),
+            })
         });
         assert_grant_is_read(&exchange.client_hearing(party, lie).await).await;
     });

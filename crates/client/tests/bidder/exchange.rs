@@ -193,6 +193,7 @@ impl Exchange {
     ) -> Self {
         let settings = Settings { policy, retention };
         let contact = |operator: OperatorId| Contact {
+            former: Vec::new(),
             root: None,
             key: operator_key(operator).public().clone(),
             control: format!("{operator}:100"),
@@ -393,6 +394,7 @@ fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, settings:
     let policy = settings.policy;
     let host = machine.boot();
     let config = bulkhead_worker::Config {
+        first_key: None,
         control: control.into(),
         listen: machine.name().into(),
         address: machine.name().into(),

@@ -68,6 +68,11 @@ impl Checkpoints {
         self.making = None;
     }
 
+    pub fn forget_word_of(&mut self, operator: OperatorId) {
+        self.calls.remove(&operator);
+        self.votes.remove(&operator);
+    }
+
     pub fn is_fetching(&self) -> bool {
         self.fetching.is_some()
     }
@@ -102,9 +107,11 @@ impl Node {
         let since = self.ledger.since_checkpoint();
         let rounds = since.rounds.max(since.entries / ENTRIES_A_ROUND);
         let interval = self.context.config.policy.checkpoint_rounds.get();
+        // Those who start from a snapshot check it against the present keys.
+        let is_outdated = self.ledger.has_new_roster_since_checkpoint();
         // Bidders wait while a window clears. But one may be stuck for days, or the next always due.
         self.rejoin.is_caught_up()
-            && (rounds > interval || (rounds == interval && !self.is_clearing()))
+            && (is_outdated || rounds > interval || (rounds == interval && !self.is_clearing()))
     }
 
     pub(super) fn hear_call(&mut self, from: OperatorId, call: Signed<Checkpoint>) {
@@ -152,6 +159,9 @@ impl Node {
         // Nobody who starts from the image can sign the head of a window that it leaves out.
         let mut deployments = self.ledger.deployments().iter();
         if deployments.any(|it| self.unpublished(it) < it.first_to_remember()) {
+            return Ok(());
+        }
+        if !self.ledger_has_key_of(self.context.me) {
             return Ok(());
         }
         let vote = self.sign(*summary);
@@ -215,6 +225,7 @@ impl Node {
 
     pub(super) fn offer_snapshot(&self, to: OperatorId) {
         if let Some(latest) = self.checkpoints.latest() {
+            self.tell_roster(to);
             self.endpoint.send(to, &Message::Snapshot(latest.clone()));
         }
     }
@@ -223,6 +234,7 @@ impl Node {
         &mut self,
         summary: Certificate<Summary>,
     ) -> Result<(), Error> {
+        let signers = self.latest_keys();
         let Checkpoints {
             uncertified,
             fetching,
@@ -238,7 +250,7 @@ impl Node {
                 .as_ref()
                 .is_none_or(|(known, _)| serial > known.statement.serial);
         // With fewer signatures, cheaters could give us a ledger of their own making.
-        if !(is_ours || is_far_ahead) || !summary.verify(self.ledger.roster()) {
+        if !(is_ours || is_far_ahead) || !summary.verify(&signers) {
             return Ok(());
         }
         if is_ours {

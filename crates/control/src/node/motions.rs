@@ -116,6 +116,13 @@ impl Motions {
         .await
     }
 
+    pub fn forget_word_of(&mut self, operator: OperatorId) {
+        for pending in self.pending.values_mut() {
+            pending.approvals.remove(&operator);
+            pending.submitted = None;
+        }
+    }
+
     pub fn status(&self) -> Vec<(Digest, Vec<OperatorId>)> {
         self.pending
             .iter()

@@ -54,6 +54,11 @@ pub(super) struct Series {
 }
 
 impl Series {
+    /// A certificate that seemed false may have been under a key that we did not know yet.
+    pub fn pardon_forgers(&mut self) {
+        self.forgers.clear();
+    }
+
     pub fn new(result_store: ResultStore) -> Self {
         Self {
             result_store,

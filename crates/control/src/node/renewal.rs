@@ -27,7 +27,7 @@ use std::{collections::BTreeMap, time::Duration};
 /// How long all operators are waited for, which is enough for one to reboot. That is worth it, since
 /// a seed that a quorum has made is on fewer disks at first.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(600);
-/// The same while nobody can bid for want of seeds.
+/// The same while nobody can bid for want of seeds, or a retired key has had the present ones.
 const WAIT_WITHOUT_SEEDS: Duration = Duration::from_secs(10);
 
 pub(super) struct Renewal {
@@ -53,7 +53,10 @@ struct Attempt {
 /// Of the attempt that these operators would make now.
 fn name_of_attempt(ledger: &Ledger, operators: &[OperatorId]) -> Digest {
     let participants = ledger.participants(operators.iter().copied());
-    Digest::of("ceremony attempt", &(ledger.next_epoch(), participants))
+    Digest::of(
+        "ceremony attempt",
+        &(ledger.next_epoch(), participants, ledger.roster().serial()),
+    )
 }
 
 impl Renewal {
@@ -154,6 +157,7 @@ impl Node {
         let callers = renewal.callers.values().filter(|it| **it == among_all);
         // One of t + 1 callers is honest, so cheaters alone cannot start a ceremony.
         if self.ledger.awaits_seeds()
+            || self.ledger.roster_history().awaits_confirmation()
             || age >= lifetime
             || callers.count() >= committee.one_honest()
         {
@@ -174,16 +178,24 @@ impl Node {
             return;
         }
         // The new seeds take over a part of the present ones, so a node that lacks those waits.
-        // That part is the same in every epoch.
+        // That part is the same in every epoch of one roster.
         let epoch = self.ledger.next_epoch();
-        let present = self.epochs.held.values().next_back();
+        let confirmation = self.ledger.roster_history().confirmation.as_ref();
+        let first = confirmation.map_or(0, |it| it.seeds.statement.epoch);
+        let present = self
+            .epochs
+            .held
+            .range(first..)
+            .next_back()
+            .map(|(_, it)| it);
         if present.is_none() && epoch > 0 {
             return;
         }
         let committee = self.context.committee;
         let me = self.context.me;
         let mut groups = vec![Vec::from_iter(committee.operators())];
-        let wait = if self.ledger.awaits_seeds() {
+        let is_new_roster = self.ledger.roster_history().awaits_confirmation();
+        let wait = if self.ledger.awaits_seeds() || is_new_roster {
             WAIT_WITHOUT_SEEDS
         } else {
             WAIT_FOR_ALL
@@ -201,7 +213,8 @@ impl Node {
             let draw = Draw::new(committee, me, &mut self.context.host.rng());
             let attempt = Attempt {
                 ceremony: Ceremony::new(committee, me, participants.clone(), epoch, draw)
-                    .following(present),
+                    .following(present)
+                    .of_new_roster(is_new_roster),
                 participants,
                 has_shown_commitments: false,
                 signed: None,
@@ -243,7 +256,7 @@ impl Node {
                 participants: self.ledger.participants(attempt.participants.clone()),
                 seeds: outcome.commitments,
             };
-            let digest = statement.digest(roster.genesis());
+            let digest = statement.digest(&roster.id());
             let signature = self.context.key.sign(&digest);
             attempt.ceremony.signed(roster, digest, signature);
             attempt.signed = Some(statement);

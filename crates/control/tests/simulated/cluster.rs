@@ -170,6 +170,7 @@ impl Cluster {
 
     pub fn boot_on(&self, machine: &Machine, operator: u8) {
         let contact = |operator: u8| Contact {
+            former: Vec::new(),
             root: None,
             key: operator_key(OperatorId(operator)).public().clone(),
             control: format!("c{operator}:1"),

@@ -88,6 +88,7 @@ impl Layout {
             write_toml(&self.operator_file(operator), &configuration)?;
         }
         let contact = |site: &Site| Contact {
+            former: Vec::new(),
             key: site.key.clone(),
             root: site.root.clone(),
             control: site.control.clone(),

@@ -110,7 +110,7 @@ impl Operators {
             );
             let config = Config {
                 host,
-                roster,
+                roster: roster.into(),
                 key,
                 seeds: seeds.clone(),
                 shard,

@@ -44,7 +44,7 @@ pub fn client(
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Only(server.clone())))
+        .with_custom_certificate_verifier(Arc::new(Only(server.clone(), kind)))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity(
             key,
         )?)));
@@ -139,7 +139,7 @@ macro_rules! demand_proof_of_key {
 }
 
 #[derive(Debug)]
-struct Only(PublicKey);
+struct Only(PublicKey, LinkKind);
 
 impl ServerCertVerifier for Only {
     demand_proof_of_key!();
@@ -152,7 +152,8 @@ impl ServerCertVerifier for Only {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if presented.strip_prefix(PUBLIC_PREFIX) == Some(&self.0.to_bytes()) {
+        let is_expected = presented.strip_prefix(PUBLIC_PREFIX) == Some(&self.0.to_bytes());
+        if is_expected || !self.1.checks_peer() {
             Ok(ServerCertVerified::assertion())
         } else {
             Err(Error::General(format!(

@@ -109,7 +109,11 @@ impl Intercepted {
                 .any(|contact| contact.control == address)
         };
         match (is_worker, peer) {
-            _ if matches!(kind, LinkKind::Audit | LinkKind::Registry) => {
+            _ if matches!(
+                kind,
+                LinkKind::Audit | LinkKind::Registry | LinkKind::Roster
+            ) =>
+            {
                 (Stream::Other, Stream::Other)
             }
             (false, Peer::Operator(_)) => (Stream::ControlGreeting, Stream::ControlGreeting),

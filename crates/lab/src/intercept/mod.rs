@@ -68,10 +68,15 @@ pub struct Identity {
     pub cluster: Cluster,
     pub key: SecretKey,
     pub is_worker: bool,
+    /// Operators' keys that the cluster file may lack.
+    pub later_keys: Arc<Mutex<BTreeMap<PublicKey, OperatorId>>>,
 }
 
 impl Identity {
     pub fn operator(&self, key: &PublicKey) -> Option<OperatorId> {
+        if let Some(operator) = self.later_keys.lock().get(key) {
+            return Some(*operator);
+        }
         let index = self
             .cluster
             .operators
@@ -197,6 +202,10 @@ impl Insider {
             }
             (Feed::Entry(entry), Some(ledger)) => {
                 ledger.replay(entry).ok();
+                if let Entry::KeyChange(change) = entry {
+                    let mut later_keys = self.identity.later_keys.lock();
+                    later_keys.insert(change.statement.key.clone(), change.statement.operator);
+                }
             }
             _ => {}
         }

@@ -110,6 +110,7 @@ impl Misconduct {
         Ok(move |host: Host, key: &SecretKey, operator: &Operator| {
             let Some(source) = source else { return host };
             let identity = |cluster| Identity {
+                later_keys: Default::default(),
                 cluster,
                 key: key.clone(),
                 is_worker,

@@ -11,7 +11,7 @@ use bulkhead_cold_store::fixtures::Memory;
 use bulkhead_deployment::this_release;
 use bulkhead_devnet::local::Node;
 use bulkhead_host::Host;
-use bulkhead_primitives::{OperatorId, SecretKey};
+use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
 use bulkhead_protocol::{
     admin::{Phase, Request, Status, Waiting},
     genesis::{Cluster as Contacts, Contact},
@@ -38,6 +38,9 @@ pub struct Cluster {
     cold_store: Arc<Memory>,
     closes: CloseChecker,
     keys: Vec<SecretKey>,
+    /// The key and the cluster file of each operator that has got new ones.
+    new_keys: Mutex<BTreeMap<OperatorId, (SecretKey, Contacts)>>,
+    later_keys: Arc<Mutex<BTreeMap<PublicKey, OperatorId>>>,
     admin_key: SecretKey,
     pub bidders: Mutex<Vec<Arc<Bidder>>>,
     /// For each operator that has changed its release, the hash of the circuits with which its
@@ -95,6 +98,7 @@ impl Cluster {
             .map(|_| SecretKey::generate(random))
             .collect();
         let contact = |(operator, key): (OperatorId, &SecretKey)| Contact {
+            former: Vec::new(),
             root: None,
             key: key.public().clone(),
             control: address(operator, None),
@@ -129,6 +133,8 @@ impl Cluster {
             replacements: Arc::default(),
             releases: Mutex::default(),
             keys,
+            new_keys: Mutex::default(),
+            later_keys: Arc::default(),
             admin_key,
             bidders: Mutex::default(),
             proposed: Mutex::default(),
@@ -138,6 +144,23 @@ impl Cluster {
             cluster.boot(&member);
         }
         Ok(cluster)
+    }
+
+    /// The key and the cluster file with which an operator's nodes boot.
+    pub fn files_of(&self, operator: OperatorId) -> (SecretKey, Contacts) {
+        let first = || (self.keys[operator.index()].clone(), self.contacts.clone());
+        self.new_keys
+            .lock()
+            .get(&operator)
+            .cloned()
+            .unwrap_or_else(first)
+    }
+
+    pub fn install(&self, operator: OperatorId, key: SecretKey, file: Contacts) {
+        self.later_keys
+            .lock()
+            .insert(key.public().clone(), operator);
+        self.new_keys.lock().insert(operator, (key, file));
     }
 
     /// The administrator of this operator alone.
@@ -218,7 +241,9 @@ impl Cluster {
         host.spawn(async move {
             if let Err(error) = process.await {
                 let is_replaced = replacements.lock().is_replaced(&machine);
-                if !may_stop && !is_replaced && !machine.has_refused_a_write() {
+                let is_retired =
+                    error.to_string() == bulkhead_folder::Error::KeyRetired.to_string();
+                if !may_stop && !is_retired && !is_replaced && !machine.has_refused_a_write() {
                     history.accuse(format!("{} stopped: {error:#}", machine.name()));
                 }
                 // The kernel runs on, and keeps the pages that it could not write.
@@ -233,10 +258,10 @@ impl Cluster {
     }
 
     fn node(&self, host: &Host, Node { operator, worker }: Node, is_replaced: bool) -> Process {
-        let key = self.keys[operator.index()].clone();
+        let (key, cluster) = self.files_of(operator);
         let policy = self.scenario.policy;
-        let cluster = self.contacts.clone();
         let identity = Identity {
+            later_keys: self.later_keys.clone(),
             cluster: cluster.clone(),
             key: key.clone(),
             is_worker: worker.is_some(),
@@ -268,6 +293,7 @@ impl Cluster {
             let grace = policy.grace();
             let memory_bytes = policy.memory_bytes();
             let config = bulkhead_worker::Config {
+                first_key: Some(cluster.operators[operator.index()].first_key().clone()),
                 control,
                 listen,
                 address,

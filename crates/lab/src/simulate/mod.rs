@@ -257,7 +257,7 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
 
 async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
     let host = cluster.world.host();
-    let contact = &cluster.contacts.operators[witness.index()];
+    let contact = &cluster.files_of(witness).1.operators[witness.index()];
     let from_snapshot = bulkhead_audit::fetch_ledger(&cluster.admin).await?;
     let whole_log = bulkhead_audit::PublicRecord::fetch_log(&cluster.admin, 0).await?;
     let ledger = whole_log.ledger()?;

@@ -206,7 +206,7 @@ impl Cluster {
     pub fn config(&self, operator: u8) -> Config {
         Config {
             host: self.0.host.clone(),
-            roster: self.0.roster.clone(),
+            roster: self.0.roster.clone().into(),
             key: self.0.keys[usize::from(operator)].clone(),
             seeds: self.0.seeds[usize::from(operator)].clone(),
             shard: SHARD,

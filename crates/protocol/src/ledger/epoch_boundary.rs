@@ -1,19 +1,20 @@
 //! Which process speaks for each operator in the log, and which blocks change that.
 //!
 //! The log is a series of *consensus epochs*. The first block that holds a valid announcement of a
-//! control node, or a valid checkpoint, is the last of its epoch. So within one epoch the ledger names
+//! control node, a valid checkpoint or a valid key change, is the last of its epoch. So within one epoch the ledger names
 //! one process for each operator.
 //! Only that process votes. A replaced one may still be running, but all that it signs
 //! names an epoch in which its successor signs nothing.
 
 use super::{
     Entry, Ledger, Rejection, checkpoints::allows_checkpoint, is_next, price::Kind, require,
+    rosters::after_key_change,
 };
 use crate::{
     folder::{Folder, FolderId, NewGeneration},
     incarnation::{Announced, NewIncarnation, Scope},
 };
-use bulkhead_primitives::{Digest, OperatorId, Roster, codec};
+use bulkhead_primitives::{Digest, OperatorId, PublicKey, Roster, Term, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,8 @@ pub struct EpochEnds {
     /// The latest announcement of each operator's control node.
     latest: Vec<Option<NewIncarnation>>,
     checkpoints: u64,
+    /// Each key that has replaced another, in order.
+    new_keys: Vec<(OperatorId, PublicKey)>,
 }
 
 impl EpochEnds {
@@ -76,15 +79,25 @@ impl EpochBoundary {
         let ends = EpochEnds {
             latest: vec![None; roster.committee().size()],
             checkpoints: 0,
+            new_keys: Vec::new(),
         };
         Self::after(roster, ends)
     }
 
+    /// `roster` may be that of any time.
     pub fn after(roster: &Roster, ends: EpochEnds) -> Self {
-        Self {
-            roster: roster.clone(),
-            ends,
+        let mut roster = roster.of_founders();
+        for (operator, key) in &ends.new_keys {
+            roster = roster
+                .with_key(*operator, key, Term::Unknown)
+                .unwrap_or(roster);
         }
+        Self { roster, ends }
+    }
+
+    /// Those who vote on the next block. It does not know the terms of retired keys.
+    pub fn voters(&self) -> &Roster {
+        &self.roster
     }
 
     pub fn ends(&self) -> &EpochEnds {
@@ -108,6 +121,12 @@ impl EpochBoundary {
                 Entry::Incarnation(new) => {
                     self.ends.latest[new.signer.index()] = Some(new.statement)
                 }
+                Entry::KeyChange(new) => {
+                    let mut ends = self.ends.clone();
+                    ends.new_keys
+                        .push((new.statement.operator, new.statement.key));
+                    *self = Self::after(&self.roster, ends);
+                }
                 _ => self.ends.checkpoints += 1,
             }
         }
@@ -126,6 +145,10 @@ impl EpochBoundary {
                 allows_checkpoint(&new.statement, self.ends.checkpoints).is_ok()
                     && new.verify(&self.roster)
             }
+            Entry::KeyChange(new) => {
+                after_key_change(&self.roster, &new.statement, Term::Unknown).is_ok()
+                    && new.verify(&self.roster)
+            }
             _ => false,
         }
     }
@@ -136,7 +159,12 @@ impl EpochBoundary {
 fn candidates(entries: &[Bytes]) -> impl Iterator<Item = Entry> {
     entries
         .iter()
-        .filter(|bytes| matches!(Kind::of(bytes), Some(Kind::Incarnation | Kind::Checkpoint)))
+        .filter(|bytes| {
+            matches!(
+                Kind::of(bytes),
+                Some(Kind::Incarnation | Kind::Checkpoint | Kind::KeyChange)
+            )
+        })
         .filter_map(|bytes| codec::decode(bytes).ok())
 }
 
@@ -152,12 +180,15 @@ pub enum Process {
 impl Ledger {
     /// It changes with exactly those blocks that end a consensus epoch.
     pub fn epoch_ends(&self) -> EpochEnds {
+        let changes = self.roster_history().changes.iter();
+        let changes = changes.map(|it| &it.certificate.statement);
         let operators = self.roster.committee().operators();
         EpochEnds {
             latest: operators
                 .map(|it| self.control_announcement(it).cloned())
                 .collect(),
             checkpoints: self.checkpoints(),
+            new_keys: changes.map(|it| (it.operator, it.key.clone())).collect(),
         }
     }
 
@@ -214,8 +245,10 @@ impl Ledger {
                 .worker_seats
                 .get(&operator)
                 .map_or(0, |seats| seats.len());
+            // A thief may have used up those of an earlier key.
+            let keys = 1 + self.state.rosters.changes_of(operator);
             require(
-                seats < WORKER_SEATS_MAX,
+                seats < WORKER_SEATS_MAX * keys,
                 "the operator's workers have had too many addresses",
             )?;
         }

@@ -30,6 +30,8 @@ pub(super) enum Kind {
     MirrorDrop,
     Release,
     Account,
+    Rotation,
+    KeyChange,
 }
 
 impl Kind {
@@ -59,6 +61,8 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         // Up to seven signatures, and for evidence some algebra. They are rare, so a high price
         // costs nothing.
         Some(Kind::Epoch | Kind::MoveClose | Kind::Evidence | Kind::Checkpoint) => 32,
+        // Two signatures or five, and as rare.
+        Some(Kind::Rotation | Kind::KeyChange) => 32,
         // One that five operators signed and the ledger refused can be sent again, and is then
         // judged again.
         Some(Kind::Motion) => 64,

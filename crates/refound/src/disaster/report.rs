@@ -63,7 +63,7 @@ pub(super) fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRe
     let genesis = end.genesis.statement.clone();
     let founders = genesis.roster().context("it is in another format")?;
     ensure!(
-        genesis.keys == cluster.keys() && end.genesis.verify(&founders),
+        genesis.keys == cluster.first_keys() && end.genesis.verify(&founders),
         "it is of a cluster with other keys"
     );
     let image = end.image.clone().map(Image::new);

@@ -27,13 +27,37 @@ use std::{collections::BTreeMap, time::Duration};
 
 type HeldSeeds = BTreeMap<Holders, Seed>;
 
+#[derive(Deserialize)]
+struct OldSeed {
+    #[serde(with = "bulkhead_primitives::codec::array")]
+    fresh: [u8; 32],
+    #[serde(with = "bulkhead_primitives::codec::array")]
+    lasting: [u8; 32],
+}
+
+fn seeds<'de, Input, Name>(input: Input) -> Result<BTreeMap<Name, HeldSeeds>, Input::Error>
+where
+    Input: serde::Deserializer<'de>,
+    Name: Deserialize<'de> + Ord,
+{
+    let old = BTreeMap::<Name, Vec<(Holders, OldSeed)>>::deserialize(input)?;
+    let convert =
+        |(holders, OldSeed { fresh, lasting })| (holders, Seed::from_parts(fresh, lasting));
+    let all = old
+        .into_iter()
+        .map(|(name, held)| (name, held.into_iter().map(convert).collect()));
+    Ok(all.collect())
+}
+
 /// The first fields of a control node's vault.
 #[derive(Deserialize)]
 pub struct Vault {
     _founding: Option<Unread>,
     pub genesis: Option<(Genesis, Vec<Signature>)>,
+    #[serde(deserialize_with = "seeds")]
     pub seeds: BTreeMap<SeedEpoch, HeldSeeds>,
     /// Of ceremonies whose outcome the vault has not been saved since.
+    #[serde(deserialize_with = "seeds")]
     pub signed_seeds: BTreeMap<(SeedEpoch, Vec<OperatorId>), HeldSeeds>,
     _epoch_seen: Option<(SeedEpoch, Time)>,
     pub erased: ErasedEpochs,

@@ -27,8 +27,8 @@ use crate::{
     worker::Worker,
 };
 use bulkhead_host::{Incoming, Limits, LinkKind, Listener, Task};
-use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey};
-use bulkhead_protocol::timing;
+use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey, codec};
+use bulkhead_protocol::{roster::RosterReply, timing};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -47,6 +47,7 @@ struct Gateway {
     worker: Arc<Worker>,
     accounts: Mutex<BTreeMap<(DeploymentId, Party), Arc<Account>>>,
     siblings: relay::Siblings,
+    roster_changed: tokio::sync::Notify,
     log_questions: log::LogQuestions,
     delivery: delivery::Delivery,
     selections: Mutex<selections::Selections>,
@@ -78,6 +79,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         worker,
         accounts: Mutex::default(),
         siblings: Default::default(),
+        roster_changed: Default::default(),
         log_questions: Default::default(),
         delivery: Default::default(),
         selections: Mutex::default(),
@@ -93,12 +95,32 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
     let _releasing = worker.host.spawn(delivery::release(gateway.clone()));
     let mut links = BTreeMap::<(Option<PublicKey>, bool), VecDeque<Task>>::new();
     loop {
-        let incoming = listener.accept().await;
+        let incoming = tokio::select! {
+            biased;
+            () = gateway.roster_changed.notified() => None,
+            incoming = listener.accept() => Some(incoming),
+        };
+        let Some(incoming) = incoming else {
+            let is_retired = |key: &PublicKey| worker.roster.has_retired(key);
+            links.retain(|(owner, _), _| !owner.as_ref().is_some_and(is_retired));
+            continue;
+        };
         let key = incoming.peer().clone();
         let operator = worker.roster.operator(&key);
         // An operator that audits is served as a bidder is, and within a bidder's limits.
         let is_audit = operator.is_some() && incoming.kind() == LinkKind::Bidder;
-        let (owner, links_max, task) = if let Some(operator) = operator
+        let (owner, links_max, task) = if incoming.kind() == LinkKind::Roster {
+            let history = worker.view().ledger.roster_history().clone();
+            let reply = RosterReply {
+                history,
+                refusal: None,
+            };
+            let answering = worker
+                .host
+                .clone()
+                .answer_about_roster(incoming, move |_| Some(codec::encode(&reply)));
+            (None, STRANGER_LINKS_MAX, worker.host.spawn(answering))
+        } else if let Some(operator) = operator
             && !is_audit
         {
             incoming.recognise();

@@ -171,6 +171,19 @@ fn shut_out_replaced_keys(gateway: &Gateway, before: &FeedState, now: &FeedState
     }
 }
 
+/// Tells everybody of a change of an operator's key, and has the retired key's links closed.
+fn announce_roster(gateway: &Gateway, before: &FeedState, now: &FeedState) {
+    let history = now.ledger.roster_history();
+    if history.progress() == before.ledger.roster_history().progress() {
+        return;
+    }
+    gateway.roster_changed.notify_one();
+    let frame = codec::encode(&Reply::Roster(history.clone()));
+    for account in gateway.accounts.lock().values() {
+        account.relay(&frame);
+    }
+}
+
 pub(super) async fn announce(gateway: Arc<Gateway>) {
     let mut announced: BTreeMap<DeploymentId, Calendar> = BTreeMap::new();
     let mut releasing = BTreeMap::new();
@@ -207,6 +220,7 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
             releasing.insert(deployment.id, gateway.worker.host.spawn(release));
         }
         let next = gateway.worker.view_after(&view).await;
+        announce_roster(&gateway, &view, &next);
         announce_homes(&gateway, &view, &next);
         announce_revocations(&gateway, &view, &next);
         shut_out_replaced_keys(&gateway, &view, &next);

@@ -149,6 +149,7 @@ impl Trial {
 impl Site {
     async fn start(world: World, trial: Trial, engine: &Engine) -> Self {
         let contact = |operator| Contact {
+            former: Vec::new(),
             root: None,
             key: operator_key(OperatorId(operator)).public().clone(),
             control: format!("control-{operator}:1"),
@@ -252,6 +253,7 @@ impl Site {
     pub fn worker_config(&self, operator: u8, index: u8) -> bulkhead_worker::Config {
         let machine = self.worker(operator, index);
         bulkhead_worker::Config {
+            first_key: None,
             control: address(&self.control(operator)),
             listen: address(&machine),
             address: address(&machine),

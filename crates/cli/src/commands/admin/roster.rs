@@ -1,9 +1,13 @@
-//! `admin root`: the motions about an operator.
+//! `admin root` and `admin replace`: the motions about an operator.
 
 use super::{AdminSession, POLL};
 use anyhow::{Result, ensure};
 use bulkhead_primitives::{OperatorId, PublicKey};
-use bulkhead_protocol::{ledger::Ledger, motion::Change, roster::RosterChange};
+use bulkhead_protocol::{
+    ledger::Ledger,
+    motion::Change,
+    roster::{Addresses, RosterChange},
+};
 
 /// Give an operator its first root key, or one in the place of a lost or stolen one
 ///
@@ -15,6 +19,28 @@ pub struct Root {
     operator: u8,
     /// The public half of the key, as `bulkhead keygen` prints it
     root: PublicKey,
+}
+
+/// Give an operator's place to a newcomer. The leaver need not agree, or be up
+///
+/// Check the keys with the newcomer's people. The leaver counts among the two faults until
+/// `bulkhead roster status` succeeds.
+#[derive(Debug, clap::Args)]
+pub struct Replace {
+    /// The leaver's number, from 0
+    operator: u8,
+    /// The public half of the newcomer's identity key
+    #[arg(long)]
+    key: PublicKey,
+    /// The public half of its root key
+    #[arg(long, value_name = "KEY")]
+    root: PublicKey,
+    /// Where its control node will listen
+    #[arg(long, value_name = "HOST:PORT")]
+    control: String,
+    /// Where one of its workers will listen. May be repeated
+    #[arg(long = "gateway", value_name = "HOST:PORT", required = true)]
+    gateways: Vec<String>,
 }
 
 impl AdminSession {
@@ -35,6 +61,37 @@ impl AdminSession {
             "{operator} has had that root key, and another has replaced it; make a new one"
         );
         Ok(format!("{operator} has the root key {root}"))
+    }
+
+    pub(super) async fn replace(&self, replace: Replace) -> Result<String> {
+        let Replace {
+            operator,
+            key,
+            root,
+            control,
+            gateways,
+        } = replace;
+        let operator = OperatorId(operator);
+        let change = RosterChange::Replace {
+            operator,
+            key: key.clone(),
+            root,
+            addresses: Addresses { control, gateways },
+        };
+        let mut ledger = self.change_roster(&self.ledger().await?, change).await?;
+        while !ledger.roster().has_had(&key) {
+            self.host.sleep(POLL).await;
+            ledger = self.ledger().await?;
+        }
+        ensure!(
+            ledger.roster().key(operator) == Some(&key),
+            "{operator} has had that key, and another has replaced it"
+        );
+        Ok(format!(
+            "{operator} is now the newcomer with the key {key}. It runs `bulkhead roster update`, and makes its \
+             control node's folder with `--replaces {}`",
+            ledger.control_folder(operator).generation
+        ))
     }
 
     async fn change_roster(&self, before: &Ledger, change: RosterChange) -> Result<Ledger> {

@@ -65,7 +65,7 @@ impl Workers {
                 .unwrap()
                 .program
                 .clone(),
-            roster: self.ledger.roster().clone(),
+            roster: self.ledger.roster().clone().into(),
         }
     }
 

@@ -105,6 +105,7 @@ impl Profile {
             | LinkKind::Archive
             | LinkKind::Carry
             | LinkKind::Registry
+            | LinkKind::Roster
             | LinkKind::Audit => None,
         }
     }

@@ -80,6 +80,8 @@ fn vary(entry: &mut Entry, serial: u64) {
         Entry::Release(new) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Accepted(batch)) => Some(&mut batch.signature),
         Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
+        Entry::Rotation(signed) => Some(&mut signed.by_new_key),
+        Entry::KeyChange(change) => change.signatures.last_mut().map(|(_, it)| it),
         Entry::PostingsVote(vote) => Some(&mut vote.signature),
         Entry::Voucher(voucher) => voucher
             .signatures

@@ -188,7 +188,7 @@ impl LoadedRecord {
                 }
                 let worker = &server.worker;
                 let counted = counted.into_iter().map(|id| ((), id)).collect();
-                let signer = (&worker.roster, worker.me, &worker.key);
+                let signer = (&*worker.roster, worker.me, &worker.key);
                 for ((), receipt) in
                     Receipt::issue(counted, self.record.shard, Basis::AgreedSet, signer)
                 {
