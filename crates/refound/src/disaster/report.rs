@@ -7,6 +7,7 @@ use bulkhead_primitives::{DeploymentId, Digest, Signed, Statement, codec};
 use bulkhead_protocol::{
     genesis::Cluster,
     ledger::{Entry, Ledger},
+    release::PROTOCOLS,
     snapshot::Image,
 };
 use bulkhead_worker::refounding::Holdings;
@@ -90,5 +91,7 @@ pub(super) fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRe
             ledger.apply(&entry).ok();
         }
     }
+    // Beyond a raise that we lack, we may have skipped entries.
+    PROTOCOLS.require(ledger.protocol())?;
     Ok((ledger, verifier.tip()))
 }
