@@ -14,6 +14,7 @@ mod stale_admin;
 mod stale_workers;
 mod struck;
 mod stuffed;
+mod thief;
 
 use bulkhead_lab::simulate::Scenario;
 use bulkhead_primitives::OperatorId;

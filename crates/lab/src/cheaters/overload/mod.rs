@@ -6,6 +6,7 @@
 //! windows see them all. It also fills its own blocks and its account in every pool with dear
 //! entries. Apart from that the node is honest.
 
+mod accounts;
 mod checkpoints;
 mod entries;
 mod messages;
@@ -27,7 +28,7 @@ use std::{
 };
 
 /// How many kinds there are on each link.
-pub const KINDS: u64 = 11;
+pub const KINDS: u64 = 12;
 /// The kind with the largest frames. It comes first, so that a short run sees it.
 const LARGEST: u64 = 6;
 /// The kinds after it are new only among entries and between workers.
@@ -36,6 +37,8 @@ const VOUCHING: u64 = 8;
 const RESCUES: u64 = 9;
 /// This one is new among entries and between control nodes.
 const CHECKPOINTS: u64 = 10;
+/// This one is new among entries.
+const ACCOUNTS: u64 = 11;
 const LEAD: Duration = Duration::from_millis(500);
 const VOLLEY_PERIOD: Duration = Duration::from_millis(20);
 /// With each heartbeat to or from a peer. Six peers' worth fills a block.
