@@ -214,7 +214,10 @@ impl AgentContext {
         tokio::select! {
             biased;
             error = self.restart_would_help(&bidder.client, home) => Err(error.into()),
-            () = bidder.client.key_replaced() => Err(Error::KeyReplaced.into()),
+            () = bidder.client.key_replaced() => {
+                bidder.client.flush().await?;
+                Err(Error::KeyReplaced.into())
+            }
             outcome = self.serve_and_move_on(&bidder, config, home, focus) => outcome,
             outcome = bidder.follow_results(start.unread) => outcome,
         }

@@ -29,7 +29,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 const WORKER_LIMITS: Limits = Limits {
     kind: LinkKind::Feed,
     frame_bytes: 4 << 20,
-    queue_bytes: 256 << 20,
+    // The feed starts with the whole ledger, which may be as long as a worker's longest frame.
+    queue_bytes: 1 << 30,
 };
 const ADMIN_LIMITS: Limits = Limits {
     kind: LinkKind::Admin,

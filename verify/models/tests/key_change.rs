@@ -1,4 +1,4 @@
-//! Rules U3 to U7: one party's key is replaced once, among three honest workers and a cheater.
+//! Rules AC3 to AC7: one party's key is replaced once, among three honest workers and a cheater.
 //!
 //! The cheater says and signs anything, so a quorum is any two honest workers, and one is enough for a
 //! fact or a booked sheet. Round 0 is open. The log may agree it, which opens round 1, before or after

@@ -67,7 +67,7 @@ pub(super) enum Occasion {
     Sending,
     /// It has found them on its disk. It reserves nothing until it has journaled what it is shown.
     Recall,
-    /// The same, but it is reserving already.
+    /// The same, but it is reserving already, or may.
     LateRecall,
 }
 
@@ -113,6 +113,13 @@ impl Rivals {
             }
             self.check_of.extend(sheets.keys().map(|id| (*id, nonce)));
             let committee = context.me.roster.committee();
+            // No range of ours is a rival to a former key's. And the answers come only once its rounds are agreed.
+            let is_of_former_key = !range.is_remembered_since(context.me.first_height);
+            let occasion = if is_of_former_key {
+                Occasion::LateRecall
+            } else {
+                occasion
+            };
             let check = Check {
                 range,
                 sheets,

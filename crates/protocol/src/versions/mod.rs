@@ -51,7 +51,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// Whether a worker that has this start can have granted nothing higher before it.
-    fn is_remembered_since(self, since: u64) -> bool {
+    pub fn is_remembered_since(self, since: u64) -> bool {
         since <= self.floor >> (COUNT_BITS + RANGE_BITS)
     }
 }

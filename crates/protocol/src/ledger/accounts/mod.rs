@@ -1,4 +1,4 @@
-//! The ledger's rules for an [`AccountEntry`]: U1 and U2 of `docs/protocol.md`.
+//! The ledger's rules for an [`AccountEntry`]: AC1 and AC2 of `docs/protocol.md`.
 
 mod reading;
 mod store;
@@ -26,6 +26,10 @@ use store::{Account, KeyUse};
 const CHANGES_AT_ONCE: u64 = 32;
 /// It earns another with so many agreed rounds.
 const ROUNDS_A_CHANGE: u64 = 8;
+/// Any account may weigh so much, which is three times the usual.
+const OWN_ROOM_BYTES: u64 = 1 << 10;
+/// One grows beyond that only while all together weigh less than this. A ledger must fit into a worker's feed.
+const COMMON_ROOM_BYTES: u64 = 384 << 20;
 
 const KEY_IN_USE: &str = "a key belongs to another account or party";
 
@@ -77,6 +81,11 @@ impl Ledger {
         record.check().map_err(Rejection::Invalid)?;
         let Some((account, old)) = self.account_with(&record.recovery_key, KeyUse::Recovery) else {
             require_now(record.revision == 0, "there is no such account")?;
+            require(
+                record.keyring.earlier_secrets.is_empty(),
+                "a new account has no earlier keys",
+            )?;
+            self.require_room(&Account::default(), record, &[])?;
             return Ok(None);
         };
         // A record that was made from an older one could let a device back in that has been removed since.
@@ -86,7 +95,24 @@ impl Ledger {
             debt < CHANGES_AT_ONCE * ROUNDS_A_CHANGE,
             "the account has changed too often; it can change again within eight rounds",
         )?;
+        let replaced = old.keys.iter().filter(|it| !record.keys.contains(it));
+        self.require_room(account, record, &Vec::from_iter(replaced.map(|it| it.key)))?;
         Ok(Some((account, old)))
+    }
+
+    fn require_room(
+        &self,
+        before: &Account,
+        record: &AccountRecord,
+        replaced_keys: &[KeyBytes],
+    ) -> Result<(), Rejection> {
+        let mut after = before.clone();
+        after.set_record(record, replaced_keys);
+        require_now(
+            after.weight_bytes() <= before.weight_bytes().max(OWN_ROOM_BYTES)
+                || self.state.accounts.weight_bytes() < COMMON_ROOM_BYTES,
+            "the ledger has no room for an account of over 1 KiB; shorten the profile, or remove more devices",
+        )
     }
 
     fn account_with(&self, key: &KeyBytes, used_as: KeyUse) -> Option<(&Account, AccountRecord)> {

@@ -9,6 +9,9 @@ use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync, VectorSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::Bound;
 
+/// Its account keeps it, and so does its party.
+const REPLACED_KEY_BYTES: usize = 80;
+
 /// An account's place among all, by age.
 type Place = u32;
 
@@ -18,6 +21,7 @@ pub(in crate::ledger) struct Accounts {
     by_key: RedBlackTreeSetSync<(KeyBytes, KeyUse, Place)>,
     by_stamp: RedBlackTreeMapSync<u64, Place>,
     key_changes: u64,
+    weight_bytes: u64,
 }
 
 /// A device does not sign for its key, so any number of accounts may name that.
@@ -53,6 +57,11 @@ impl Account {
         self.replaced_keys.extend(replaced_keys);
     }
 
+    /// About what it adds to a snapshot.
+    pub fn weight_bytes(&self) -> u64 {
+        (self.record.len() + self.replaced_keys.len() * REPLACED_KEY_BYTES) as u64
+    }
+
     fn keys(&self) -> Vec<(KeyBytes, KeyUse)> {
         let mut keys = Vec::from_iter(self.replaced_keys.iter().map(|it| (*it, KeyUse::Replaced)));
         if let Some(record) = self.record() {
@@ -72,6 +81,10 @@ impl Accounts {
 
     pub(super) fn with_key(&self, key: &KeyBytes, used_as: KeyUse) -> Option<&Account> {
         self.all.get(self.place_of(key, used_as)? as usize)
+    }
+
+    pub(super) fn weight_bytes(&self) -> u64 {
+        self.weight_bytes
     }
 
     /// It only rises.
@@ -110,6 +123,7 @@ impl Accounts {
             self.by_key.remove_mut(&(key, used_as, place));
         }
         self.by_stamp.remove_mut(&old.stamp);
+        self.weight_bytes -= old.weight_bytes();
         self.key_changes -= old.replaced_keys.len() as u64;
         self.index(place, &account);
         self.all.set_mut(place as usize, account);
@@ -125,6 +139,7 @@ impl Accounts {
             self.by_key.insert_mut((key, used_as, place));
         }
         self.by_stamp.insert_mut(account.stamp, place);
+        self.weight_bytes += account.weight_bytes();
         self.key_changes += account.replaced_keys.len() as u64;
     }
 }

@@ -358,3 +358,25 @@ fn an_account_changes_only_so_often_and_the_directory_shows_each_change_once() {
     let parties = vec![party(0), party(FIRST_NUMBER)];
     assert_eq!(companies(Lookup::Parties(parties)), ["Renamed"]);
 }
+
+#[test]
+fn accounts_that_fill_the_ledger_keep_nobody_from_joining_or_removing_a_device() {
+    let mut ledger = with_registrar();
+    let mut record = Owner::new("Hog", &["carrier"]).declare(None).record;
+    record.profile.contact = "x".repeat(1 << 20);
+    let mut hog = Account::default();
+    hog.set_record(&record, &[]);
+    while ledger.state.accounts.weight_bytes() < COMMON_ROOM_BYTES {
+        ledger.state.accounts.put(&[0; 32], hog.clone());
+    }
+    let mut owner = Owner::new("Acme", &["carrier"]);
+    owner.join(&mut ledger).unwrap();
+    for number in 0..9 {
+        owner = owner.with_new_key(key(&number.to_string()));
+        owner.change(&mut ledger).unwrap();
+    }
+    assert_refused(
+        owner.with_new_key(key("last")).change(&mut ledger),
+        "no room",
+    );
+}
