@@ -60,7 +60,7 @@ pub struct Device {
 /// What leads from the recovery key to the present secret, and from that to all earlier keys.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keyring {
-    /// Serves the recovery key and every device.
+    /// Serves every device.
     pub encapsulated_key: [u8; 32],
     pub secret: Sealed,
     /// Oldest first, each under the one after it.
