@@ -80,6 +80,10 @@ def all_cases():
     region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions --follow miles"
     for fault, options in FAULTS.items():
         cases[f"region-{fault}"] = Case("lane", f"{region} {options}", "--scale 0.1", is_national=True)
+    # A worker of a third operator is lost in the rush, while two operators are down. The close then moves.
+    spare = f"{region} --workers 4 --spares 1 --fault kill:5@-30 --fault kill:6@-30"
+    for fault, options in {"dead": "kill:0.1@-1", "paused": "pause:0.1@-1+40"}.items():
+        cases[f"region-worker-{fault}"] = Case("lane", f"{spare} --fault {options}", "--scale 0.1", is_national=True)
     for name, traffic in STRETCHES.items():
         cases[f"region-{name}"] = Case("lane", f"{region} {FAULTS['dead']}", f"--scale 0.1 {traffic}", is_national=True)
 

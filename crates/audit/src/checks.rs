@@ -115,7 +115,10 @@ impl PublicRecord {
             "the results are not those of the agreed windows"
         );
         let mut auditor = Auditor::default();
-        for window in self.shards.chunks(deployment.program.shards.into()) {
+        for window in self
+            .shards
+            .chunk_by(|one, next| one.shard().window == next.shard().window)
+        {
             auditor.check_window(window, replay, engine)?;
         }
         Ok(auditor.findings(replay, deployment))
@@ -276,7 +279,6 @@ fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyH
 
 fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Result<()> {
     let shard = record.shard();
-    let program = &deployment.program;
     record.verify(ledger, &mut rand::rng())?;
     // Other seals would be another set of inputs, chosen by whoever made the record.
     ensure!(
@@ -303,9 +305,10 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
     }
 
     let listed = deployment.auctions(shard.window.round);
-    let own = (0..)
-        .zip(listed)
-        .filter(|(auction, _)| program.clearing_shard(*auction).index() == shard.index);
+    let routing = deployment
+        .routing(shard.window.round)
+        .context("its round is not in the log")?;
+    let own = routing.auctions_of(shard.index);
     let cleared = record
         .results
         .iter()

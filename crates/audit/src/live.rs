@@ -227,7 +227,7 @@ impl LiveAudit {
         let window = self.next;
         let program = &self.deployment()?.program;
         let next = window.next(program.form.stages);
-        let shards = (0..program.shards).map(|index| window.shard(index));
+        let shards = self.deployment()?.sharding(window.round).shards_of(window);
         let fetching = stream::iter(shards).map(|shard| self.fetch(shard, &on_overdue));
         let records: Vec<_> = fetching.buffered(SHARDS_AT_ONCE).try_collect().await?;
 

@@ -131,8 +131,7 @@ impl Replay {
         let windows = deployment
             .windows()
             .filter(move |window| (first..deployment.first_open()).contains(window));
-        windows
-            .flat_map(|window| (0..deployment.program.shards).map(move |index| window.shard(index)))
+        windows.flat_map(|window| deployment.sharding(window.round).shards_of(window))
     }
 
     pub fn has_voucher(&self, voucher: &Voucher) -> bool {

@@ -227,7 +227,10 @@ impl Admin {
     /// any other change only once.
     pub async fn change(&self, change: Change) -> Result<(), NotEnacted> {
         let mut serial = 0;
-        if let Change::Reschedule { deployment, .. } | Change::Limit { deployment, .. } = change {
+        if let Change::Reschedule { deployment, .. }
+        | Change::Limit { deployment, .. }
+        | Change::Reshard { deployment, .. } = change
+        {
             let next = |status: &Status| {
                 let deployment = status.deployments.get(deployment as usize)?;
                 Some(deployment.serials.next_for(&change))

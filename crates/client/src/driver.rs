@@ -11,6 +11,7 @@ use crate::{
     },
     facts_appeal::paced_as_appeal,
     journal::JournalHandle,
+    known_shards::KnownShards,
     observer::{Event, Reporter},
     own_sheets::OwnSheets,
     quorum_rpc::QuorumRpc,
@@ -80,6 +81,8 @@ pub(crate) struct DriverHandle {
     commands: mpsc::UnboundedSender<Command>,
     driver: Weak<AsyncMutex<Driver>>,
     last_call: AtomicU64,
+    shards: Arc<KnownShards>,
+    rpc: Arc<QuorumRpc<Reply>>,
     reserved: Arc<Mutex<BTreeSet<Window>>>,
 }
 
@@ -98,6 +101,9 @@ impl DriverHandle {
     }
 
     pub async fn call(&self, call: Call) -> Result<Returned, Error> {
+        self.shards
+            .until_known(call.window().round, &self.rpc)
+            .await;
         let id = self.last_call.fetch_add(1, Relaxed);
         let is_heavy = matches!(&call, Call::Submit(submission) if submission.is_heavy());
         let (sender, mut returned) = oneshot::channel();
@@ -222,6 +228,8 @@ impl Driver {
         news: mpsc::Receiver<Input>,
     ) -> (impl Future<Output = ()>, DriverHandle) {
         let host = &ports.host;
+        let shards = me.shards.clone();
+        let rpc = ports.rpc.clone();
         let (to_self, commands) = mpsc::unbounded_channel();
         let reserved = Arc::new(Mutex::default());
         let context = Context {
@@ -247,6 +255,8 @@ impl Driver {
             commands: to_self,
             driver: Arc::downgrade(&driver),
             last_call: AtomicU64::new(0),
+            shards,
+            rpc,
             reserved,
         };
         (Self::run(driver, commands, news), handle)

@@ -32,9 +32,9 @@ pub(crate) struct Extracts {
 }
 
 impl Extracts {
-    pub fn ask(opener: Arc<Opener>, window: Window, also: &Interest) -> Self {
+    pub fn ask(opener: Arc<Opener>, window: Window, shards: u16, also: &Interest) -> Self {
         let client = &opener.client;
-        let shards = client.program().shards;
+
         let question = also.name();
         let is_answer = move |reply: &Reply| match reply {
             // Another reader of this party may have asked for more, and honest operators tell us both.
@@ -49,7 +49,7 @@ impl Extracts {
             packing: Packing::Extracts,
         };
         Self {
-            watch: ask_to_watch(client, window, &request, is_answer),
+            watch: ask_to_watch(client, window, shards, &request, is_answer),
             tally: Tally::new(client.committee(), shards),
             request: codec::encode(&request),
             overdue: BTreeSet::new(),

@@ -27,10 +27,10 @@ use bulkhead_protocol::{
         Answer, EXACT_WATCH_MAX, Interest, Packing, Part, REPLY_LIST_BYTES_MAX, Reply, Request,
     },
     extract::Extract,
-    motion::Program,
     page::{self, Delivery},
     result_view::ResultView,
     results::{Head, ProvedResults},
+    shards::Sharding,
     timing,
 };
 use futures::{FutureExt, future::select_all};
@@ -84,7 +84,8 @@ async fn watch(opener: Arc<Opener>, window: Window, also: Interest) -> Result<Ve
     if calendar.is_some_and(|calendar| window < calendar.open) {
         return watch_for_proofs(opener, window, also, BTreeSet::new()).await;
     }
-    let mut extracts = Extracts::ask(opener.clone(), window, &also);
+    let shards = opener.client.sharding(window.round).await.count();
+    let mut extracts = Extracts::ask(opener.clone(), window, shards, &also);
     if let Some(results) = extracts.while_likely().await? {
         return Ok(results);
     }
@@ -104,7 +105,8 @@ async fn watch_for_proofs(
     overdue: BTreeSet<(OperatorId, u16)>,
 ) -> Result<Vec<Opened>, Error> {
     let client = opener.client.clone();
-    let shards = client.program().shards;
+    let sharding = client.sharding(window.round).await;
+    let shards = sharding.count();
     let question = also.name();
     let is_answer = move |reply: &Reply| match reply {
         // Another reader of this party may have asked for more, and honest operators tell us both.
@@ -119,12 +121,13 @@ async fn watch_for_proofs(
         also: also.clone(),
         packing: Packing::Excerpts,
     };
-    let watch = ask_to_watch(&client, window, &request, is_answer);
+    let watch = ask_to_watch(&client, window, shards, &request, is_answer);
     let mut unsettled = Vec::new();
     for index in 0..shards {
         unsettled.push(ShardState::new(window.shard(index)));
     }
     let gathering = Gathering {
+        sharding,
         opener,
         window,
         also,
@@ -143,10 +146,10 @@ async fn watch_for_proofs(
 pub(crate) fn ask_to_watch(
     client: &Client,
     window: Window,
+    shards: u16,
     request: &Request,
     is_answer: impl Fn(&Reply) -> bool + Send + 'static,
 ) -> Inquiry<Reply> {
-    let shards = client.program().shards;
     let watch = client.0.rpc.ask_all(request, is_answer);
     let mut watch = watch.pausing(WATCH_PAUSES).due_after(window);
     if let Some(moment) = shortly_before_rush(client, window) {
@@ -190,6 +193,7 @@ fn shortly_before_rush(client: &Client, window: Window) -> Option<Instant> {
 }
 
 struct Gathering {
+    sharding: Sharding,
     opener: Arc<Opener>,
     window: Window,
     also: Interest,
@@ -284,8 +288,8 @@ impl Gathering {
             _ => return Ok(()),
         };
         self.opener.count(operator, &answer.head)?;
-        let program = self.opener.client.program();
-        let mut room_bytes = unchecked_bytes_max(program.shards);
+
+        let mut room_bytes = unchecked_bytes_max(self.sharding.count());
         let head = self.opener.head();
         if head.is_some_and(|head| head.statement == answer.head.statement) {
             // Only now do we know how long an honest table of contents can be.
@@ -293,7 +297,14 @@ impl Gathering {
             room_bytes += entry_bytes * u64::from(answer.head.statement.auctions);
         }
         let unsettled = &mut self.unsettled;
-        if add_claims(unsettled, program, &self.also, operator, answer, room_bytes) {
+        if add_claims(
+            unsettled,
+            self.sharding,
+            &self.also,
+            operator,
+            answer,
+            room_bytes,
+        ) {
             self.watch.hurry();
         }
         Ok(())
@@ -386,7 +397,7 @@ impl Gathering {
     /// Whether an operator that has yet to answer should send these results unasked.
     fn awaits_a_sender(&self, state: &ShardState, contents: &Contents) -> bool {
         let client = &self.opener.client;
-        if Delivery::of(size_bytes(contents), client.program().shards) != Delivery::FromAssigned {
+        if Delivery::of(size_bytes(contents), self.sharding.count()) != Delivery::FromAssigned {
             return false;
         }
         let is_sender = |operator: &OperatorId| {
@@ -490,7 +501,7 @@ fn answer_bytes<P>(answer: &Answer<P>, part_bytes: fn(&P) -> u64) -> u64 {
 /// Whether that is the operator's first word on any.
 fn add_claims(
     unsettled: &mut [ShardState],
-    program: &Program,
+    sharding: Sharding,
     also: &Interest,
     operator: OperatorId,
     answer: Answer,
@@ -500,14 +511,16 @@ fn add_claims(
     let mut named = BTreeMap::<u16, Vec<AuctionId>>::new();
     if let Interest::These(auctions) = also {
         for &auction in auctions.iter().filter(|it| **it < head.auctions) {
-            let index = program.clearing_shard(auction).index();
-            named.entry(index).or_default().push(auction);
+            // With groups only the operators know, and t + 1 of them must agree in any case.
+            if let Some(shard) = sharding.clearing_shard(auction) {
+                named.entry(shard.index()).or_default().push(auction);
+            }
         }
     }
     let mut parts = answer.parts;
     let mut room_bytes = room_bytes.saturating_sub(held_bytes(unsettled, operator));
 
-    let shard_auctions_max = head.auctions.div_ceil(program.clearing_shards().into());
+    let shard_auctions_max = head.auctions.div_ceil(sharding.even_parts().into());
 
     let mut is_news = false;
     for state in unsettled {
@@ -523,7 +536,10 @@ fn add_claims(
             is_spent: false,
         };
         let is_complete = if *also == Interest::All {
-            let all = program.auctions_of(index, head.auctions);
+            let all = sharding
+                .auctions_of(index, head.auctions)
+                .into_iter()
+                .flatten();
             covers(claim.contents(), all)
         } else {
             let named = named.remove(&index).unwrap_or_default();
@@ -641,14 +657,13 @@ mod tests {
             absent: (0..SHARDS).filter(|other| *other != index).collect(),
             parts: vec![(index, part)],
         };
-        let program = &Program {
-            shards: SHARDS,
-            ..fixtures::ledger(1).deployments()[0].program.clone()
-        };
+        let mut program = fixtures::ledger(1).deployments()[0].program.clone();
+        program.shards = SHARDS;
+        let sharding = program.first_sharding();
         let room_bytes = unchecked_bytes_max(SHARDS);
         add_claims(
             unsettled,
-            program,
+            sharding,
             &Interest::NamingMe,
             operator,
             answer,

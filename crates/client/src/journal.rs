@@ -63,7 +63,7 @@ impl JournalNames {
             deployment,
             keys_journal,
             owner,
-            intake_shard: welcome.program.intake_shard(party).index(),
+            intake_shard: welcome.program.first_sharding().intake_shard(party).index(),
         }
     }
 

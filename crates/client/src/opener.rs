@@ -74,8 +74,8 @@ impl Opener {
         let Some(head) = self.head() else {
             return false;
         };
-        let shards = self.client.program().clearing_shards();
-        excerpt.is_covered(&head.statement, shards, self.client.party())
+
+        excerpt.is_covered(&head.statement, self.client.party())
     }
 
     pub fn report(&self, operator: OperatorId, shard: Shard, results: usize, valid: bool) {

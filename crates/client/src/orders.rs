@@ -12,7 +12,7 @@ use crate::{
 use bulkhead_engine::Participant;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
-use bulkhead_protocol::{bidder::Interest, sheet::Bid, versions};
+use bulkhead_protocol::{bidder::Interest, shards::Sharding, sheet::Bid, versions};
 use futures::future::join;
 use rand::RngExt;
 use serde_json::Value as Json;
@@ -97,9 +97,22 @@ impl Client {
         self.0.driver.has_reserved(window)
     }
 
-    /// The shard that takes this party's sheets, reservations and appeals.
+    /// How a round's work is divided. This waits for the round to open.
+    pub async fn sharding(&self, round: u64) -> Sharding {
+        let shards = &self.0.subscription.shards;
+        shards.until_known(round, &self.0.rpc).await;
+        shards.sharding(self.program(), round)
+    }
+
+    /// The shard that takes this party's sheets, reservations and appeals. It is a guess until the calendar
+    /// shows that the round has opened.
     pub fn intake_shard(&self, window: Window) -> Shard {
-        self.program().intake_shard(self.party()).in_window(window)
+        self.0
+            .subscription
+            .shards
+            .sharding(self.program(), window.round)
+            .intake_shard(self.party())
+            .in_window(window)
     }
 
     /// This party's intake shard in each stage of a round.
@@ -182,6 +195,8 @@ impl Client {
         if window.round < self.first_round_of_key() {
             return Err(Error::KeyFromRound(self.first_round_of_key()));
         }
+        // Terms go into a sheet of another round than their call names.
+        self.sharding(window.round).await;
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();
         let reserving = async {
             if needs_both {

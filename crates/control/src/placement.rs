@@ -38,6 +38,9 @@ pub(crate) struct Layout {
     pub homes: BTreeMap<ShardKey, String>,
     stamps: BTreeMap<ShardKey, Stamp>,
     pub draining: BTreeSet<String>,
+    /// The shards that no unpublished round has. They only serve old records, and count as no load.
+    #[serde(skip)]
+    pub ended: BTreeSet<ShardKey>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -97,7 +100,13 @@ impl Layout {
     }
 
     fn load(&self, worker: &str) -> usize {
-        self.homes.values().filter(|home| *home == worker).count()
+        self.busy_shards(worker).count()
+    }
+
+    fn busy_shards(&self, worker: &str) -> impl Iterator<Item = ShardKey> {
+        let own = self.homes.iter().filter(move |(_, home)| *home == worker);
+        own.map(|(shard, _)| *shard)
+            .filter(|shard| !self.ended.contains(shard))
     }
 
     /// The last few that have no shard and could take one. So a worker whose shard has gone to a spare
@@ -113,12 +122,12 @@ impl Layout {
     /// A worker that has nothing else to do is as good a home as the shard can have.
     pub fn has_room(&self, worker: &str, shard: ShardKey, survey: &Survey) -> bool {
         let mut taken = Demand::default();
-        for ((deployment, _), home) in &self.homes {
-            if home == worker {
-                taken = taken.plus((survey.demand)(*deployment));
-            }
+        for (deployment, _) in self.busy_shards(worker) {
+            taken = taken.plus((survey.demand)(deployment));
         }
-        taken == Demand::default() || taken.plus((survey.demand)(shard.0)).is_within(survey.room)
+        self.ended.contains(&shard)
+            || taken == Demand::default()
+            || taken.plus((survey.demand)(shard.0)).is_within(survey.room)
     }
 
     fn least_loaded<'a>(
@@ -211,7 +220,7 @@ impl Layout {
             Health::Awaited => None,
             // It may never catch up. Its disk is still there to hand over what it has.
             Health::Alive if self.draining.contains(home) => Some((target, false)),
-            Health::Alive if !(survey.is_at_home)(shard) => None,
+            Health::Alive if !(survey.is_at_home)(shard) || self.ended.contains(&shard) => None,
             Health::Alive => {
                 let spares = self.spares(survey.workers, survey.spares);
                 let target = self.least_loaded(survey, |worker, health| {

@@ -40,7 +40,13 @@ impl Room<'_> {
                 capacity: Some(capacity),
                 ..
             } => {
-                self.check_capacity(*capacity, self.known(*deployment)?.program.shards)?;
+                self.check_capacity(*capacity, self.known(*deployment)?.next_sharding().count())?;
+                *capacity
+            }
+            Change::Reshard {
+                shards, capacity, ..
+            } => {
+                self.check_capacity(*capacity, *shards)?;
                 *capacity
             }
             Change::Limit { deployment, .. }
@@ -131,7 +137,7 @@ impl Room<'_> {
                 | Change::Succeed { .. } => {
                     additions.push(change);
                 }
-                Change::Limit { .. } => limits.push(change),
+                Change::Limit { .. } | Change::Reshard { .. } => limits.push(change),
                 Change::Revoke { .. }
                 | Change::Reschedule { .. }
                 | Change::Retire { .. }
@@ -143,11 +149,16 @@ impl Room<'_> {
             }
         }
         let mut limited = BTreeMap::<DeploymentId, Demand>::new();
+        let mut shard_counts = BTreeMap::<DeploymentId, u16>::new();
         for enacted in limits.chunks(1).chain([limits.as_slice()]) {
             let outcome = additions.iter().chain(enacted).copied();
             for deployment in self.ledger.deployments_after(outcome) {
                 let most = limited.entry(deployment.id).or_default();
                 *most = most.max(self.demand_of(&deployment));
+                let shards = shard_counts.entry(deployment.id).or_default();
+                while !deployment.has_shard_ended(*shards, (self.unpublished)(&deployment)) {
+                    *shards += 1;
+                }
             }
         }
 
@@ -162,7 +173,7 @@ impl Room<'_> {
                 demand = demand.max(self.demand_of(unchanged));
             }
             let mut homeless: usize = 0;
-            for index in 0..changed.program.shards {
+            for index in 0..shard_counts[&changed.id] {
                 match self.layout.homes.get(&(changed.id, index)) {
                     Some(home) => {
                         let sum = of_homes.entry(home).or_default();

@@ -65,7 +65,7 @@ impl Demand {
             .saturating_sub(capacity.fixed_disk_bytes);
         let disk = |parts, used, room| part(divided_bytes / PARTS * parts, used, room);
         // The disk also has the sheets that the shard takes for others to clear.
-        let skew = program.intake_skew_max();
+        let skew = deployment.sharding(round).intake_skew_max();
         let bids = load.bids.max(load.intake_bids.div_ceil(skew));
         let auctions = auctions.max(load.intake_postings.div_ceil(skew));
         let disk_bytes = capacity.fixed_disk_bytes

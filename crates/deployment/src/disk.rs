@@ -59,7 +59,8 @@ pub fn within(disk_bytes: u64, capacity: Capacity, program: &Program, engine: &E
     let stages_with_bids: BTreeSet<_> = inputs.iter().map(|input| input.stage).collect();
     let window_bytes = part_bytes / stages_with_bids.len().max(1) as u64;
     // A shard sends a fragment to each clearing shard, and has three copies of those that every shard sends it.
-    let fragments = u64::from(program.clearing_shards()) + 3 * u64::from(program.shards);
+    let fragments =
+        u64::from(program.first_sharding().even_parts()) + 3 * u64::from(program.shards);
     let sheet_bytes =
         LIVE_ROUNDS * QUOTAS_HELD * (COPIES * SHEET_BYTES + fragments * FRAGMENT_BYTES);
     Capacity {
@@ -95,7 +96,7 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
     };
 
     let form = &program.form;
-    let skew = program.intake_skew_max();
+    let skew = program.first_sharding().intake_skew_max();
     let header_bytes = match form.poster {
         Some(_) => TERMS_HEADER_BYTES,
         None => BID_HEADER_BYTES,
@@ -193,6 +194,7 @@ mod tests {
             .max()
             .unwrap();
         let fragment = Fragment {
+            is_overdrawn: false,
             sheet: u32::MAX,
             party,
             header: Digest::ZERO,
@@ -208,7 +210,7 @@ mod tests {
         let participation = encoded_bytes(&Participation(vec![(party, vec![u32::MAX])])) as u64;
         assert!(participation + size_of::<Digest>() as u64 <= PARTICIPATION_AND_LEAF_BYTES);
 
-        let skew = program.intake_skew_max();
+        let skew = program.first_sharding().intake_skew_max();
         let taken = skew * capacity.bids * (COPIES * in_sheet + in_stream);
         let posted = skew * capacity.auctions * COPIES * encoded_bytes(&posting) as u64;
         let held = taken + posted + 2 * capacity.bids * in_stream;

@@ -198,7 +198,7 @@ pub fn default_quotas(
         let by_shard = members
             .entry(party.role)
             .or_insert_with(|| vec![0; program.shards.into()]);
-        by_shard[usize::from(program.intake_shard(party).index())] += 1;
+        by_shard[usize::from(program.first_sharding().intake_shard(party).index())] += 1;
     }
     // Whoever may bid in any auction may have an output in each one that is posted.
     let open_roles = members
@@ -263,10 +263,11 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
             slots = slots.min(slots_each);
         }
     }
-    let clearing_shards = u64::from(program.clearing_shards());
+    let clearing_shards = u64::from(program.first_sharding().even_parts());
     // Each member's part of what a clearing shard has room for. The members of one intake shard send
     // that for every clearing shard.
-    let in_intake = (planned_in_a_shard * clearing_shards).div_ceil(program.intake_skew_max());
+    let in_intake =
+        (planned_in_a_shard * clearing_shards).div_ceil(program.first_sharding().intake_skew_max());
     let parts = planned.max(in_intake);
     let mut postings = 0;
     if posts {

@@ -89,8 +89,8 @@ impl Waiting {
             },
             Self::Facts(appeal) => {
                 // Otherwise a party could keep every shard busy with its appeals.
-                let program = &ledger.deployment(appeal.shard.window.deployment)?.program;
-                if program.intake_shard(appeal.party).index() != appeal.shard.index {
+                let deployment = ledger.deployment(appeal.shard.window.deployment)?;
+                if deployment.intake_shard(appeal.party, appeal.shard.window) != appeal.shard {
                     return None;
                 }
                 Matter::Facts {

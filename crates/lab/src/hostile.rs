@@ -237,7 +237,7 @@ impl Fill {
                 round: self.round,
                 ..Window::first(welcome.deployment)
             }
-            .shard(welcome.program.intake_shard(party).index()),
+            .shard(welcome.program.first_sharding().intake_shard(party).index()),
             party,
             salt: [0; 16],
             clear: vec![0; bids.len() * form.plaintext_bytes].into(),

@@ -107,9 +107,18 @@ fn a_round_stays_within_two_quotas_of_each_party() {
     let staged = stage(0, scenario, async |_| {}).unwrap();
 
     let (record, _) = &staged.audits[0];
-    let clearings = record.shards.iter().filter(|it| it.shard().index == 0);
-    let clearings: Vec<_> = clearings.collect();
-    let most_auctions = clearings.iter().map(|it| it.results.len()).max().unwrap() as u64;
+    // The groups are in both shards, and neither sees all of a party's bids.
+    let windows = record.shards.chunks(2);
+    assert!(
+        windows
+            .clone()
+            .next()
+            .unwrap()
+            .iter()
+            .all(|it| !it.results.is_empty())
+    );
+    let clearings = Vec::from_iter(windows.map(|it| [&it[0].results[..], &it[1].results].concat()));
+    let most_auctions = clearings.iter().map(Vec::len).max().unwrap() as u64;
     let most_bids = *most_bids.lock();
     // A shipper has only one bid in each auction.
     let bids_max = 2 * u64::from(MEMBERS) * QUOTA.bids + most_auctions;
@@ -122,8 +131,8 @@ fn a_round_stays_within_two_quotas_of_each_party() {
     // The cheaters' 7/3 quotas would fit those bounds, in the room that the honest parties leave.
     // So where they overdraw, one honest carrier and one honest shipper must account for all.
     let first_bids = *first_bids.lock();
-    let first_max = QUOTA.bids + clearings[0].results.len() as u64;
-    let next_auctions = clearings[1].results.len() as u64;
+    let first_max = QUOTA.bids + clearings[0].len() as u64;
+    let next_auctions = clearings[1].len() as u64;
     assert!(
         (1..=first_max).contains(&first_bids) && next_auctions <= 3 + QUOTA.postings,
         "{first_bids} bids in round 0, and {next_auctions} auctions in round 1"
@@ -132,7 +141,7 @@ fn a_round_stays_within_two_quotas_of_each_party() {
     // In round 1 they send exactly two quotas, which an honest party can do too.
     assert!(most_bids > 5 * QUOTA.bids && most_auctions > 6 * QUOTA.postings);
     let blamed_in = |round: usize| {
-        let results = clearings[round].results.iter();
+        let results = clearings[round].iter();
         BTreeSet::from_iter(results.flat_map(|result| result.blamed.clone()))
     };
     assert!(blamed_in(0).contains(&carrier(1)) && blamed_in(0).is_subset(&cheaters));

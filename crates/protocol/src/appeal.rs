@@ -51,7 +51,7 @@ impl Appeal {
     /// The key of its party, if that has signed it, and for its own intake shard.
     pub fn signer<'a>(&self, ledger: &'a Ledger) -> Option<&'a PublicKey> {
         let deployment = ledger.deployment(self.shard.window.deployment)?;
-        if deployment.program.intake_shard(self.party).index() != self.shard.index {
+        if deployment.intake_shard(self.party, self.shard.window) != self.shard {
             return None;
         }
         // No honest worker would answer, so the appeal would move the close.

@@ -25,6 +25,7 @@ use crate::{
     registry::{DirectoryReply, DirectoryRequest},
     results::SignedHead,
     roster::RosterHistory,
+    shards::ShardPlan,
     sheet::{Refusal, Sheet, SheetId},
     versions::{Reservation, Reserved, VersionRange},
     voucher::VoucherExcerpt,
@@ -410,6 +411,8 @@ pub struct Calendar {
     pub last_round: Option<u64>,
     /// Set once the administrators have named the rule's next version.
     pub successor: Option<Successor>,
+    /// Final for the open rounds and those before.
+    pub shards: ShardPlan,
 }
 
 impl Calendar {
@@ -420,6 +423,7 @@ impl Calendar {
             moves: deployment.moves().clone(),
             last_round: deployment.last_round(),
             successor: deployment.successor().cloned(),
+            shards: deployment.shard_plan().clone(),
         }
     }
 

@@ -51,7 +51,7 @@ impl Serials {
     pub fn next_for(&self, change: &Change) -> u64 {
         match change {
             Change::Reschedule { .. } => self.schedule,
-            Change::Limit { .. } => self.limits,
+            Change::Limit { .. } | Change::Reshard { .. } => self.limits,
             _ => 0,
         }
     }
@@ -172,6 +172,12 @@ pub enum Change {
         deployment: DeploymentId,
         appointment: Appointment,
     },
+    /// Gives the rounds that are not yet open another number of shards, each of this capacity.
+    Reshard {
+        deployment: DeploymentId,
+        shards: u16,
+        capacity: Capacity,
+    },
 }
 
 /// The deployment that has a rule's next version.
@@ -201,6 +207,7 @@ impl Change {
             | Self::Reschedule { deployment, .. }
             | Self::Registrar { deployment, .. }
             | Self::Retire { deployment }
+            | Self::Reshard { deployment, .. }
             | Self::SwitchCircuits { deployment, .. }
             | Self::MoveCircuits { deployment, .. } => Some(*deployment),
             Self::RaiseProtocol { .. } => None,
@@ -225,7 +232,7 @@ pub struct Program {
     pub form: InputSchema,
     /// Those that it is deployed with. The ledger has the latest.
     pub first_circuits: Circuits,
-    /// All take sheets. Auction `k` is cleared in shard `k % clearing_shards()`.
+    /// How many it is deployed with. A [`Change::Reshard`] may give later rounds another number.
     pub shards: u16,
     pub shape: TripleLayout,
     /// The capacity that the deployment starts with. A [`Change::Limit`] may state another.

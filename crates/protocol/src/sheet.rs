@@ -321,13 +321,17 @@ impl Sheet {
             .deployment(window.deployment)
             .ok_or(Refusal::NotReady)?;
         let program = &deployment.program;
-        if window.stage >= program.form.stages || *index >= program.shards {
+        if window.stage >= program.form.stages {
             return Err(Refusal::Malformed);
         }
         match deployment.stand(*window) {
             WindowState::Future => return Err(Refusal::NotReady),
             WindowState::Forgotten => return Err(Refusal::Forgotten),
             WindowState::Open | WindowState::Agreed => {}
+        }
+        // Only now, since an operator that is behind may not know how many shards the round has.
+        if !deployment.has_shard(self.header.shard) {
+            return Err(Refusal::Malformed);
         }
         let admission = deployment.admission(*party).ok_or(Refusal::NotAdmitted)?;
         if admission
@@ -341,7 +345,7 @@ impl Sheet {
             .ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
         let quota = deployment.ceiling_of(quota);
         // The party has its quota in this shard alone.
-        if program.intake_shard(*party).index() != *index {
+        if deployment.intake_shard(*party, *window).index != *index {
             return Err(Refusal::WrongShard);
         }
         let program_hash = match &self.header.carried {

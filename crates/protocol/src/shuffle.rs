@@ -8,7 +8,7 @@
 //! have them from other operators.
 
 use crate::{
-    motion::Program,
+    shards::Routing,
     sheet::{Bid, CheckedSheet},
     terms::ListedPostings,
 };
@@ -31,6 +31,8 @@ pub struct Fragment {
     /// The same for the secret parts.
     #[serde(with = "serde_bytes")]
     pub ciphertext: Vec<u8>,
+    /// See [`Self::of_overdrawn`].
+    pub is_overdrawn: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,13 +43,14 @@ pub struct Row {
 }
 
 impl Fragment {
-    /// Cuts up the sheet with this number. The fragments are by the shard that clears them.
+    /// Cuts up the sheet with this number. The fragments are by the shard that clears them. `None`
+    /// unless all its auctions are listed.
     pub fn split(
         number: u32,
         sheet: &CheckedSheet,
-        program: &Program,
+        routing: &Routing,
         listed: &ListedPostings,
-    ) -> BTreeMap<u16, Self> {
+    ) -> Option<BTreeMap<u16, Self>> {
         let empty = || Self {
             sheet: number,
             party: sheet.header.party,
@@ -55,16 +58,17 @@ impl Fragment {
             rows: Vec::new(),
             plaintext: Vec::new(),
             ciphertext: Vec::new(),
+            is_overdrawn: false,
         };
         let mut fragments = BTreeMap::new();
         let mut plaintext_start = 0;
         let mut offset = 0;
-        for row in listed.rows(&sheet.header, &program.form) {
+        for row in listed.rows(&sheet.header, routing.form()) {
             if let Some(bid) = row.bid {
                 let plaintext = &sheet.header.clear[plaintext_start..][..row.plaintext_bytes];
                 let ciphertext = &sheet.sealed[offset..][..row.ciphertext_bytes];
 
-                let clearing = program.clearing_shard(bid.auction).index();
+                let clearing = routing.clearing_shard(bid.auction)?.index();
                 let fragment = fragments.entry(clearing).or_insert_with(empty);
                 fragment.rows.push(Row {
                     bid,
@@ -76,7 +80,20 @@ impl Fragment {
             plaintext_start += row.plaintext_bytes;
             offset += row.ciphertext_bytes;
         }
-        fragments
+        Some(fragments)
+    }
+
+    /// Tells a clearing shard that none of the party's bids stands. Only the intake shard sees them all.
+    pub fn of_overdrawn(number: u32, party: Party) -> Self {
+        Self {
+            sheet: number,
+            party,
+            header: Digest::ZERO,
+            rows: Vec::new(),
+            plaintext: Vec::new(),
+            ciphertext: Vec::new(),
+            is_overdrawn: true,
+        }
     }
 }
 

@@ -57,7 +57,7 @@ impl<'a> NodeFolders<'a> {
         let mut others = self.workers.keys().cycle();
         let mut homes = Homes::new();
         for deployment in ledger.deployments() {
-            for index in 0..deployment.program.shards {
+            for index in 0..deployment.most_shards() {
                 let home = former
                     .get(&(deployment.id, index))
                     .filter(|it| self.workers.contains_key(*it))

@@ -5,6 +5,7 @@ mod proposals;
 mod registrar;
 mod release;
 mod roster;
+mod shards;
 mod successor;
 mod time;
 
@@ -191,6 +192,17 @@ enum Action {
     },
     Root(roster::Root),
     Replace(Box<roster::Replace>),
+    /// Show or change the number of shards, from the first round that is not open
+    ///
+    /// Start the new workers first. A shard that ends keeps serving its old records, from whichever
+    /// worker has it.
+    Shards {
+        /// The name under which the program is deployed
+        deployment: String,
+        /// How many there are to be
+        #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+        count: Option<u16>,
+    },
     /// Make the rounds that are open the last
     Retire {
         /// The name under which the program is deployed
@@ -354,6 +366,7 @@ impl AdminSession {
             }
             Action::Replace(replace) => self.replace(*replace).await,
             Action::Root(root) => self.give_root(root).await,
+            Action::Shards { deployment, count } => self.reshard(&deployment, count).await,
             Action::Retire { deployment: name } => {
                 let (deployment, _) = self.find(&name).await?;
                 let retirement = Change::Retire {

@@ -59,9 +59,9 @@ impl Attempt {
         let mut nonce: [u8; 16] = context.random.random();
         nonce[..size_of::<Mark>()].copy_from_slice(&ranges.mark());
         let mut reserving =
-            Reserving::new(&me.roster, &me.key, me.scope(), nonce).not_below(me.first_height);
+            Reserving::new(&me.roster, &me.key, me.scope(window), nonce).not_below(me.first_height);
         // The quorum that answers first may not know of it.
-        if let Some(rival) = ranges.highest_rival(me) {
+        if let Some(rival) = ranges.highest_rival(me.scope(window), me) {
             reserving.outbid(rival);
         }
         // A draw depends on what others have drawn, so for one we first ask how things stand.
@@ -87,6 +87,10 @@ impl Attempt {
         mark: Mark,
         context: &mut Context,
     ) {
+        // The party may have another intake shard in the other open round, whose grants count for nothing here.
+        if answer.scope != context.me.scope(self.window) {
+            return;
+        }
         if self.expense.is_some() {
             self.note_draws(answer, mark, &context.me);
         }
@@ -104,7 +108,7 @@ impl Attempt {
                 && self.drawn_by_others.max(draw.until) != self.drawn_by_others
             {
                 // Otherwise a cheater could use up the party's quota.
-                if !grant.verify(&me.roster, me.scope(), me.key.public()) {
+                if !grant.verify(&me.roster, me.scope(self.window), me.key.public()) {
                     break;
                 }
                 self.drawn_by_others = self.drawn_by_others.max(draw.until);
@@ -190,7 +194,7 @@ impl Attempt {
 
 fn question(window: Window, wanted: Option<Reservation>, context: &mut Context) -> Job {
     context.job(Work::Ask(Request::Reserve {
-        scope: context.me.scope(),
+        scope: context.me.scope(window),
         round: window.round,
         wanted,
     }))

@@ -36,6 +36,18 @@ pub(crate) enum Call {
     Submit(Arc<Submission>),
 }
 
+impl Call {
+    pub fn window(&self) -> Window {
+        match self {
+            Self::Range(window)
+            | Self::Stock(window, _)
+            | Self::Recover(window, _)
+            | Self::TakeBack(window, _) => *window,
+            Self::Submit(submission) => submission.window,
+        }
+    }
+}
+
 /// How long to wait for a quorum to show the party's sheets.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Patience {

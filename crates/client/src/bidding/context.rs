@@ -4,7 +4,7 @@ use super::{
     names::{OrdersBySheet, SentTerms},
     records::JournalRecord,
 };
-use crate::{observer::Event, sheet::SheetWithValues};
+use crate::{known_shards::KnownShards, observer::Event, sheet::SheetWithValues};
 use bulkhead_host::Rng;
 use bulkhead_primitives::{
     DeploymentId, Instant, LiveRoster, OperatorId, Party, SecretKey, Shard, Signed, Time, Window,
@@ -15,6 +15,7 @@ use bulkhead_protocol::{
     motion::Program,
     sheet::SheetId,
     timing,
+    versions::VersionRange,
 };
 use rand::RngExt;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -27,17 +28,30 @@ pub(crate) struct Identity {
     pub party: Party,
     pub deployment: DeploymentId,
     pub program: Program,
+    /// It knows the round of every call.
+    pub shards: Arc<KnownShards>,
     pub roster: LiveRoster,
 }
 
 impl Identity {
     /// The party's intake shard.
     pub fn shard(&self, window: Window) -> Shard {
-        self.program.intake_shard(self.party).in_window(window)
+        self.shards
+            .sharding(&self.program, window.round)
+            .intake_shard(self.party)
+            .in_window(window)
     }
 
-    pub fn scope(&self) -> Scope {
-        Scope::of(self.shard(Window::first(self.deployment)))
+    /// For terms this may be another shard than the one that takes their sheet.
+    pub fn scope_of(&self, range: VersionRange) -> Scope {
+        Scope::Shard {
+            deployment: self.deployment,
+            index: range.shard,
+        }
+    }
+
+    pub fn scope(&self, window: Window) -> Scope {
+        Scope::of(self.shard(window))
     }
 }
 

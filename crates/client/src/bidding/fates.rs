@@ -16,7 +16,7 @@ use crate::{
 };
 use bulkhead_primitives::{Committee, Instant, OperatorId, Time, Window};
 use bulkhead_protocol::{
-    incarnation::KnownIncarnations,
+    incarnation::{KnownIncarnations, Scope},
     receipt::{Basis, Receipt, ReceiptTally},
     sheet::{Refusal, SheetId},
 };
@@ -38,7 +38,7 @@ pub(super) struct Fates {
     receipt_rooms: BTreeMap<u64, ReceiptRoom>,
     /// Every receipt shows the announcements of all operators that have ever restarted. Each count begins
     /// with those that have been checked before.
-    incarnations: KnownIncarnations,
+    incarnations: BTreeMap<Scope, KnownIncarnations>,
     milestones: Vec<(Milestone, SheetId, Window)>,
 }
 
@@ -155,7 +155,8 @@ impl Fates {
 
     /// For a sheet that is durable, and now goes to every operator.
     pub fn note_sent(&mut self, sheet: &SheetWithValues, context: &Context) {
-        let tally = ReceiptTally::knowing(&self.incarnations);
+        let scope = Scope::of(sheet.sheet.header.shard);
+        let tally = ReceiptTally::knowing(self.incarnations.entry(scope).or_default());
         let Some((position, pending)) = self.pending_mut(&sheet.id) else {
             return;
         };
@@ -259,8 +260,11 @@ impl Fates {
                 context.append(round, JournalRecord::Receipt(receipt.clone()));
             }
             if let Basis::Book { seen, .. } = &promise.basis {
+                let scope = Scope::of(promise.shard);
                 self.incarnations
-                    .hear(seen, context.me.scope(), &context.me.roster);
+                    .entry(scope)
+                    .or_default()
+                    .hear(seen, scope, &context.me.roster);
             }
             for position in needy {
                 self.count(position, &receipt, context);
@@ -468,7 +472,7 @@ impl Fates {
             .retain(|_, known| known.sheet.window().round >= first_kept);
     }
 
-    pub fn incarnations(&self) -> &KnownIncarnations {
+    pub fn incarnations(&self) -> &BTreeMap<Scope, KnownIncarnations> {
         &self.incarnations
     }
 

@@ -176,7 +176,7 @@ impl Bidding {
                 self.outgoing.hear_busy(operator, sheets, context.now);
                 self.fates.resends.note_busy(operator, context);
             }
-            Reply::Reserved(answer) if answer.scope == context.me.scope() => {
+            Reply::Reserved(answer) => {
                 self.ranges.overhear(operator, &answer);
                 self.reservations
                     .hear(operator, &answer, self.ranges.mark(), context);

@@ -7,9 +7,10 @@
 //! each sheet.
 
 use super::{context::Identity, spending::Drawn};
-use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_primitives::{OperatorId, Shard, Window};
 use bulkhead_protocol::{
     draws::Draw,
+    incarnation::Scope,
     versions::{Mark, Reservation, Reserved, VersionRange},
 };
 use std::{
@@ -17,22 +18,22 @@ use std::{
     mem,
 };
 
-/// All are in the party's intake shard.
+/// Each is in the intake shard that the party has in its round.
 #[derive(Default, Clone)]
 pub(super) struct Ranges {
     /// All our nonces begin with this, which tells our reservations from those of other processes.
     mark: Mark,
-    /// The floor of the last range that we have reserved for each round.
-    floors: BTreeMap<u64, u64>,
-    /// The highest of those, even if its round is forgotten.
+    /// The last range that we have reserved for each round.
+    latest: BTreeMap<u64, VersionRange>,
+    /// The highest floor of those, even if its round is forgotten.
     highest_floor: Option<u64>,
     /// The windows for which we have reserved, and have not given that up.
     windows: BTreeSet<Window>,
     drawn: BTreeMap<Window, Drawn>,
     /// The last grant to another process that each operator has told of, until it is checked.
-    overheard: BTreeMap<OperatorId, Reservation>,
-    /// The highest of those that the party has really signed.
-    rival: Option<Reservation>,
+    overheard: BTreeMap<OperatorId, (Scope, Reservation)>,
+    /// The highest of those that the party has really signed, in each shard.
+    rivals: BTreeMap<Scope, Reservation>,
 }
 
 impl Ranges {
@@ -48,10 +49,13 @@ impl Ranges {
         self.mark
     }
 
-    /// Our range that begins after this version.
-    pub fn ours(&self, floor: u64) -> VersionRange {
-        let mark = self.mark;
-        VersionRange { floor, mark }
+    /// Our range for this intake shard's round.
+    pub fn ours(&self, shard: Shard) -> VersionRange {
+        VersionRange {
+            floor: self.floor(shard.window.round),
+            mark: self.mark,
+            shard: shard.index,
+        }
     }
 
     /// The version after which our latest range for a round begins, or 0 before we have had one.
@@ -59,14 +63,22 @@ impl Ranges {
     /// This only rises. A range also serves the rounds before its own, but no later one: a worker
     /// recovers no grants for a round that opened after its start.
     pub fn floor(&self, round: u64) -> u64 {
-        let floors = self.floors.range(round..).map(|(_, floor)| *floor);
-        floors.max().unwrap_or_default()
+        let own = self.latest.get(&round);
+        // Another shard's grant orders nothing in this round: a later process could get a lower range here.
+        let is_of_same_shard =
+            |range: &&VersionRange| own.is_none_or(|own| own.shard == range.shard);
+        let ranges = self.latest.range(round..).map(|(_, range)| range);
+        ranges
+            .filter(is_of_same_shard)
+            .map(|range| range.floor)
+            .max()
+            .unwrap_or_default()
     }
 
-    /// The floor of our latest range, for whichever round.
-    pub fn latest_floor(&self) -> u64 {
-        // The first round is served by every range.
-        self.floor(0)
+    /// The floor of our latest range in a shard of this index, for whichever round.
+    pub fn latest_floor(&self, shard: u16) -> u64 {
+        let ranges = self.latest.values().filter(|range| range.shard == shard);
+        ranges.map(|range| range.floor).max().unwrap_or_default()
     }
 
     pub fn highest_floor(&self) -> Option<u64> {
@@ -79,15 +91,21 @@ impl Ranges {
 
     /// Whether we have a range for the window, and know of no higher one.
     pub fn has_range(&mut self, window: Window, me: &Identity) -> bool {
-        self.windows.contains(&window) && !self.is_outbid(self.floor(window.round), me)
+        self.windows.contains(&window) && !self.is_outbid(window, self.floor(window.round), me)
     }
 
-    pub fn note_reserved(&mut self, window: Window, floor: u64, draw: Option<Draw>) {
+    pub fn note_reserved(&mut self, shard: Shard, floor: u64, draw: Option<Draw>) {
+        let window = shard.window;
         if let Some(draw) = draw {
             self.drawn(window).add(draw);
         }
-        let last = self.floors.entry(window.round).or_default();
-        *last = floor.max(*last);
+        let range = VersionRange {
+            floor,
+            mark: self.mark,
+            shard: shard.index,
+        };
+        let last = self.latest.entry(window.round).or_insert(range);
+        last.floor = floor.max(last.floor);
         self.highest_floor = self.highest_floor.max(Some(floor));
         self.windows.insert(window);
     }
@@ -107,36 +125,38 @@ impl Ranges {
         if let Some(granted) = &answer.granted
             && granted.mark() != self.mark
         {
-            self.overheard.insert(operator, granted.clone());
+            self.overheard
+                .insert(operator, (answer.scope, granted.clone()));
         }
     }
 
     /// The highest range that another process of the party is known to have asked for.
-    pub fn highest_rival(&mut self, me: &Identity) -> Option<&Reservation> {
-        for granted in mem::take(&mut self.overheard).into_values() {
-            let is_higher = Some(granted.floor()) > self.rival.as_ref().map(Reservation::floor);
+    pub fn highest_rival(&mut self, scope: Scope, me: &Identity) -> Option<&Reservation> {
+        for (scope, granted) in mem::take(&mut self.overheard).into_values() {
+            let is_higher = Some(granted.floor()) > self.rivals.get(&scope).map(Reservation::floor);
             // If a forgery were believed, cheaters could send us back for a new range just before the close.
-            if is_higher && granted.verify(&me.roster, me.scope(), me.key.public()) {
-                self.rival = Some(granted);
+            if is_higher && granted.verify(&me.roster, scope, me.key.public()) {
+                self.rivals.insert(scope, granted);
             }
         }
-        self.rival.as_ref()
+        self.rivals.get(&scope)
     }
 
     /// Whether another process is known to have asked for a range above this one.
     pub fn has_rival(&mut self, range: VersionRange, me: &Identity) -> bool {
-        self.highest_rival(me)
+        self.highest_rival(me.scope_of(range), me)
             .is_some_and(|rival| rival.outranks(range))
     }
 
-    /// The same, for our range with this floor.
-    pub fn is_outbid(&mut self, floor: u64, me: &Identity) -> bool {
-        self.has_rival(self.ours(floor), me)
+    /// The same, for our range with this floor in the window's intake shard.
+    pub fn is_outbid(&mut self, window: Window, floor: u64, me: &Identity) -> bool {
+        self.highest_rival(me.scope(window), me)
+            .is_some_and(|rival| rival.floor() > floor)
     }
 
     pub fn forget_before(&mut self, window: Window) {
         self.windows = self.windows.split_off(&window);
         self.drawn = self.drawn.split_off(&window);
-        self.floors = self.floors.split_off(&window.round);
+        self.latest = self.latest.split_off(&window.round);
     }
 }

@@ -21,8 +21,8 @@ use std::{
 pub(super) struct Recovery {
     /// The windows that have been read, each with the floor that our range had by then.
     recovered: BTreeMap<Window, u64>,
-    /// The floor of our first range.
-    first_floor: Option<u64>,
+    /// The floor of our first range in each intake shard.
+    first_floors: BTreeMap<u16, u64>,
     /// No sheet of this round or a later one had been saved when this process started.
     first_new_round: Option<u64>,
     readings: BTreeMap<JobId, Reading>,
@@ -57,8 +57,11 @@ impl Recovery {
 
     /// Whether no other process is known to have been able to sign since we last asked.
     pub fn has_all_sheets(&mut self, window: Window, ranges: &mut Ranges, me: &Identity) -> bool {
+        let shard = me.shard(window).index;
         if ranges.floor(window.round) > 0 {
-            self.first_floor.get_or_insert(ranges.floor(window.round));
+            self.first_floors
+                .entry(shard)
+                .or_insert(ranges.floor(window.round));
         }
         let mut floor = self.recovered.get(&window).copied();
         // A round that opened after this process started has no sheet of an earlier one.
@@ -66,9 +69,9 @@ impl Recovery {
             .first_new_round
             .is_some_and(|first| window.round >= first)
         {
-            floor = floor.or(self.first_floor);
+            floor = floor.or(self.first_floors.get(&shard).copied());
         }
-        floor.is_some_and(|floor| !ranges.is_outbid(floor, me))
+        floor.is_some_and(|floor| !ranges.is_outbid(window, floor, me))
     }
 
     /// Joins the window's reading, unless there is none or we have reserved since it began. On a slow
@@ -82,7 +85,7 @@ impl Recovery {
     ) -> Awaited {
         if let Some(id) = self.shared.get(&window)
             && let Some(reading) = self.readings.get(id)
-            && reading.floor == ranges.latest_floor()
+            && reading.floor == ranges.latest_floor(context.me.shard(window).index)
         {
             return Awaited {
                 reading: *id,
@@ -104,7 +107,7 @@ impl Recovery {
     ) -> Awaited {
         let reading = Reading {
             window,
-            floor: ranges.latest_floor(),
+            floor: ranges.latest_floor(context.me.shard(window).index),
             due: context.now + context.timeout(timing::HEDGE),
             job: context.job(Work::Read(context.me.shard(window), known)),
         };

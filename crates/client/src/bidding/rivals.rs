@@ -21,7 +21,7 @@ use crate::sheet::{Fate, Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{Instant, OperatorId, Window};
 use bulkhead_protocol::{
     bidder::Request,
-    incarnation::KnownIncarnations,
+    incarnation::{KnownIncarnations, Scope},
     sheet::SheetId,
     timing,
     versions::{Confirming, RANGE, Reserved, VersionRange},
@@ -86,7 +86,7 @@ impl Rivals {
         &mut self,
         sheets: &[Arc<SheetWithValues>],
         occasion: Occasion,
-        incarnations: &KnownIncarnations,
+        incarnations: &BTreeMap<Scope, KnownIncarnations>,
         context: &mut Context,
     ) -> Vec<Request> {
         let mut groups: BTreeMap<VersionRange, Sheets> = BTreeMap::new();
@@ -96,9 +96,10 @@ impl Rivals {
                 group.insert(sheet.id, sheet.clone());
             }
         }
-        let scope = context.me.scope();
+
         let mut questions = Vec::new();
         for (range, sheets) in groups {
+            let scope = context.me.scope_of(range);
             // An answer that was given before the sheets were signed says nothing of them.
             let nonce = context.random.random();
             let request = Request::LastGrant {
@@ -124,7 +125,12 @@ impl Rivals {
                 range,
                 sheets,
                 question: context.job(Work::Ask(request)),
-                confirming: Confirming::new(committee, scope, range, incarnations.clone()),
+                confirming: Confirming::new(
+                    committee,
+                    scope,
+                    range,
+                    incarnations.get(&scope).cloned().unwrap_or_default(),
+                ),
                 stragglers_due: Instant::NEVER,
                 occasion,
             };

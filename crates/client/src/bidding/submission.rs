@@ -173,7 +173,7 @@ impl Submission {
         context: &mut Context,
     ) -> Result<(Signing, Option<Versioned>), Rejection> {
         let window = self.window;
-        let range = ranges.ours(ranges.floor(window.round));
+        let range = ranges.ours(context.me.shard(window));
         let chosen_in = |window| {
             if unread.contains(&window) {
                 Origin::ChosenUnread(range)

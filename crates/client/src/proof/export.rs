@@ -33,13 +33,10 @@ impl Client {
             return Err(Error::NoSuchAuction(auction));
         }
         let (epoch, _) = self.listing(window.round, &[]).await;
-        let download = ResultDownload {
-            client: self,
-            shard: self.program().clearing_shard(auction).in_window(window),
-            auction,
-            purpose: Purpose::Award(self.keys_to_outputs(window, epoch).await),
-        };
-        let (result, disclosure) = Fetcher::new(&self.0.host, &download).run().await;
+        let keys = self.keys_to_outputs(window, epoch).await;
+        let (result, disclosure) = self
+            .download_result(window, auction, || Purpose::Award(keys.clone()))
+            .await;
         Ok(self.proof_of(Claim::Award { result, disclosure }))
     }
 
@@ -83,16 +80,9 @@ impl Client {
             if first_stage >= self.calendar().await.open {
                 return None;
             }
-            let download = ResultDownload {
-                client: self,
-                shard: self
-                    .program()
-                    .clearing_shard(auction)
-                    .in_window(first_stage),
-                auction,
-                purpose: Purpose::Parameters,
-            };
-            let (result, _) = Fetcher::new(&self.0.host, &download).run().await;
+            let (result, _) = self
+                .download_result(first_stage, auction, || Purpose::Parameters)
+                .await;
             Some(result)
         };
         // Receipts matter most when the operators give no result, so they do not wait long for one.
@@ -107,6 +97,32 @@ impl Client {
             sheets,
             result,
         }))
+    }
+
+    /// With groups we cannot tell which shard has cleared the auction, so all are asked.
+    async fn download_result(
+        &self,
+        window: Window,
+        auction: AuctionId,
+        purpose: impl Fn() -> Purpose,
+    ) -> <ResultDownload<'_> as Fetch>::Data {
+        let sharding = self.sharding(window.round).await;
+        let known = sharding.clearing_shard(auction);
+        let mut downloads = Vec::new();
+        for shard in sharding.shards_of(window) {
+            if known.is_none_or(|it| it.index() == shard.index) {
+                let download = ResultDownload {
+                    client: self,
+                    shard,
+                    auction,
+                    purpose: purpose(),
+                };
+                downloads.push(Box::pin(async move {
+                    Fetcher::new(&self.0.host, &download).run().await
+                }));
+            }
+        }
+        futures::future::select_all(downloads).await.0
     }
 
     /// The receipts that came until the sheet was saved. `None` if it never was.

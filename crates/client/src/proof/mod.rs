@@ -329,9 +329,9 @@ impl VouchedResult {
         let [view] = &self.proved.results[..] else {
             return Err(Unproven::Result);
         };
-        let shards = subject.program.clearing_shards();
+
         let head = &self.head.statement;
-        if !self.head.verify(roster) || !self.proved.is_covered(head, shards, subject.party) {
+        if !self.head.verify(roster) || !self.proved.is_covered(head, subject.party) {
             return Err(Unproven::Result);
         }
         Ok(view)

@@ -173,7 +173,7 @@ impl Node {
         DeploymentStatus {
             id: deployment.id,
             name: deployment.program.name.clone(),
-            shards: deployment.program.shards,
+            shards: deployment.most_shards(),
             circuits: deployment.circuits(),
             circuits_since: deployment.circuits_since(),
             open,
@@ -208,7 +208,9 @@ impl Node {
             let serving = progress.filter(|it| it.serving.get(usize::from(*index)) == Some(&true));
             serving.count() < self.context.committee.quorum()
         };
-        (0..deployment.program.shards)
+        let round = deployment.first_in_backlog().round.saturating_sub(1);
+        (0..deployment.most_shards())
+            .filter(|index| !deployment.has_shard_ended(*index, round))
             .filter(lacks_quorum)
             .collect()
     }

@@ -183,14 +183,19 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
             "a motion may have {MOTION_BYTES_MAX} bytes at most; split it"
         ));
     }
-    let Change::Deploy { program, .. } = &motion.change else {
-        return Ok(());
+    let shards = match &motion.change {
+        Change::Deploy { program, .. } => program.shards,
+        Change::Reshard { shards, .. } => *shards,
+        _ => return Ok(()),
     };
-    if usize::from(program.shards) > SHARDS_IN_A_FRAME {
+    if usize::from(shards) > SHARDS_IN_A_FRAME {
         return Err(format!(
             "a deployment may have {SHARDS_IN_A_FRAME} shards at most"
         ));
     }
+    let Change::Deploy { program, .. } = &motion.change else {
+        return Ok(());
+    };
     let engine = bulkhead_deployment::recompile(program).map_err(|error| error.to_string())?;
     let declared = engine.interface().committee;
     // The compiler has judged the program's secrecy for that many operators and no other number.

@@ -183,8 +183,7 @@ impl Node {
     fn awaiting(&mut self, Shard { window, index }: Shard) -> Option<&mut Series> {
         let deployment = self.ledger.deployment(window.deployment)?;
         let next = self.unpublished(deployment);
-        let exists =
-            window.stage < deployment.program.form.stages && index < deployment.program.shards;
+        let exists = deployment.has_shard(window.shard(index));
         let is_near = window >= next && window.round - next.round <= ROUNDS_AHEAD_MAX;
         // Otherwise a cheater could fill our memory with votes on windows that never come.
         if !exists || !is_near {
@@ -327,7 +326,7 @@ impl Node {
         {
             return Some(window);
         }
-        if series.shards(window).count() < deployment.program.shards.into() {
+        if series.shards(window).count() < deployment.sharding(window.round).count().into() {
             return None;
         }
         let vote = self.sign(Head {
@@ -453,7 +452,7 @@ impl Node {
             return Ok(Vec::new());
         };
         let skipped = windows_before(deployment, from);
-        let count = (SHARDS_IN_A_FRAME / usize::from(deployment.program.shards))
+        let count = (SHARDS_IN_A_FRAME / usize::from(deployment.most_shards()))
             .clamp(1, WINDOWS_AT_ONCE_MAX);
         if series.result_store.is_cold(skipped) {
             self.read_cold_results(asker, from.deployment, skipped, count);
@@ -521,7 +520,7 @@ impl Node {
             let is_shortcut = window <= deployment.first_to_remember()
                 && series.result_store.shortcut_to(skipped) == Some(skipped);
             if !(is_next || is_repair || is_shortcut)
-                || published.shards.len() != usize::from(deployment.program.shards)
+                || published.shards.len() != usize::from(deployment.sharding(window.round).count())
                 || series.forgers.contains(&from)
             {
                 continue;

@@ -28,7 +28,9 @@ impl Node {
         assembled.insert(shard, seals);
         assembled.retain(|shard, _| lacks_seals(*shard, &self.ledger));
 
-        let shards = (0..deployment.program.shards).map(|index| shard.window.shard(index));
+        let shards = deployment
+            .sharding(shard.window.round)
+            .shards_of(shard.window);
         let not_full: Vec<_> = shards
             .filter(|shard| lacks_seals(*shard, &self.ledger))
             .collect();

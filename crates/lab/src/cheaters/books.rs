@@ -156,7 +156,10 @@ impl Books {
         group: &GroupSighting,
     ) -> Option<()> {
         let ledger = insider.ledger.as_ref()?;
-        let shards = ledger.deployment(window.deployment)?.program.shards;
+        let shards = ledger
+            .deployment(window.deployment)?
+            .sharding(window.round)
+            .count();
         let (shard, group) = (0..shards).find_map(|index| {
             let shard = window.shard(index);
             Some((shard, group.clone().check(shard, signer, ledger.roster())?))

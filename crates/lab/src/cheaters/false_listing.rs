@@ -58,7 +58,7 @@ impl FalseListing {
             let Some(window) = deployment.window_to_list() else {
                 continue;
             };
-            for shard in (0..deployment.program.shards).map(|index| window.shard(index)) {
+            for shard in deployment.sharding(window.round).shards_of(window) {
                 lies.push((shard, false_pages(deployment, shard)));
             }
         }

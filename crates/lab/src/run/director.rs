@@ -38,6 +38,8 @@ const TIME_TO_OBEY: Duration = Duration::from_millis(100);
 const STALL_LEAD: Duration = Duration::from_millis(500);
 
 pub struct FaultInjector {
+    /// From the third round on.
+    pub shard_counts: Vec<u16>,
     faults: Vec<Fault>,
     /// Those of a node that no fault has struck.
     conditions: Conditions,
@@ -87,6 +89,7 @@ fn file_name(node: Node) -> String {
 impl FaultInjector {
     pub fn new(faults: Vec<Fault>, conditions: Conditions) -> Result<Self> {
         let injector = Self {
+            shard_counts: Vec::new(),
             faults,
             conditions,
             folder: TempDir::new()?,
@@ -477,7 +480,8 @@ impl Director for FaultInjector {
     }
 
     fn alongside<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {
-        try_join_all((0..self.faults.len()).map(|index| self.play(scene, index)))
+        let faults = try_join_all((0..self.faults.len()).map(|index| self.play(scene, index)));
+        futures::future::try_join(faults, super::resharding::play(scene, &self.shard_counts))
             .map(|all| all.map(drop))
             .boxed_local()
     }

@@ -9,6 +9,7 @@ mod director;
 mod fault;
 mod impairment;
 mod node;
+mod resharding;
 mod stall;
 mod wire;
 
@@ -31,6 +32,16 @@ pub struct Arguments {
     #[arg(long = "fault", value_name = "KIND:OPERATOR[@SECONDS[+DURATION]]", help = fault_help())]
     #[arg(conflicts_with = "cluster")]
     faults: Vec<Fault>,
+    /// The numbers of shards of the third round and those after it, which motions set as the run goes on
+    #[arg(
+        long,
+        value_name = "N,N",
+        value_delimiter = ',',
+        requires = "window",
+        conflicts_with = "cluster"
+    )]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    reshard: Vec<u16>,
     /// The round trip between operators, and between each bidder and each operator
     #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u32).range(..=60_000))]
     rtt_ms: Option<u32>,
@@ -63,6 +74,7 @@ pub fn run(
     Arguments {
         mut product,
         faults,
+        reshard,
         rtt_ms,
         mbit,
         quic,
@@ -92,7 +104,8 @@ pub fn run(
         bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / workers),
         ..Conditions::default()
     };
-    let injector = FaultInjector::new(faults, conditions)?;
+    let mut injector = FaultInjector::new(faults, conditions)?;
+    injector.shard_counts = reshard;
     product::run_with(product, injector.launcher(kernels)?, &injector)?;
     for Fault { kind, target, .. } in injector.unused() {
         tracing::warn!(fault = ?kind, ?target, "the run was over before this fault's time");

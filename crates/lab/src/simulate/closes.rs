@@ -150,7 +150,7 @@ impl CloseChecker {
         // One seal can make several windows agreed.
         let is_agreed = |it: &Window| *it >= window && deployment.stand(*it) == WindowState::Agreed;
         for agreed in deployment.windows().filter(is_agreed) {
-            let shards = (0..deployment.program.shards).map(|index| agreed.shard(index));
+            let shards = deployment.sharding(agreed.round).shards_of(agreed);
             let seals = shards.flat_map(|shard| ledger.seals(shard));
             let counts: BTreeSet<u64> = seals.map(|seal| seal.statement.moves).collect();
             let [count] = Vec::from_iter(counts)[..] else {

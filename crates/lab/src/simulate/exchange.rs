@@ -8,7 +8,7 @@ use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Rng};
 use bulkhead_language::ir;
 use bulkhead_mpc_core::TripleLayout;
-use bulkhead_primitives::{Committee, DeploymentId, Party, SecretKey, Shard, Window};
+use bulkhead_primitives::{Committee, DeploymentId, Party, SecretKey, Window};
 use bulkhead_protocol::{
     limits::Quota,
     motion::{Bidder, Change, Program, Schedule},
@@ -205,12 +205,6 @@ impl Exchange {
             Some(window.next(stages))
         })
         .take_while(move |window| window.round < rounds)
-    }
-
-    pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
-        let shards = self.program.shards;
-        self.windows()
-            .flat_map(move |window| (0..shards).map(move |index| window.shard(index)))
     }
 
     /// Deploys the program, admits the bidders and lists every round's auctions. No window closes

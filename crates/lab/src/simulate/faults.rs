@@ -72,10 +72,12 @@ pub enum Fault {
     HalfRemoval,
     /// One bit flips in what a worker has synced of its sheets or its incarnations.
     FlippedBit,
+    /// The administrators change a deployment's number of shards.
+    Resharding,
 }
 
 impl Fault {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -98,6 +100,7 @@ impl Fault {
         Self::FailedSync,
         Self::HalfRemoval,
         Self::FlippedBit,
+        Self::Resharding,
     ];
 
     /// No simulation with a lower seed draws it.
@@ -108,6 +111,7 @@ impl Fault {
             Self::Replacement => 500_000,
             Self::ClockJump => 3_000_000,
             Self::Retuning => 3_500_000,
+            Self::Resharding => 9_700_000,
             Self::FailedSync | Self::HalfRemoval | Self::FlippedBit => 6_000_000,
             _ => 0,
         }
@@ -313,6 +317,7 @@ impl<'a> FaultInjector<'a> {
             Fault::RollingWipe => return self.wipe_in_turn(random).await,
             Fault::Replacement => return self.replace_in_turn(span, random).await,
             Fault::Retuning => return self.cluster.retune(random).await,
+            Fault::Resharding => return self.cluster.reshard_at_random(random).await,
             Fault::Drain => return self.drain(&victims, span).await,
             Fault::Pause => {
                 self.seize(&victims)?;

@@ -47,7 +47,13 @@ pub async fn records(
         })),
     });
     let mut records = BTreeMap::new();
-    for shard in exchange.shards() {
+    let deployment = ledger
+        .deployment(exchange.id)
+        .context("it is not deployed")?;
+    for shard in exchange
+        .windows()
+        .flat_map(|it| deployment.sharding(it.round).shards_of(it))
+    {
         let mut bytes = Vec::new();
         let mut piece = 0;
         let mut pieces = 1;

@@ -17,6 +17,7 @@ mod inspection;
 mod postings;
 mod promises;
 mod replaced;
+mod resharding;
 mod retuning;
 mod rogue;
 mod scenario;

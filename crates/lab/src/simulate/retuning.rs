@@ -7,7 +7,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use std::time::Duration;
 
 /// The operators may all be down, and the faults must end all the same.
-const MOTION_TIME_MAX: Duration = Duration::from_secs(5);
+pub(super) const MOTION_TIME_MAX: Duration = Duration::from_secs(5);
 
 impl Cluster {
     /// `None` if the motion was not seen to be enacted. It may still be.

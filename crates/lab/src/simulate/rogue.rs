@@ -112,7 +112,12 @@ impl Player {
             };
             let exchange = &self.exchange;
             if exchange.takes_posts_of(party, window)
-                && shard.index == exchange.program.intake_shard(party).index()
+                && shard.index
+                    == exchange
+                        .program
+                        .first_sharding()
+                        .intake_shard(party)
+                        .index()
             {
                 let random = &mut self.host.rng();
                 let mut draw = |party| exchange.draw_parameters(party, random);
@@ -188,7 +193,7 @@ impl Player {
         let rows = workload.rows.iter().filter(|row| {
             (row.party, row.round, workload.stage(row))
                 == (self.party, shard.window.round, shard.window.stage)
-                && program.intake_shard(row.party).index() == shard.index
+                && program.first_sharding().intake_shard(row.party).index() == shard.index
         });
         let rows: BTreeMap<_, _> = rows
             .map(|row| ((row.auction, row.input, row.slot, row.version), row))

@@ -124,10 +124,15 @@ fn assert_no_struck_bid_counts(staged: &Staged) {
     let program = staged.audits[0].0.ledger().unwrap().deployments()[0]
         .program
         .clone();
-    let intake = program.intake_shard(CARRIER).index();
+    let intake = program.first_sharding().intake_shard(CARRIER).index();
     let mut bids = struck_sheets(staged).flat_map(|sheet| &sheet.header.bids);
     assert!(
-        bids.any(|bid| program.clearing_shard(bid.auction).index() != intake),
+        bids.any(|bid| program
+            .first_sharding()
+            .clearing_shard(bid.auction)
+            .unwrap()
+            .index()
+            != intake),
         "no struck bid had to cross to another shard"
     );
     for record in records {

@@ -16,6 +16,7 @@ use crate::{
     motion::{Program, Schedule, Serials, Successor},
     party_seal::PartySeals,
     seal::Seal,
+    shards::ShardPlan,
     stock::{Continuation, Continuations},
 };
 use bulkhead_mpc_core::StockCursor;
@@ -52,6 +53,7 @@ pub struct Deployment {
     circuits: CircuitsByRound,
     auction_bids_max: u64,
     moves: Moves,
+    pub(super) shard_plan: ShardPlan,
     pub(super) capacity: Capacity,
     /// For each round that was open when the capacity became too small for its quotas, the last
     /// one that they fitted. Each round that was in the backlog then counts as too large.
@@ -102,6 +104,7 @@ impl Deployment {
     ) -> Self {
         Self {
             id,
+            shard_plan: ShardPlan::default(),
             capacity: program.capacity,
             former_capacities: BTreeMap::new(),
             circuits: CircuitsByRound::new(program.first_circuits),
@@ -145,6 +148,7 @@ impl Deployment {
         }
         let horizon = self.first_open.round.max(1)..=self.first_open.round + OPEN_ROUNDS;
         self.program.shards > 0
+            && self.shard_plan.is_possible()
             && is_ours(self.first_remembered)
             && is_ours(self.first_open)
             && self.first_remembered <= self.first_open
@@ -313,10 +317,10 @@ impl Deployment {
     }
 
     /// How many auctions a round may list. They fall into the shards in turn.
-    pub fn auctions_max(&self) -> u64 {
+    pub fn auctions_max(&self, round: u64) -> u64 {
         self.capacity
             .auctions
-            .saturating_mul(self.program.clearing_shards().into())
+            .saturating_mul(self.sharding(round).even_parts().into())
     }
 
     /// How many auctions a round lists. For one that is not open yet, the most that any such lists.
@@ -338,7 +342,7 @@ impl Deployment {
     /// How many they may have under a capacity. That is two full rounds at least, however many
     /// shards there are.
     pub fn listed_ahead_max(&self, capacity: Capacity) -> u64 {
-        let factor = LISTED_AHEAD_FACTOR.max(2 * u64::from(self.program.shards));
+        let factor = LISTED_AHEAD_FACTOR.max(2 * u64::from(self.next_sharding().count()));
         capacity.auctions.saturating_mul(factor)
     }
 
@@ -396,13 +400,13 @@ impl Deployment {
         require_now(!self.has_seal(start), "the round is closing")?;
         let auctions = u64::from(first) + parameters.len() as u64;
         require_now(
-            auctions <= self.auctions_max(),
+            auctions <= self.auctions_max(round),
             "the round would have more auctions than the capacity",
         )?;
         if !self.has_postings_for(round) {
             let promised = self.postings_quota(round - 1);
             require_now(
-                auctions.saturating_add(promised) <= self.auctions_max(),
+                auctions.saturating_add(promised) <= self.auctions_max(round),
                 "the rest of the round's capacity is kept for the quotas of postings",
             )?;
         }
@@ -510,11 +514,8 @@ impl Deployment {
         wanted: &MoveClose,
         committee: Committee,
     ) -> Result<(), Rejection> {
-        let Shard { window, index } = wanted.shard;
-        require(
-            window.stage < self.program.form.stages && index < self.program.shards,
-            "there is no such shard",
-        )?;
+        let window = wanted.shard.window;
+        require(self.has_shard(wanted.shard), "there is no such shard")?;
         require(
             self.stand(window) == WindowState::Open,
             "the window is not open",
@@ -543,9 +544,7 @@ impl Deployment {
 
     pub(super) fn allows_seal(&self, seal: &Signed<Seal>, quorum: usize) -> Result<(), Rejection> {
         let Seal { shard, moves, .. } = seal.statement;
-        let exists =
-            shard.window.stage < self.program.form.stages && shard.index < self.program.shards;
-        require(exists, "there is no such shard")?;
+        require(self.has_shard(shard), "there is no such shard")?;
         let seals = self.seals(shard);
         // The first quorum of different signers makes the agreed set, and no later seal may add to
         // it.
@@ -567,6 +566,9 @@ impl Deployment {
         if !self.has_postings_for(shard.window.round) {
             return Err(Rejection::OutOfTurn);
         }
+        if self.awaits_ended_shards(shard.window.round) {
+            return Err(Rejection::OutOfTurn);
+        }
         // Since a move, the signer may have given receipts for sheets that are not under this seal.
         if moves != self.moves.count(shard.window) {
             return Err(Rejection::Superseded);
@@ -581,8 +583,10 @@ impl Deployment {
             .push(seal);
         // A window is agreed only when all its shards are full. Otherwise one shard's results
         // could guide a bid in another.
-        while (0..self.program.shards)
-            .all(|index| self.seals(self.first_open.shard(index)).len() == quorum)
+        while self
+            .sharding(self.first_open.round)
+            .shards_of(self.first_open)
+            .all(|shard| self.seals(shard).len() == quorum)
         {
             self.first_open = self.after(self.first_open);
         }
@@ -611,7 +615,7 @@ impl Deployment {
 
     pub(super) fn allows_continuation(&self, vote: &Signed<Continuation>) -> Result<(), Rejection> {
         let Continuation { shard, cursor, .. } = &vote.statement;
-        require(shard.index < self.program.shards, "there is no such shard")?;
+        require(self.has_shard(*shard), "there is no such shard")?;
         // An agreed window may have used its masks already, and a later one's predecessor has not
         // been computed.
         if shard.window != self.first_open || self.stand(shard.window) != WindowState::Open {

@@ -3,30 +3,29 @@
 //! There may be half a million. So copies share all that a change leaves alone, and sums over the
 //! parties go by *classes*: parties that are alike in role, intake shard and quotas.
 
-use super::Admission;
+use super::{Admission, BACKLOG_ROUNDS, OPEN_ROUNDS};
 use crate::{input_schema::SenderRole, limits::Quota, motion::Program, shards::IntakeShard};
 use bulkhead_primitives::{Party, PublicKey};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Members {
-    sorting: Sorting,
+    posters: Option<SenderRole>,
     admissions: RedBlackTreeMapSync<Party, Admission>,
     by_key: RedBlackTreeMapSync<[u8; 32], Party>,
     revoked: RedBlackTreeSetSync<Party>,
     /// Those that have replaced a key, each with the first round of its present one.
     rekeyed: RedBlackTreeMapSync<Party, u64>,
-    class_sizes: Arc<BTreeMap<Class, u64>>,
+    /// For each number of shards that a recent round has.
+    class_sizes: BTreeMap<u16, ClassSizes>,
 }
 
-/// What the program has to say about a party's class.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Sorting {
-    shards: u16,
-    posters: Option<SenderRole>,
-}
+type ClassSizes = Arc<BTreeMap<Class, u64>>;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Class {
@@ -48,20 +47,21 @@ pub(super) type Census = BTreeMap<(Kind, Quota), u64>;
 
 impl Members {
     pub(super) fn new(program: &Program) -> Self {
-        Self::sorted_by(Sorting {
-            shards: program.shards,
-            posters: program.form.poster.as_ref().map(|poster| poster.role),
-        })
+        let posters = program.form.poster.as_ref().map(|poster| poster.role);
+        Self::empty(posters, [program.shards].into())
     }
 
-    fn sorted_by(sorting: Sorting) -> Self {
+    fn empty(posters: Option<SenderRole>, shard_counts: BTreeSet<u16>) -> Self {
         Self {
-            sorting,
+            posters,
             admissions: RedBlackTreeMapSync::new_sync(),
             by_key: RedBlackTreeMapSync::new_sync(),
             revoked: RedBlackTreeSetSync::new_sync(),
             rekeyed: RedBlackTreeMapSync::new_sync(),
-            class_sizes: Arc::default(),
+            class_sizes: shard_counts
+                .into_iter()
+                .map(|it| (it, Arc::default()))
+                .collect(),
         }
     }
 
@@ -128,8 +128,10 @@ impl Members {
         let Some(mut admission) = self.get(party).cloned() else {
             return;
         };
-        let class = self.class_of(party, &admission);
-        take_one(Arc::make_mut(&mut self.class_sizes), &class);
+        for (&shards, sizes) in &mut self.class_sizes {
+            let kind = Kind::of(party, shards, self.posters);
+            take_one(Arc::make_mut(sizes), &Class::of(kind, &admission));
+        }
         let key = admission.key.to_bytes();
         change(&mut admission);
         if admission.key.to_bytes() != key {
@@ -140,10 +142,10 @@ impl Members {
     }
 
     fn put(&mut self, party: Party, admission: Admission) {
-        let class = self.class_of(party, &admission);
-        *Arc::make_mut(&mut self.class_sizes)
-            .entry(class)
-            .or_default() += 1;
+        for (&shards, sizes) in &mut self.class_sizes {
+            let class = Class::of(Kind::of(party, shards, self.posters), &admission);
+            *Arc::make_mut(sizes).entry(class).or_default() += 1;
+        }
         if admission.until_round.is_some() {
             self.revoked.insert_mut(party);
         }
@@ -153,16 +155,42 @@ impl Members {
         self.admissions.insert_mut(party, admission);
     }
 
+    /// Keeps the classes for these numbers of shards from now on.
+    pub(super) fn sort_for(&mut self, shard_counts: BTreeSet<u16>) {
+        self.class_sizes = shard_counts
+            .into_iter()
+            .map(|it| (it, self.class_sizes(it)))
+            .collect();
+    }
+
+    /// For a number of shards that no recent round has, this looks at every party.
+    fn class_sizes(&self, shards: u16) -> ClassSizes {
+        if let Some(sizes) = self.class_sizes.get(&shards) {
+            return sizes.clone();
+        }
+        let mut sizes = BTreeMap::new();
+        for (party, admission) in self.iter() {
+            let class = Class::of(Kind::of(*party, shards, self.posters), admission);
+            *sizes.entry(class).or_default() += 1;
+        }
+        Arc::new(sizes)
+    }
+
     /// Of those who may bid in a round, with `changes` added to their quotas or in their place.
-    pub(super) fn census(&self, round: u64, changes: &BTreeMap<Party, Quota>) -> Census {
+    pub(super) fn census(
+        &self,
+        shards: u16,
+        round: u64,
+        changes: &BTreeMap<Party, Quota>,
+    ) -> Census {
         let mut census = Census::new();
-        for (class, size) in self.class_sizes.iter() {
+        for (class, size) in self.class_sizes(shards).iter() {
             if let Some(quota) = quota_in(&class.quotas, class.until_round, round) {
                 *census.entry((class.kind, quota)).or_default() += size;
             }
         }
         for (&party, &quota) in changes {
-            let kind = self.kind_of(party);
+            let kind = Kind::of(party, shards, self.posters);
             if let Some(before) = self.get(party).and_then(|it| it.quota(round)) {
                 take_one(&mut census, &(kind, before));
             }
@@ -170,19 +198,22 @@ impl Members {
         }
         census
     }
+}
 
-    fn kind_of(&self, party: Party) -> Kind {
-        let Sorting { shards, posters } = self.sorting;
-        Kind {
+impl Kind {
+    fn of(party: Party, shards: u16, posters: Option<SenderRole>) -> Self {
+        Self {
             role: party.role,
             intake_shard: IntakeShard::of(party, shards).index(),
             may_post: posters.is_some_and(|posters| posters.includes(party, &[])),
         }
     }
+}
 
-    fn class_of(&self, party: Party, admission: &Admission) -> Class {
-        Class {
-            kind: self.kind_of(party),
+impl Class {
+    fn of(kind: Kind, admission: &Admission) -> Self {
+        Self {
+            kind,
             quotas: admission.quotas.clone(),
             until_round: admission.until_round,
         }
@@ -211,18 +242,23 @@ fn take_one<K: Ord>(counts: &mut BTreeMap<K, u64>, key: &K) {
 // The rest follows from the admissions.
 impl Serialize for Members {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.sorting, Vec::from_iter(self.iter())).serialize(serializer)
+        let shard_counts = Vec::from_iter(self.class_sizes.keys());
+        (shard_counts, self.posters, Vec::from_iter(self.iter())).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Members {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (sorting, admissions) =
-            <(Sorting, Vec<(Party, Admission)>)>::deserialize(deserializer)?;
-        if sorting.shards == 0 || !admissions.is_sorted_by(|one, next| one.0 < next.0) {
+        let (shard_counts, posters, admissions) =
+            <(BTreeSet<u16>, Option<SenderRole>, Vec<(Party, Admission)>)>::deserialize(
+                deserializer,
+            )?;
+        let are_counts_possible = !shard_counts.contains(&0)
+            && shard_counts.len() as u64 <= BACKLOG_ROUNDS + OPEN_ROUNDS + 1;
+        if !are_counts_possible || !admissions.is_sorted_by(|one, next| one.0 < next.0) {
             return Err(serde::de::Error::custom("no log admits parties so"));
         }
-        let mut members = Self::sorted_by(sorting);
+        let mut members = Self::empty(posters, shard_counts);
         for (party, admission) in admissions {
             members.insert(party, admission);
         }
@@ -243,7 +279,7 @@ mod tests {
             steps in prop::collection::vec((0..6_u32, 0..2_u8, 0..4_u64), 0..40),
         ) {
             let posters = Some(SenderRole::Only(Party { number: 2, role: 1 }));
-            let mut members = Members::sorted_by(Sorting { shards: 3, posters });
+            let mut members = Members::empty(posters, [3].into());
             let mut changes = BTreeMap::new();
             for (round, (number, role, bids)) in (0..).zip(steps) {
                 let party = Party { number, role };
@@ -266,9 +302,9 @@ mod tests {
                 let held = members.iter().filter_map(|(party, it)| Some((*party, it.quota(round)?)));
                 let mut one_by_one = Census::new();
                 for (party, quota) in BTreeMap::from_iter(held.chain(changes.clone())) {
-                    *one_by_one.entry((members.kind_of(party), quota)).or_default() += 1;
+                    *one_by_one.entry((Kind::of(party, 3, posters), quota)).or_default() += 1;
                 }
-                prop_assert_eq!(members.census(round, &changes), one_by_one);
+                prop_assert_eq!(members.census(3, round, &changes), one_by_one);
             }
             prop_assert_eq!(codec::decode::<Members>(&codec::encode(&members)).unwrap(), members);
         }

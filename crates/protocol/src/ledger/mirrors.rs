@@ -76,7 +76,7 @@ impl Ledger {
 
     pub(super) fn allows_mirror_drop(&self, drop: &Signed<MirrorDrop>) -> Result<(), Rejection> {
         let MirrorDrop(name) = drop.statement;
-        let shards = self.known(name.deployment)?.program.shards;
+        let shards = self.known(name.deployment)?.most_shards();
         require(name.index < shards, "there is no such shard")?;
         // A successor may have gone on from this very mirror.
         if name.incarnation != self.incarnation(name.scope(), drop.signer) {

@@ -150,7 +150,11 @@ fn seal_party(ledger: &mut Ledger, deployment: usize, party: Party, sheets: &[Di
     let deployment = ledger.deployments()[deployment].clone();
     for window in deployment.windows() {
         let seal = PartySeal {
-            shard: deployment.program.intake_shard(party).in_window(window),
+            shard: deployment
+                .program
+                .first_sharding()
+                .intake_shard(party)
+                .in_window(window),
             party,
             incarnation: 0,
             sheets: sheets.to_vec(),

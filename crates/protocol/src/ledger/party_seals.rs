@@ -31,7 +31,9 @@ impl Ledger {
             let shard = window.shard(index);
             (self.seals(shard), deployment.party_seals.get(&shard))
         };
-        let shards: Vec<_> = (0..deployment.program.shards).map(of_shard).collect();
+        let shards: Vec<_> = (0..deployment.sharding(window.round).count())
+            .map(of_shard)
+            .collect();
         Some(Digest::of("agreement on a window", &shards))
     }
 
@@ -53,8 +55,9 @@ impl Ledger {
 
     /// Whether no window [wants](Self::wants_party_seals) any more of them.
     pub(super) fn has_party_seals(&self, deployment: &Deployment, party: Party) -> bool {
-        let intake_shard = deployment.program.intake_shard(party);
-        let mut shards = deployment.windows().map(|it| intake_shard.in_window(it));
+        let mut shards = deployment
+            .windows()
+            .map(|it| deployment.intake_shard(party, it));
         shards.all(|shard| !self.wants_party_seals(shard, party))
     }
 
@@ -81,7 +84,7 @@ impl Ledger {
         if has_ended || !admission.is_barred(round) {
             return false;
         }
-        if deployment.program.intake_shard(party).index() != shard.index {
+        if deployment.intake_shard(party, shard.window) != shard {
             return false;
         }
         // Bidders are then being told which sheets count. A shard that is only full may open again.
@@ -95,11 +98,8 @@ impl Ledger {
     pub(super) fn allows_party_seal(&self, signed: &Signed<PartySeal>) -> Result<(), Rejection> {
         let seal = &signed.statement;
         let deployment = self.known(seal.shard.window.deployment)?;
-        let program = &deployment.program;
-        require(
-            seal.shard.window.stage < program.form.stages && seal.shard.index < program.shards,
-            "there is no such shard",
-        )?;
+
+        require(deployment.has_shard(seal.shard), "there is no such shard")?;
         // The first quorum of different signers decides, and no later list may add to theirs.
         if !self.wants_party_seals(seal.shard, seal.party) {
             return Err(Rejection::OutOfTurn);

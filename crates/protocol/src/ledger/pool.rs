@@ -66,7 +66,7 @@ impl Deployment {
     /// What one operator may lend in one intake shard.
     pub fn lendable(&self, round: u64) -> Pool {
         let pool = self.pool(round);
-        let shards = u64::from(self.program.shards);
+        let shards = u64::from(self.sharding(round).count());
         // The capacity's price for a bid or a sheet allows for all lenders, as it does for a quota's. That
         // for an auction allows for two, and an auction's budget for one.
         Pool {

@@ -213,12 +213,14 @@ impl Deployment {
         }
         // A round is sealed only after its postings are listed, and those wait for the round before.
         (first_open.saturating_sub(1)..=first_open + 1).contains(last_listed_round)
-            && shards.keys().all(|index| *index < self.program.shards)
+            && shards
+                .keys()
+                .all(|index| self.sharding(*last_listed_round).has(*index))
             && shards.values().all(Collection::is_possible)
     }
 
     fn collection(&self, shard: Shard) -> Result<Option<&Collection>, Rejection> {
-        require(shard.index < self.program.shards, "there is no such shard")?;
+        require(self.has_shard(shard), "there is no such shard")?;
         if self.window_to_list() != Some(shard.window) {
             return Err(Rejection::OutOfTurn);
         }
@@ -281,7 +283,7 @@ impl Deployment {
     fn list_postings_if_complete(&mut self) {
         let collections = self.postings.shards.values();
         let complete = collections.filter(|collection| collection.is_complete());
-        if complete.count() < usize::from(self.program.shards) {
+        if complete.count() < usize::from(self.sharding(self.postings.last_listed_round).count()) {
             return;
         }
         let mut resolved = Vec::new();

@@ -161,16 +161,19 @@ impl Deployment {
     ) -> Load {
         let program = &self.program;
         let form = &program.form;
-        let clearing_shards = u64::from(program.clearing_shards());
+        let sharding = self.sharding(round);
+        let clearing_shards = u64::from(sharding.even_parts());
         let changes = BTreeMap::from_iter(changes.iter().copied());
-        let census = self.admissions.census(round, &changes);
+        let census = self
+            .admissions
+            .census(self.sharding(round).count(), round, &changes);
 
         let lent = Intake {
             sheets: pool.sheets,
-            bids: pool.bids / u64::from(program.shards),
+            bids: pool.bids / u64::from(sharding.count()),
             postings: pool.postings,
         };
-        let mut intakes = vec![lent; program.shards.into()];
+        let mut intakes = vec![lent; sharding.count().into()];
         for (&(kind, quota), &count) in &census {
             let intake = &mut intakes[usize::from(kind.intake_shard)];
             add(&mut intake.sheets, quota.all_sheets(), count);
@@ -228,7 +231,7 @@ impl Deployment {
         add(
             &mut postings,
             self.pool(round).postings,
-            self.program.shards.into(),
+            self.sharding(round).count().into(),
         );
         for ((_, quota), count) in self.posters(round) {
             add(&mut postings, self.counted_postings(quota), count);
@@ -238,7 +241,9 @@ impl Deployment {
 
     /// Of the parties that may post in a round.
     pub(super) fn posters(&self, round: u64) -> Census {
-        let mut census = self.admissions.census(round, &BTreeMap::new());
+        let mut census =
+            self.admissions
+                .census(self.sharding(round).count(), round, &BTreeMap::new());
         census.retain(|(kind, _), _| kind.may_post);
         census
     }
@@ -270,12 +275,12 @@ impl Deployment {
         let auctions = load.postings.saturating_add(listed.unwrap_or(0) as u64);
         let auctions_max = capacity
             .auctions
-            .saturating_mul(self.program.clearing_shards().into());
+            .saturating_mul(self.sharding(round).even_parts().into());
         require_now(
             load.postings == 0 || auctions <= auctions_max,
             "the quotas of postings and the listed auctions would add up to more than the capacity",
         )?;
-        let skew = self.program.intake_skew_max();
+        let skew = self.sharding(round).intake_skew_max();
         require_now(
             load.intake_bids <= capacity.bids.saturating_mul(skew)
                 && load.intake_postings <= capacity.auctions.saturating_mul(skew),

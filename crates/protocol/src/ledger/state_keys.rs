@@ -51,7 +51,10 @@ impl Deployment {
         }
         let allowance = |quota: Quota| quota.postings.saturating_mul(STATE_KEYS_A_POSTING);
         let mut keys = u128::from(listed);
-        for ((kind, quota), count) in self.admissions.census(round, changes) {
+        for ((kind, quota), count) in
+            self.admissions
+                .census(self.sharding(round).count(), round, changes)
+        {
             if kind.may_post {
                 keys += u128::from(allowance(quota)) * u128::from(count);
             }

@@ -47,6 +47,8 @@ pub struct VersionRange {
     /// The version after which the [`RANGE`] begins.
     pub floor: u64,
     pub mark: Mark,
+    /// The index of the shard that has granted it. No other knows of its rivals.
+    pub shard: u16,
 }
 
 impl VersionRange {

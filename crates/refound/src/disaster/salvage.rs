@@ -67,8 +67,7 @@ impl Survivors<'_> {
     }
 
     pub fn salvage(&self, deployment: &Deployment) -> Result<Salvage> {
-        let shards =
-            |window: Window| (0..deployment.program.shards).map(move |it| window.shard(it));
+        let shards = |window: Window| deployment.sharding(window.round).shards_of(window);
         let first_open = deployment.first_open();
         let windows = successors(Some(Window::first(deployment.id)), |it| {
             Some(deployment.after(*it))

@@ -106,7 +106,8 @@ impl Gateway {
         {
             also = Interest::All;
         }
-        account.charge(SHARD_WATCH_BYTES * usize::from(program.shards));
+        let shards = deployment.sharding(window.round).count();
+        account.charge(SHARD_WATCH_BYTES * usize::from(shards));
         let wish = Wish {
             question,
             also,
@@ -116,7 +117,7 @@ impl Gateway {
         let watches = &self.delivery.watches;
         watches
             .lock()
-            .add(window, account.party, wish, program.shards, claim);
+            .add(window, account.party, wish, shards, claim);
         self.delivery.asked.notify_one();
     }
 
@@ -183,11 +184,17 @@ impl Gateway {
             due.retain(|window| *window < view.deployment(window.deployment).first_open());
         }
         for &window in &due {
-            let program = &view.deployment(window.deployment).program;
-            let shard_of = |auction| program.clearing_shard(auction).index();
+            let sharding = view.deployment(window.deployment).sharding(window.round);
+            let routing = view.deployment(window.deployment).routing(window.round);
+            let shard_of = |auction| match &routing {
+                Some(routing) => Some(routing.clearing_shard(auction).map_or(0, |it| it.index())),
+                None => Some(sharding.clearing_shard(auction)?.index()),
+            };
             let has_left = |party| self.account(window.deployment, party).direct_links() == 0;
             watches.lock().drop_departed(window, has_left);
-            let by_shard = watches.lock().take_unsent(window, program.shards, shard_of);
+            let by_shard = watches
+                .lock()
+                .take_unsent(window, sharding.count(), shard_of);
             for (index, watches) in (0..).zip(by_shard) {
                 for some in split(watches) {
                     self.subscribe_to(window.shard(index), some);

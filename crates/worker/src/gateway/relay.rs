@@ -79,7 +79,7 @@ impl Gateway {
         let now = worker.host.now();
         let view = worker.view();
         let has_a_shard = |address: &str| {
-            let mut shards = 0..view.deployment(deployment).program.shards;
+            let mut shards = 0..view.deployment(deployment).most_shards();
             shards.any(|index| view.route(worker.me, deployment, index) == Some(address))
         };
         self.siblings.0.lock().iter().any(|(address, sibling)| {

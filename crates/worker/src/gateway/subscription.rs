@@ -110,14 +110,20 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
 
 /// The address of the worker that serves the party's intake shard.
 fn home<'a>(gateway: &Gateway, view: &'a FeedState, account: &Account) -> Option<&'a str> {
-    let program = &view.ledger.deployment(account.deployment)?.program;
-    let index = program.intake_shard(account.party).index();
+    let deployment = view.ledger.deployment(account.deployment)?;
+    let index = deployment
+        .intake_shard(account.party, deployment.first_open())
+        .index;
     view.route(gateway.worker.me, account.deployment, index)
 }
 
 /// Tells the bidders whose intake shard has moved between two views.
 fn announce_homes(gateway: &Gateway, before: &FeedState, now: &FeedState) {
-    if before.routes == now.routes {
+    let shardings = |view: &FeedState| {
+        let deployments = view.ledger.deployments().iter();
+        Vec::from_iter(deployments.map(|it| it.sharding(it.first_open().round)))
+    };
+    if before.routes == now.routes && shardings(before) == shardings(now) {
         return;
     }
     for account in gateway.accounts.lock().values() {

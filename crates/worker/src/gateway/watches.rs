@@ -156,7 +156,7 @@ impl Watches {
         &mut self,
         window: Window,
         shards: u16,
-        shard_of: impl Fn(u32) -> u16,
+        shard_of: impl Fn(u32) -> Option<u16>,
     ) -> Vec<Vec<Watch>> {
         let mut by_shard = vec![Vec::<Watch>::new(); shards.into()];
         self.turn += 1;
@@ -165,6 +165,11 @@ impl Watches {
             let Some(pending) = self.pending.get_mut(&ticket) else {
                 continue;
             };
+            // It may have come before our ledger knew how many shards its round has.
+            if pending.progress.len() != by_shard.len() {
+                pending.progress = vec![Progress::Awaited; shards.into()];
+                pending.awaited = shards.into();
+            }
             let is_spot_check = pending.is_spot_check();
             pending.was_sent = true;
             let (also, named) = match &pending.also {
@@ -185,12 +190,14 @@ impl Watches {
                 }
             }
             for &auction in named {
-                let index = usize::from(shard_of(auction));
-                if is_asked(index)
-                    && let Some(watch) = by_shard[index].last_mut()
-                    && let Interest::These(own) = &mut watch.also
-                {
-                    own.push(auction);
+                let possible = shard_of(auction).map_or(0..shards, |index| index..index + 1);
+                for index in possible.map(usize::from) {
+                    if is_asked(index)
+                        && let Some(watch) = by_shard[index].last_mut()
+                        && let Interest::These(own) = &mut watch.also
+                    {
+                        own.push(auction);
+                    }
                 }
             }
         }
@@ -459,7 +466,7 @@ mod tests {
         for number in 0..2 {
             watches.ask(WINDOW, party(number), Interest::NamingMe);
         }
-        watches.take_unsent(WINDOW, SHARDS, |_| 0);
+        watches.take_unsent(WINDOW, SHARDS, |_| Some(0));
         watches
     }
 
@@ -572,7 +579,7 @@ mod tests {
         let mut watches = two_watchers();
         let repeat = |watches: &mut Watches| {
             watches.ask(WINDOW, party(1), Interest::NamingMe);
-            let by_shard = watches.take_unsent(WINDOW, SHARDS, |_| 0);
+            let by_shard = watches.take_unsent(WINDOW, SHARDS, |_| Some(0));
             by_shard.iter().map(Vec::len).collect::<Vec<_>>()
         };
         watches.hear(report(0, head(3, 1), None), NOW);
@@ -586,7 +593,7 @@ mod tests {
         let mut watches = two_watchers();
         let repeat = |_| {
             watches.ask(WINDOW, party(1), Interest::NamingMe);
-            let by_shard = watches.take_unsent(WINDOW, SHARDS, |_| 0);
+            let by_shard = watches.take_unsent(WINDOW, SHARDS, |_| Some(0));
             by_shard.iter().map(Vec::len).collect::<Vec<_>>()
         };
         assert_eq!([(); 3].map(repeat), [[0, 0, 1], [1, 0, 0], [0, 1, 0]]);
@@ -596,7 +603,7 @@ mod tests {
     fn each_shard_is_asked_for_its_own_auctions_only() {
         let mut watches = Watches::default();
         watches.ask(WINDOW, party(0), Interest::These(vec![0, 2, 3]));
-        let by_shard = watches.take_unsent(WINDOW, SHARDS, |auction| (auction % 3) as u16);
+        let by_shard = watches.take_unsent(WINDOW, SHARDS, |auction| Some((auction % 3) as u16));
         let asked: Vec<_> = by_shard.iter().map(|it| it[0].also.clone()).collect();
         assert_eq!(asked, [vec![0, 3], vec![], vec![2]].map(Interest::These));
     }

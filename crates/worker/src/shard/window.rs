@@ -122,7 +122,7 @@ pub fn open(
     let mailbox = Arc::new(Mailbox {
         intake_driver,
         sheets: Latest::default(),
-        outbox: Outbox::new(&worker.host, server.program.shards),
+        outbox: Outbox::new(&worker.host, server.sharding(window).count()),
         computation: Mutex::default(),
         leftovers: Mutex::default(),
         awaited_word: Mutex::default(),
@@ -326,7 +326,7 @@ impl WindowTask {
     }
 
     fn index(&self, computed: Computed) -> Event {
-        let index = ResultIndex::new(&self.server, computed.results);
+        let index = ResultIndex::new(&self.server, self.window, computed.results);
         Event::Indexed(Arc::new(OwnResults {
             agreed: computed.agreed,
             index: Arc::new(index),

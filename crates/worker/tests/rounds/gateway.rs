@@ -145,7 +145,10 @@ impl<'a> Caller<'a> {
         let header = Header {
             program: program.hash,
             epoch: 0,
-            shard: program.intake_shard(self.party).in_window(Window::first(0)),
+            shard: program
+                .first_sharding()
+                .intake_shard(self.party)
+                .in_window(Window::first(0)),
             party: self.party,
             salt: [0; 16],
             bids: vec![Bid {

@@ -310,12 +310,12 @@ fn common_size(
 }
 
 /// The capacity for another size of memory or of disk.
-fn resized(
+pub(super) fn resized(
     deployment: &Deployment,
     memory_bytes: Option<u64>,
     disk_bytes: Option<u64>,
 ) -> Result<Capacity> {
-    let program = &deployment.program;
+    let program = &deployment.next_program();
     let engine = bulkhead_deployment::load(program)?;
     let before = deployment.capacity();
     let memory_bytes = memory_bytes.unwrap_or(before.memory_bytes);
@@ -426,7 +426,7 @@ pub(super) fn check_fit(
     }
     let auctions_max = capacity
         .auctions
-        .saturating_mul(deployment.program.clearing_shards().into());
+        .saturating_mul(deployment.next_sharding().even_parts().into());
     let mut postings = String::new();
     if load.postings > 0 {
         postings = format!(" {} postings of {auctions_max} auctions,", load.postings);
@@ -492,7 +492,10 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
         capacity.memory_bytes >> 20,
         capacity.disk_bytes >> 20
     )];
-    let mut auctions = format!("a round may list {} auctions", deployment.auctions_max());
+    let mut auctions = format!(
+        "a round may list {} auctions",
+        deployment.auctions_max(round)
+    );
     if interface.poster.is_some() {
         auctions += &format!(", of which {} are kept for postings", load.postings);
     }

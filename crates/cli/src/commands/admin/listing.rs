@@ -57,7 +57,7 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
             next = next.max(auction + 1);
         }
         let round = listings[0].round;
-        let mut room = deployment.auctions_max();
+        let mut room = deployment.auctions_max(round);
         if !deployment.has_postings_for(round) {
             room = room.saturating_sub(deployment.postings_quota(round - 1));
         }

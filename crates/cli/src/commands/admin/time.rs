@@ -138,7 +138,7 @@ impl<'a> Windows<'a> {
         let program = &self.deployment.program;
         let counted = CountedQuotas::of(&program.form);
         let in_all_shards = |auctions: u64| {
-            let clearing_shards = program.clearing_shards().into();
+            let clearing_shards = self.deployment.next_sharding().even_parts().into();
             auctions
                 .saturating_mul(clearing_shards)
                 .min(u32::MAX.into())
@@ -259,7 +259,7 @@ impl<'a> Windows<'a> {
     pub fn default_quotas(&self, parties: &[Party]) -> BTreeMap<u8, Quota> {
         let program = Program {
             max_auction_bids: Some(self.auction_bids_max()),
-            ..self.deployment.program.clone()
+            ..self.deployment.next_program()
         };
         let capacity = self.deployment.capacity();
         let uncut = sizing::default_quotas(&program, capacity, parties.iter().copied());

@@ -66,6 +66,7 @@ impl Process {
             seen: Vec::new(),
         };
         let calendar = Calendar {
+            shards: Default::default(),
             open: WINDOW,
             schedule: Schedule::BY_HAND,
             moves: Default::default(),

@@ -55,6 +55,7 @@ impl Workers {
 
     pub fn identity(&self) -> Identity {
         Identity {
+            shards: Default::default(),
             key: bidder_key(PARTY),
             first_height: 0,
             party: PARTY,

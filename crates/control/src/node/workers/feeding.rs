@@ -4,6 +4,7 @@ use super::{Worker, Workers, shard_keys};
 use crate::{
     node::{
         Node,
+        publishing::SHARDS_IN_A_FRAME,
         seats::{Caller, EncodedFeed},
     },
     placement::Layout,
@@ -21,7 +22,8 @@ const ADDRESS_BYTES_MAX: usize = 260;
 
 /// `None` if a peer's routes are not fit to pass on.
 fn routes_feed(operator: OperatorId, deployment: &Deployment, routes: &[String]) -> Option<Feed> {
-    let fit = routes.len() == usize::from(deployment.program.shards)
+    // Either of us may be the first to hear of new shards, and the peer's routes come only once.
+    let fit = routes.len() <= SHARDS_IN_A_FRAME
         && routes
             .iter()
             .all(|address| (1..=ADDRESS_BYTES_MAX).contains(&address.len()));

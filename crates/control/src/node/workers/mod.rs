@@ -83,7 +83,7 @@ impl Worker {
 
 pub(super) fn shard_keys(deployment: &Deployment) -> impl Iterator<Item = ShardKey> + use<> {
     let id = deployment.id;
-    (0..deployment.program.shards).map(move |index| (id, index))
+    (0..deployment.most_shards()).map(move |index| (id, index))
 }
 
 impl Workers {

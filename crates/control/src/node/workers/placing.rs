@@ -10,7 +10,7 @@ use crate::{
     vault::Contents,
 };
 use bulkhead_deployment::demand::Demand;
-use bulkhead_primitives::{Digest, Instant};
+use bulkhead_primitives::{DeploymentId, Digest, Instant};
 use bulkhead_protocol::{
     feed::{Feed, Homes, Served},
     ledger::Deployment,
@@ -26,8 +26,8 @@ use std::{
 const LOST_FACTOR_WHILE_CLEARING: u32 = 6;
 
 pub(in crate::node) struct Placing {
-    /// How many deployments have been looked at for shards to place.
-    deployments_placed: usize,
+    /// How many of each deployment's shards have been looked at.
+    shards_seen: BTreeMap<DeploymentId, u16>,
     /// The shards that no process has ever served, each with the one process that has been told to,
     /// if any.
     fresh: BTreeMap<ShardKey, Option<Digest>>,
@@ -47,7 +47,7 @@ pub(in crate::node) struct Placing {
 impl Placing {
     pub fn new(context: &NodeContext) -> Self {
         Self {
-            deployments_placed: 0,
+            shards_seen: BTreeMap::new(),
             fresh: BTreeMap::new(),
             unannounced: BTreeSet::new(),
             fed_since: None,
@@ -166,35 +166,47 @@ impl Node {
         Ok(())
     }
 
-    /// Finds homes for the shards of new deployments, and for any that found none before.
+    fn ended_shards(&self) -> BTreeSet<ShardKey> {
+        let mut ended = BTreeSet::new();
+        for deployment in self.ledger.deployments() {
+            let round = self
+                .unpublished(deployment)
+                .round
+                .max(deployment.first_in_backlog().round);
+            ended.extend(
+                shard_keys(deployment)
+                    .filter(|(_, index)| deployment.has_shard_ended(*index, round)),
+            );
+        }
+        ended
+    }
+
+    /// Finds homes for new shards, and for any that found none before.
     pub(in crate::node) async fn place_new_shards(&mut self) -> Result<(), Error> {
         let deployments = self.ledger.deployments();
-        for (number, deployment) in deployments
-            .iter()
-            .enumerate()
-            .skip(self.placing.deployments_placed)
-        {
-            // An earlier incarnation may have had an older deployment's shards served.
-            if !self.rejoin.predates(number) {
-                continue;
-            }
-            for shard in shard_keys(deployment) {
-                self.placing.fresh.insert(shard, None);
+        let mut placed = Vec::new();
+        for deployment in deployments {
+            let seen = self
+                .placing
+                .shards_seen
+                .insert(deployment.id, deployment.most_shards());
+            for shard in shard_keys(deployment).skip(seen.unwrap_or(0).into()) {
+                // An earlier incarnation may have had an older shard served.
+                if self.rejoin.predates(shard) {
+                    self.placing.fresh.insert(shard, None);
+                }
+                // A power cut may have kept a shard's home, and lost the block that made it. Workers
+                // that were fed before that block was final again have not heard of the shard.
+                if self.vault.contents.layout.homes.contains_key(&shard) {
+                    placed.push(shard);
+                }
             }
         }
-        // A power cut may have kept a shard's home, and lost the block that deployed it. Workers
-        // that were fed before that block was final again have not heard of the shard.
-        let mut placed: Vec<ShardKey> = deployments
-            .iter()
-            .skip(self.placing.deployments_placed)
-            .flat_map(shard_keys)
-            .filter(|shard| self.vault.contents.layout.homes.contains_key(shard))
-            .collect();
-        self.placing.deployments_placed = deployments.len();
+        self.vault.contents.layout.ended = self.ended_shards();
         let unannounced = std::mem::take(&mut self.placing.unannounced).into_iter();
         let is_deployed = |(id, index): &ShardKey| {
             let deployment = self.ledger.deployment(*id);
-            deployment.is_some_and(|it| *index < it.program.shards)
+            deployment.is_some_and(|it| *index < it.most_shards())
         };
         placed.extend(unannounced.filter(is_deployed));
         placed.extend(self.settle_homeless());

@@ -404,7 +404,11 @@ fn terms(number: u32, reference: u64, version: u64, lane: u64) -> Terms {
 
 /// Its ciphertext counts the bytes, so that each row's part can be told.
 fn sheet_of_terms(ledger: &Ledger, party: Party, terms: &[Terms]) -> Sheet {
-    let index = ledger.deployments()[1].program.intake_shard(party).index();
+    let index = ledger.deployments()[1]
+        .program
+        .first_sharding()
+        .intake_shard(party)
+        .index();
     let header = Header {
         bids: Vec::new(),
         terms: terms.to_vec(),
@@ -475,7 +479,13 @@ fn terms_count_only_for_the_very_posting_that_they_name() {
     let listed = deployment.listed_postings(window).unwrap();
     let sheet = sheet_of_terms(&ledger, party(1), &all);
     let sheet = CheckedSheet::from_own_disk(sheet, ledger.roster().genesis());
-    let fragments = Fragment::split(0, &sheet, &deployment.program, &listed);
+    let fragments = Fragment::split(
+        0,
+        &sheet,
+        &deployment.routing(window.round).unwrap(),
+        &listed,
+    )
+    .unwrap();
     assert_eq!(Vec::from_iter(fragments.keys()), [&1]);
     let bid = Bid {
         auction: 1,

@@ -49,12 +49,10 @@ impl Readers {
     }
 }
 
+type Wanted<'a> = &'a (dyn Fn(&StateKey) -> bool + Sync);
+
 /// Those of a published shard's carries that are for the `wanted` keys, however long that takes.
-pub async fn fetch(
-    server: &ShardServer,
-    shard: Shard,
-    wanted: &BTreeSet<StateKey>,
-) -> Vec<Vec<u8>> {
+pub async fn fetch(server: &ShardServer, shard: Shard, wanted: Wanted<'_>) -> Vec<Vec<u8>> {
     let download = CarryDownload {
         server,
         shard,
@@ -67,7 +65,7 @@ pub async fn fetch(
 struct CarryDownload<'a> {
     server: &'a ShardServer,
     shard: Shard,
-    wanted: &'a BTreeSet<StateKey>,
+    wanted: Wanted<'a>,
     /// How long the first frame of each operator that has been slow is waited for.
     waits: Mutex<BTreeMap<OperatorId, Duration>>,
 }
@@ -162,7 +160,7 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
             return None;
         }
         for carry in page {
-            if wanted.contains(&engine.key_of_carry(&carry).ok()?) {
+            if wanted(&engine.key_of_carry(&carry).ok()?) {
                 found.push(carry.to_vec());
             }
         }

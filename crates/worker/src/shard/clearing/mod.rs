@@ -148,7 +148,13 @@ impl Clearing {
         let bids = Arc::new(Mutex::new(Vec::new()));
         let room_bytes = TABLE_BYTES_MIN.max(self.bytes_before_the_close() / 16);
         let overflow = self.host.spool(&SpoolBudget::new(0));
-        let table = Table::new(&server.program, pads, room_bytes, overflow);
+        let table = Table::new(
+            &server.program,
+            server.sharding(live.window),
+            pads,
+            room_bytes,
+            overflow,
+        );
         let (samples, sample_requests) = mpsc::channel(1);
         let (page_sender, pages) = mpsc::unbounded_channel();
         let manifests = self.host.spawn(inflow::gather(live.clone(), page_sender));
@@ -406,18 +412,14 @@ async fn evaluate(
     let (carry_pads, mut dormant) = persistent::inherit(server, engine, live.window, &mut auctions)
         .await?
         .unzip();
-    // One view serves for all three, so that it cannot forget the window in between.
+    // One view serves for both, so that it cannot forget the window in between.
     let view = server.worker.view();
     let agreement = view
         .ledger
         .agreement_digest(live.window)
         .ok_or(CannotCompute::ListingForgotten)?;
     let pads = Arc::new(output_keys.pads(live.window, &view));
-    // The ledger has admitted every party of the agreed set, and a round's quotas never change. So
-    // all workers find the same.
-    let overdrawn = view
-        .deployment(server.deployment)
-        .overdrawn(live.window.round, table.bids_by_party());
+    let overdrawn = table.overdrawn().clone();
     // A view holds the seeds of every epoch, which must go when they are erased.
     drop(view);
 
@@ -458,7 +460,7 @@ async fn evaluate(
     let memory_bytes =
         (effort.memory_bytes).min(server.share_of(server.worker.config.memory_bytes));
     let at_once = streams_at_once(
-        room_for_batches(server, memory_bytes),
+        room_for_batches(server, live.window, memory_bytes),
         largest_bytes,
         batch_bytes,
     );
@@ -568,13 +570,13 @@ fn streams_at_once(room_bytes: u64, largest_estimate_bytes: u64, batch_bytes_max
 
 /// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for
 /// their index.
-fn room_for_batches(server: &ShardServer, memory_bytes: u64) -> u64 {
+fn room_for_batches(server: &ShardServer, window: Window, memory_bytes: u64) -> u64 {
     let sheets: usize = server
         .mailboxes()
         .iter()
         .map(|mailbox| mailbox.sheets.read(Vec::len))
         .sum();
-    let index_bytes = sheets as u64 * KeptSheet::index_bytes(server.program.clearing_shards());
+    let index_bytes = sheets as u64 * KeptSheet::index_bytes(server.sharding(window).even_parts());
     let excess_bytes = index_bytes.saturating_sub(memory_bytes / 8);
     (memory_bytes / 4).saturating_sub(excess_bytes)
 }
@@ -622,14 +624,14 @@ fn listed(server: &ShardServer, window: Window) -> Option<Vec<Auction>> {
 }
 
 fn auctions_of(server: &ShardServer, view: &FeedState, window: Window) -> Vec<Auction> {
-    let numbers = server.program.auctions_of(server.index, u32::MAX);
     let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
         number,
         parameters: parameters.clone(),
         ..Auction::default()
     };
-    numbers
-        .zip(server.listing(view, window.round))
+    server
+        .listing(view, window.round)
+        .into_iter()
         .map(auction)
         .collect()
 }

@@ -4,7 +4,7 @@
 //! whichever shard last listed that key, and moves when a round lists the key in another. The shard
 //! that had it lets go, and the one that lists it takes it from the certified carry of the previous
 //! window. Both decide by the round's agreed listing, so every key is in exactly one shard of every
-//! window.
+//! window. When a round has fewer shards, each that has ended leaves its other keys to one that remains.
 
 use crate::shard::{ShardServer, clearing::carry_transfer};
 use bulkhead_engine::{Auction, Dormant, Engine};
@@ -40,17 +40,14 @@ pub async fn inherit(
     if window.stage == 0 && !engine.has_state() {
         return Ok(None);
     }
-    let listed_keys = listed_keys(server, engine, window)?;
+    let (listed, listed_keys) = listed_keys(server, engine, window)?;
 
-    let announcement = server.archive.announcement(previous).await;
-    let own_carries = announcement
-        .result_index
-        .results
-        .carry
-        .0
-        .iter()
-        .map(|carry| carry.to_vec())
-        .collect();
+    let mut own_carries = Vec::new();
+    if server.sharding(previous).has(server.index) {
+        let announcement = server.archive.announcement(previous).await;
+        let carries = &announcement.result_index.results.carry.0;
+        own_carries.extend(carries.iter().map(|carry| carry.to_vec()));
+    }
     let mut staying = Vec::new();
     for carry in engine.hand_out(own_carries, auctions)? {
         if !listed_keys.contains(&engine.key_of_carry(&carry)?) {
@@ -60,9 +57,17 @@ pub async fn inherit(
     if engine.has_state() {
         let arriving = search_other_shards(server, engine, previous, auctions).await;
         engine.hand_out(arriving, auctions)?;
+        staying.extend(adopt_from_ended_shards(server, previous, window, &listed_keys).await);
     }
 
-    let dormant = Dormant::numbered(staying, auctions.len(), server.index, server.program.shards);
+    let shards = server.sharding(window).count();
+    // With groups, another shard may clear any of the listed numbers.
+    let dormant = Dormant::numbered(
+        staying,
+        listed.div_ceil(shards.into()),
+        server.index,
+        shards,
+    );
     let seeds = server
         .worker
         .view
@@ -71,12 +76,32 @@ pub async fn inherit(
     Ok(Some((seeds.carry_pads(previous), dormant)))
 }
 
-/// The keys of the round's auctions, in all shards.
+/// The state that no auction of this round takes, of those shards that have just ended and fall to us.
+async fn adopt_from_ended_shards(
+    server: &ShardServer,
+    previous: Window,
+    window: Window,
+    listed_keys: &BTreeSet<StateKey>,
+) -> Vec<Vec<u8>> {
+    let shards = server.sharding(window).count();
+    let ended = shards..server.sharding(previous).count();
+    let ours = Vec::from_iter(ended.filter(|index| index % shards == server.index));
+    let is_unlisted = |key: &StateKey| !listed_keys.contains(key);
+    let read = |index| carry_transfer::fetch(server, previous.shard(index), &is_unlisted);
+    // In order, since a carry's place picks its pad.
+    stream::iter(ours)
+        .map(read)
+        .buffered(SHARDS_AT_ONCE)
+        .concat()
+        .await
+}
+
+/// How many auctions the round has in all shards, and their keys.
 fn listed_keys(
     server: &ShardServer,
     engine: &Engine,
     window: Window,
-) -> Result<BTreeSet<StateKey>, Error> {
+) -> Result<(usize, BTreeSet<StateKey>), Error> {
     let view = server.worker.view();
     let deployment = view.deployment(server.deployment);
     // A forgotten listing reads as empty. We would then keep other keys than our peers do, and so
@@ -85,11 +110,9 @@ fn listed_keys(
         return Err(Error::ListingForgotten);
     }
     let interface = engine.interface();
-    Ok(deployment
-        .auctions(window.round)
-        .iter()
-        .map(|words| interface.state_key_of(words))
-        .collect())
+    let auctions = deployment.auctions(window.round);
+    let keys = auctions.iter().map(|words| interface.state_key_of(words));
+    Ok((auctions.len(), keys.collect()))
 }
 
 /// The carries that other shards left for those auctions that have none yet.
@@ -108,10 +131,11 @@ async fn search_other_shards(
             wanted.insert(engine.interface().state_key_of(&auction.parameters));
         }
     }
-    let others: Vec<u16> = (0..server.program.shards)
+    let others: Vec<u16> = (0..server.sharding(previous).count())
         .filter(|index| *index != server.index)
         .collect();
-    let search = |index| carry_transfer::fetch(server, previous.shard(index), &wanted);
+    let is_wanted = |key: &StateKey| wanted.contains(key);
+    let search = |index| carry_transfer::fetch(server, previous.shard(index), &is_wanted);
     let mut searches = stream::iter(others)
         .map(search)
         .buffer_unordered(SHARDS_AT_ONCE);

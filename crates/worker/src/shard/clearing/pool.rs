@@ -199,7 +199,7 @@ impl Pool<'_> {
         }
         worker
             .view
-            .until(|view| server.listing(view, live.window.round).len() > 0)
+            .until(|view| !server.listing(view, live.window.round).is_empty())
             .await;
         let demand = server
             .clearing

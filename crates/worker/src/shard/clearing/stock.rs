@@ -25,7 +25,14 @@ pub async fn until_settled(live: &WindowTask, computation: &Computation) {
     let Some(previous) = server.previous(live.window) else {
         return;
     };
-    server.archive.published(previous).await;
+    if server.is_in(&worker.view(), previous) {
+        server.archive.published(previous).await;
+    } else {
+        worker
+            .view
+            .until(|view| view.deployment(server.deployment).first_open() > previous)
+            .await;
+    }
     worker.after_delivery(previous).await;
     if computation.founder() != live.window {
         return worker.host.sleep(LULL).await;

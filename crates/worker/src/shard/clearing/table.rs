@@ -22,10 +22,11 @@ use crate::{
 use bulkhead_engine::{Auction, Batch, Bids};
 use bulkhead_host::{DiskError, Spool};
 use bulkhead_mpc_core::{PadCache, Rows};
-use bulkhead_primitives::{Party, Window};
+use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
     input_schema::{InputSchema, InputSpec},
     motion::Program,
+    shards::Sharding,
     sheet::Bid,
     shuffle::{Fragment, Participation, ParticipationBuilder},
     standing::{BidEntry, Stands, resolve_in},
@@ -65,6 +66,8 @@ pub struct Table {
     /// For each input, withdrawals aside.
     bids: Vec<usize>,
     shares: Rows,
+    /// Each with the stream that says so.
+    overdrawn: Vec<(StreamId, Party)>,
 }
 
 struct TakenPage {
@@ -83,6 +86,7 @@ pub struct AgreedTable {
     lines: Vec<usize>,
     /// How many lines that count each party has.
     parties: BTreeMap<Party, u64>,
+    overdrawn: BTreeSet<Party>,
     counted: Counted,
 }
 
@@ -132,8 +136,9 @@ pub struct SampleRequest {
 }
 
 impl Sharer {
-    fn place_of(&self, bid: &Bid) -> usize {
-        (bid.auction / self.shards) as usize
+    /// With groups, the places of other shards' auctions stay empty.
+    fn place_of(&self, auction: AuctionId) -> usize {
+        (auction / self.shards) as usize
     }
 
     /// `shares` is scratch space.
@@ -155,7 +160,7 @@ impl Sharer {
         let mut shares_start = 0;
         for row in &fragment.rows {
             let (plaintext_bytes, ciphertext_bytes) = self.schema.sizes_of(&row.bid);
-            let BidRows { lines, rows, .. } = &mut auctions[self.place_of(&row.bid)];
+            let BidRows { lines, rows, .. } = &mut auctions[self.place_of(row.bid.auction)];
             let Bid {
                 input,
                 slot,
@@ -187,11 +192,17 @@ impl Sharer {
 
 impl Table {
     /// Lines go to `overflow` whenever they take more than `room_bytes`.
-    pub fn new(program: &Program, pads: Arc<PadCache>, room_bytes: u64, overflow: Spool) -> Self {
+    pub fn new(
+        program: &Program,
+        sharding: Sharding,
+        pads: Arc<PadCache>,
+        room_bytes: u64,
+        overflow: Spool,
+    ) -> Self {
         Self {
             sharer: Sharer {
                 schema: Arc::new(program.form.clone()),
-                shards: program.clearing_shards().into(),
+                shards: sharding.even_parts().into(),
                 pads,
             },
             auctions: Vec::new(),
@@ -205,6 +216,7 @@ impl Table {
             overflow,
             bids: vec![0; program.form.inputs.len()],
             shares: Rows::default(),
+            overdrawn: Vec::new(),
         }
     }
 
@@ -223,6 +235,9 @@ impl Table {
         let (Some(first), Some(last)) = (fragments.first(), fragments.last()) else {
             return Ok(());
         };
+        let overdrawn = fragments.iter().filter(|it| it.is_overdrawn);
+        self.overdrawn
+            .extend(overdrawn.map(|it| (page.stream, it.party)));
         self.pages.push(TakenPage {
             page,
             first: self.fragments,
@@ -239,7 +254,7 @@ impl Table {
             if !row.bid.withdrawn {
                 self.bids[usize::from(row.bid.input)] += 1;
             }
-            let index = self.sharer.place_of(&row.bid);
+            let index = self.sharer.place_of(row.bid.auction);
             if index >= self.auctions.len() {
                 self.auctions.resize_with(index + 1, BidRows::default);
             }
@@ -307,7 +322,10 @@ impl Table {
         let mut room = batch_weight;
         for (auction, lines) in auctions
             .into_iter()
-            .zip(&self.auctions)
+            .filter_map(|auction| {
+                let lines = self.auctions.get(self.sharer.place_of(auction.number))?;
+                Some((auction, lines))
+            })
             .skip(offset % stride)
             .step_by(stride)
         {
@@ -350,11 +368,16 @@ impl Table {
                 counts[index] = false;
                 *parties.entry(fragment.party).or_default() -= bids_in(&fragment);
                 for row in &fragment.rows {
-                    lines[self.sharer.place_of(&row.bid)] -= 1;
+                    lines[self.sharer.place_of(row.bid.auction)] -= 1;
                 }
             }
         }
+        let overdrawn = self
+            .overdrawn
+            .into_iter()
+            .filter(|(stream, _)| left_out.contains_key(stream));
         Ok(AgreedTable {
+            overdrawn: overdrawn.map(|(_, party)| party).collect(),
             sharer: self.sharer,
             auctions: self.auctions,
             lines,
@@ -379,7 +402,7 @@ impl Counted {
         let mut builder = ParticipationBuilder::default();
         for taken in self.pages.iter() {
             for (index, fragment) in (taken.first..).zip(taken.page.fragments()?) {
-                if self.counts[index] {
+                if self.counts[index] && !fragment.is_overdrawn {
                     let auctions = fragment.rows.iter().map(|row| row.bid.auction);
                     builder.add(fragment.party, auctions);
                 }
@@ -390,6 +413,10 @@ impl Counted {
 }
 
 impl AgreedTable {
+    pub fn overdrawn(&self) -> &BTreeSet<Party> {
+        &self.overdrawn
+    }
+
     pub fn counted(&self) -> Counted {
         self.counted.clone()
     }
@@ -411,9 +438,19 @@ impl AgreedTable {
         batch_bytes: u64,
         bytes_a_bid: impl Fn(u64) -> u64,
     ) -> Vec<Vec<UnresolvedBatch>> {
-        self.auctions.resize_with(auctions.len(), BidRows::default);
-        let mut lines = self.lines;
-        lines.resize(auctions.len(), 0);
+        let places = auctions.iter().map(|it| self.sharer.place_of(it.number));
+        let mut lines = Vec::from_iter(
+            places
+                .clone()
+                .map(|it| self.lines.get(it).map_or(0, |it| *it)),
+        );
+        let take = |place| {
+            self.auctions
+                .get_mut(place)
+                .map(std::mem::take)
+                .unwrap_or_default()
+        };
+        self.auctions = places.map(take).collect();
         for (lines, auction) in lines.iter_mut().zip(&auctions) {
             *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
         }

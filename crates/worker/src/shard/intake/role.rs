@@ -102,7 +102,13 @@ impl ShardServer {
             return;
         }
         // A grant anywhere else would order the party's versions with no other.
-        if self.program.intake_shard(account.party).index() != self.index {
+        if view
+            .deployment(self.deployment)
+            .sharding(round)
+            .intake_shard(account.party)
+            .index()
+            != self.index
+        {
             return;
         }
         let Some(grants) = &mut *grants else {

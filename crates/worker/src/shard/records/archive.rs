@@ -85,7 +85,11 @@ impl Announcement {
             record.participation,
         ));
         Self {
-            result_index: Arc::new(ResultIndex::new(server, results)),
+            result_index: Arc::new(ResultIndex::new(
+                server,
+                record.publication.cleared.shard.window,
+                results,
+            )),
             publication: record.publication,
         }
     }

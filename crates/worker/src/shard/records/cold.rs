@@ -205,7 +205,7 @@ impl Keeper {
         // Its voucher may still have to go into the log.
         let now = server.worker.host.now();
         let is_in_use = server.vouching.holds_seeds_of(horizon, now);
-        if !is_due || is_in_use || !self.upload(horizon).await? {
+        if !is_due || is_in_use || (self.has_shard(horizon) && !self.upload(horizon).await?) {
             return Ok(false);
         }
         self.unfinished.remove(&horizon);
@@ -240,8 +240,10 @@ impl Keeper {
         tracing::warn!(path = "cold-store-lost", from = %horizon, to = %before, "the cold store has lost windows, which will be fetched again");
         let mut window = horizon;
         while window < before {
-            server.archive.require(window);
-            server.vouchers.want(window, Need::Owed);
+            if self.has_shard(window) {
+                server.archive.require(window);
+                server.vouchers.want(window, Need::Owed);
+            }
             window = window.next(server.program.form.stages);
         }
     }
@@ -264,6 +266,11 @@ impl Keeper {
             store = &self.ancestors[&ancestor.genesis];
             round = round.min(ancestor.first_void_round(first.deployment));
         }
+    }
+
+    /// The horizon also passes the windows that have no shard of our index. Nothing of them can be lost.
+    fn has_shard(&self, window: Window) -> bool {
+        self.server.is_in(&self.server.worker.view(), window)
     }
 
     fn folder_of(&self, window: Window) -> ColdStore {
@@ -321,6 +328,9 @@ impl Keeper {
     /// Reads all of a window in the store. If it is lost, and not on the disk either, it is fetched
     /// again.
     async fn is_whole(&self, window: Window) -> Result<bool, Failure> {
+        if !self.has_shard(window) {
+            return Ok(true);
+        }
         let folder = self.folder_of(window);
         let reading = async {
             let contents: Contents = folder.note(CONTENTS).await?;
@@ -388,6 +398,9 @@ impl Keeper {
     /// Whoever has a window thawed pays for its bytes, and a question is dropped if its asker is in
     /// debt.
     async fn answer(&mut self, window: Window, query: ColdQuery) -> Result<(), Trouble> {
+        if !self.has_shard(window) {
+            return Ok(());
+        }
         let server = self.server.clone();
         let host = &server.worker.host;
         if server.archive.is_cold(window) {

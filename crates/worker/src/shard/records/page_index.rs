@@ -222,6 +222,7 @@ impl PageIndex {
             cleared: self.attestation.cleared.clone(),
             shard_proof: self.attestation.proof.clone(),
             results: views,
+            places: places.to_vec(),
             proof: self.tree.prove(places.iter().copied()),
         };
         let whole = codec::encode(&excerpt);
@@ -277,7 +278,8 @@ impl LongPage {
             Outcome::Result { public, private } => public.len() + codec::encoded_bytes(private),
             Outcome::Abort { .. } => 0,
         };
-        let after_bytes = codec::encoded_bytes(&(blamed, openings, stretch, &excerpt.proof));
+        let after_bytes =
+            codec::encoded_bytes(&(blamed, openings, stretch, &excerpt.places, &excerpt.proof));
         let (rest, after) = whole.split_at(whole.len() - after_bytes);
         Self {
             pieces,

@@ -140,13 +140,11 @@ impl LoadedRecord {
         drop(turn);
         let decode = move || {
             let mut sheets = BTreeMap::new();
+            let even_parts = server.sharding(record.shard.window).even_parts();
             let rest = record.read(|sheet| {
                 let genesis = server.worker.roster.genesis_of(sheet.header.shard.window);
                 let sheet = CheckedSheet::from_own_disk(sheet, genesis);
-                sheets.insert(
-                    sheet.id(),
-                    KeptSheet::new(sheet, server.program.clearing_shards(), &spool),
-                );
+                sheets.insert(sheet.id(), KeptSheet::new(sheet, even_parts, &spool));
             })?;
             let announcement = Arc::new(Announcement::of(rest, &server));
             Ok(Arc::new(Self {

@@ -6,7 +6,7 @@ use crate::{
 };
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{
-    AuctionId, Committee, Digest, OperatorId, Outcome, Party, Shard, codec, merkle,
+    AuctionId, Committee, Digest, OperatorId, Outcome, Party, Shard, Window, codec, merkle,
 };
 use bulkhead_protocol::{
     bidder::{Interest, Part, Reply},
@@ -34,14 +34,14 @@ pub struct ResultIndex {
     me: OperatorId,
     committee: Committee,
     shards: u16,
-    clearing_shards: u16,
+
     /// The parties that we have sent a long excerpt as one of their senders.
     served: Mutex<BTreeSet<Party>>,
     pub drafting: Drafting,
 }
 
 impl ResultIndex {
-    pub fn new(server: &ShardServer, results: Arc<Results>) -> Self {
+    pub fn new(server: &ShardServer, window: Window, results: Arc<Results>) -> Self {
         let mut audience = Audience::default();
         match &server.clearing.engine {
             Ok(engine) => audience.add_publicly_named(&results, engine),
@@ -54,8 +54,7 @@ impl ResultIndex {
             results,
             me: server.worker.me,
             committee: server.worker.roster.committee(),
-            shards: server.program.shards,
-            clearing_shards: server.program.clearing_shards(),
+            shards: server.sharding(window).count(),
             served: Mutex::default(),
             drafting: Drafting::default(),
         }
@@ -135,7 +134,7 @@ impl ResultIndex {
                 .collect(),
         };
         let bids = self.results.participation.of(party).iter();
-        let bids = bids.map(|auction| auction / u32::from(self.clearing_shards));
+        let bids = bids.filter_map(|auction| self.results.place_of(*auction));
         let mut indexes: Vec<u32> = bids.chain(self.audience.of(party)).chain(asked).collect();
         indexes.sort();
         indexes.dedup();
@@ -292,6 +291,7 @@ impl Results {
             cleared: attestation.cleared.clone(),
             shard_proof: attestation.proof.clone(),
             results: indexes.iter().map(view).collect(),
+            places: indexes.to_vec(),
             proof: self.tree.prove(indexes.iter().copied()),
         }
     }
@@ -339,7 +339,6 @@ mod tests {
                 me: OperatorId(0),
                 committee: Committee::Seven,
                 shards: 1,
-                clearing_shards: 1,
                 served: Mutex::default(),
                 drafting: Drafting::default(),
             }

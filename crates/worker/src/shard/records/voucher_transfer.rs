@@ -211,7 +211,9 @@ impl ShardServer {
         let deployment = view.deployment(self.deployment);
         let mut window = self.archive.horizon().max(deployment.first_in_log());
         while !deployment.takes_voucher_of(self.shard(window)) {
-            self.vouchers.want(window, Need::Owed);
+            if self.is_in(&view, window) {
+                self.vouchers.want(window, Need::Owed);
+            }
             window = window.next(self.program.form.stages);
         }
         // A view holds seeds, which must go when they are erased.

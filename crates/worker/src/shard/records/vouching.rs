@@ -126,7 +126,7 @@ impl ShardServer {
         let mut window = self.archive.horizon();
         while window < recent && self.is_logged(&view, window) {
             // They then come beside the records, and not after them. A cold store may have them.
-            if self.worker.config.retention.is_none() {
+            if self.worker.config.retention.is_none() && self.is_in(&view, window) {
                 self.vouchers.want(window, Need::Wanted);
             }
             window = window.next(self.program.form.stages);
@@ -157,6 +157,11 @@ pub async fn vouch(server: Arc<ShardServer>) -> Result<(), Error> {
             .view
             .until(|view| server.is_agreed(view, window))
             .await;
+        if !server.is_in(&worker.view(), window) {
+            *vouching.passed.lock() = Some(window);
+            window = window.next(server.program.form.stages);
+            continue;
+        }
         *vouching.due_since.lock() = Some(worker.host.now());
         let is_erased = |view: &Arc<FeedState>| server.has_erased_seeds_of(view, window);
         let made = tokio::select! {

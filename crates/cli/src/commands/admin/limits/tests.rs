@@ -143,7 +143,7 @@ fn tidewaters_shippers_can_post_and_change_all_their_loads_within_the_defaults()
         );
         assert_eq!(quota.postings > 0, interface.check_poster(party).is_ok());
     }
-    assert!(deployment.load(0, &[]).postings <= deployment.auctions_max() / 2);
+    assert!(deployment.load(0, &[]).postings <= deployment.auctions_max(0) / 2);
 }
 
 #[test]

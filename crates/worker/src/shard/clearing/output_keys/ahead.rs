@@ -76,28 +76,35 @@ pub async fn derive_ahead(live: WindowTask, keys: Arc<OutputKeys>) -> Infallible
 impl Seen {
     fn take_news(&mut self, live: &WindowTask) -> Wanted {
         let server = &live.server;
+        let sharding = server.sharding(live.window);
         let mut wanted = Wanted::new();
         let mut want = |party, clearing| {
             wanted.entry(party).or_default().insert(clearing);
         };
         for sheet in live.mailbox.sheets.read(|all| all[self.sheets..].to_vec()) {
             self.sheets += 1;
-            for (clearing, _) in &sheet.summary().bids {
-                if self.pairs.insert((sheet.party(), *clearing)) {
-                    want(sheet.party(), *clearing);
+            for (part, _) in &sheet.summary().bids {
+                // With groups there is one part, and any shard may clear its bids.
+                for clearing in (*part..sharding.count()).step_by(sharding.even_parts().into()) {
+                    if self.pairs.insert((sheet.party(), clearing)) {
+                        want(sheet.party(), clearing);
+                    }
                 }
             }
         }
         let program = &server.program;
         let view = server.worker.view();
-        let listing = view
-            .deployment(server.deployment)
-            .auctions(live.window.round);
+        let deployment = view.deployment(server.deployment);
+        let routing = deployment.routing(live.window.round);
+        let listing = deployment.auctions(live.window.round);
         for (auction, parameters) in (0..).zip(listing).skip(self.auctions) {
             self.auctions += 1;
             for party in program.form.parties(parameters) {
-                if program.intake_shard(party).index() == server.index {
-                    want(party, program.clearing_shard(auction).index());
+                if sharding.intake_shard(party).index() == server.index
+                    && let Some(clearing) =
+                        routing.as_ref().and_then(|it| it.clearing_shard(auction))
+                {
+                    want(party, clearing.index());
                 }
             }
         }

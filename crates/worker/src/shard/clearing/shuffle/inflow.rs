@@ -39,8 +39,8 @@ pub async fn gather(live: WindowTask, pages: mpsc::UnboundedSender<Page>) -> Vec
         rescues: Semaphore::new(RESCUES_AT_ONCE),
     };
     let mut gathering = FuturesUnordered::new();
-    for index in 0..live.server.program.shards {
-        gathering.push(inflow.gather(live.window.shard(index)));
+    for intake in live.server.sharding(live.window).shards_of(live.window) {
+        gathering.push(inflow.gather(intake));
     }
     let mut manifests = Vec::new();
     while let Some(manifest) = gathering.next().await {

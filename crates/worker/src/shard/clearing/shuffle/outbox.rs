@@ -4,6 +4,7 @@ use crate::{
     Error,
     latest::Latest,
     shard::{
+        ShardServer,
         clearing::gathering_pause,
         window::{Lifecycle, WindowTask},
     },
@@ -11,11 +12,13 @@ use crate::{
 };
 use bulkhead_host::{DiskError, Host, Link, Sender, Spool, Spooled, Tasks};
 use bulkhead_intake::{AgreedSet, KeptSheet};
-use bulkhead_primitives::codec;
-use bulkhead_protocol::{motion::Program, shuffle::Fragment, terms::ListedPostings};
+use bulkhead_primitives::{Party, Window, codec};
+use bulkhead_protocol::{
+    ledger::Deployment, shards::Routing, shuffle::Fragment, terms::ListedPostings,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// A page ends with the fragment that brings it to this size.
 const PAGE_BYTES: usize = 32 << 10;
@@ -151,11 +154,13 @@ impl Reader {
 }
 
 /// Cuts sheets into fragments, and packs those into pages. No I/O but through its spool.
-pub struct Splitter<'a> {
-    program: &'a Program,
+pub struct Splitter {
     listed: ListedPostings,
     spool: Spool,
     sheets: u32,
+    /// For each sheet, its party and how many bids it has besides withdrawals. Only with groups can a
+    /// party overdraw, and otherwise this stays empty.
+    bids: Vec<(Party, u32)>,
     /// By clearing shard.
     drafts: Vec<Draft>,
     /// Each with its clearing shard.
@@ -170,35 +175,66 @@ struct Draft {
     earlier_bytes: usize,
 }
 
-impl<'a> Splitter<'a> {
-    pub fn new(program: &'a Program, listed: ListedPostings, spool: Spool) -> Self {
+impl Splitter {
+    pub fn new(shards: u16, listed: ListedPostings, spool: Spool) -> Self {
         Self {
-            program,
             listed,
+            bids: Vec::new(),
             spool,
             sheets: 0,
-            drafts: vec![Draft::default(); program.shards.into()],
+            drafts: vec![Draft::default(); shards.into()],
             finished: Vec::new(),
         }
     }
 
-    /// Gives the sheet the next number.
-    pub fn add(&mut self, sheet: &KeptSheet) -> Result<(), DiskError> {
-        let fragments = Fragment::split(self.sheets, &sheet.read()?, self.program, &self.listed);
+    /// Gives the sheet the next number. `routing` must be as late as the ledger that it was checked against.
+    pub fn add(&mut self, sheet: &KeptSheet, routing: &Routing) -> Result<(), DiskError> {
+        let fragments = Fragment::split(self.sheets, &sheet.read()?, routing, &self.listed);
+        // To leave a bid out would put our peers' masks on other bids.
+        let fragments = fragments
+            .ok_or_else(|| DiskError::of_scratch("a sheet names an auction that is not listed"))?;
+        if routing.form().group_key.is_some() {
+            let rows = fragments.values().flat_map(|it| &it.rows);
+            self.bids.push((
+                sheet.party(),
+                rows.filter(|row| !row.bid.withdrawn).count() as u32,
+            ));
+        }
         for (clearing, fragment) in fragments {
-            let draft = &mut self.drafts[usize::from(clearing)];
-            codec::append(&mut draft.bytes, &fragment);
-            if draft.bytes.len() >= PAGE_BYTES {
-                self.finish_page(clearing);
-            }
+            self.append(clearing, &fragment);
         }
         self.sheets += 1;
         Ok(())
     }
 
+    /// Ends every stream with the parties that have overdrawn in the sheets that count.
+    pub fn add_overdrawn(&mut self, left_out: &[u32], deployment: &Deployment, round: u64) {
+        let mut bids = BTreeMap::<Party, u64>::new();
+        for (number, (party, count)) in (0..).zip(&self.bids) {
+            if left_out.binary_search(&number).is_err() {
+                *bids.entry(*party).or_default() += u64::from(*count);
+            }
+        }
+        // The ledger has admitted every party of the agreed set, and a round's quotas never change. So
+        // all workers find the same.
+        for party in deployment.overdrawn(round, &bids) {
+            for clearing in 0..self.drafts.len() as u16 {
+                self.append(clearing, &Fragment::of_overdrawn(self.sheets, party));
+            }
+        }
+    }
+
+    fn append(&mut self, clearing: u16, fragment: &Fragment) {
+        let draft = &mut self.drafts[usize::from(clearing)];
+        codec::append(&mut draft.bytes, fragment);
+        if draft.bytes.len() >= PAGE_BYTES {
+            self.finish_page(clearing);
+        }
+    }
+
     /// The pages that are new, with all that has been added.
     pub fn take_all(&mut self) -> Vec<(u16, Spooled)> {
-        for clearing in 0..self.program.shards {
+        for clearing in 0..self.drafts.len() as u16 {
             self.finish_page(clearing);
         }
         std::mem::take(&mut self.finished)
@@ -206,7 +242,7 @@ impl<'a> Splitter<'a> {
 
     /// The same, but for what is not yet worth a frame. The stream to `own` shard needs no frames.
     fn take_most(&mut self, own: u16) -> Vec<(u16, Spooled)> {
-        for clearing in 0..self.program.shards {
+        for clearing in 0..self.drafts.len() as u16 {
             let draft = &self.drafts[usize::from(clearing)];
             if clearing == own || draft.bytes.len() * HELD_BACK_PARTS > draft.earlier_bytes {
                 self.finish_page(clearing);
@@ -235,7 +271,11 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
     } = &live;
     // Terms have no auction before then. Nor has any other bid in a posted one, so little waits.
     let listed = server.listed_postings(live.window).await;
-    let mut splitter = Splitter::new(&server.program, listed, server.worker.spool());
+    let mut splitter = Splitter::new(
+        server.sharding(live.window).count(),
+        listed,
+        server.worker.spool(),
+    );
     let mut is_closed = false;
     loop {
         let pause = gathering_pause(&live);
@@ -256,23 +296,41 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
         is_closed = mailbox.read(Lifecycle::is_closed);
         // The set is read first. The intake hands it over last, so we then have all of its sheets.
         let agreed = mailbox.read(|lifecycle| lifecycle.agreed_set().cloned());
-        for sheet in mailbox.sheets.read(|sheets| sheets[taken..].to_vec()) {
-            splitter.add(&sheet)?;
+        let sheets = mailbox.sheets.read(|sheets| sheets[taken..].to_vec());
+        let (deployment, routing) = routing_of(server, live.window).await;
+        for sheet in sheets {
+            splitter.add(&sheet, &routing)?;
+        }
+        let left_out = agreed.map(|agreed| left_out(&agreed, splitter.sheets));
+        if let Some(left_out) = &left_out {
+            splitter.add_overdrawn(left_out, &deployment, live.window.round);
         }
         // From the close on nothing is held back, so that it travels while the log agrees.
-        if is_closed || agreed.is_some() {
+        if is_closed || left_out.is_some() {
             mailbox.outbox.publish(splitter.take_all());
         } else {
             mailbox.outbox.publish(splitter.take_most(server.index));
         }
-        if let Some(agreed) = agreed {
-            let left_out = left_out(&agreed, splitter.sheets);
+        if let Some(left_out) = left_out {
             for stream in &mailbox.outbox.streams {
                 stream.update(|stream| stream.left_out = Some(left_out.clone()));
             }
             return Ok(());
         }
     }
+}
+
+/// Waits for ever if the window is forgotten. Nobody clears it then.
+pub async fn routing_of(server: &ShardServer, window: Window) -> (Deployment, Routing) {
+    server
+        .worker
+        .view
+        .find(|view| {
+            let deployment = view.deployment(server.deployment);
+            let routing = deployment.routing(window.round)?;
+            Some((deployment.clone(), routing))
+        })
+        .await
 }
 
 /// The numbers of the sheets that we hold and that do not count, rising: those in no sealed book, and

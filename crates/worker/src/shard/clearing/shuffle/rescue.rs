@@ -11,7 +11,7 @@
 //! some of its intake shards have stored their records and dropped their books. So those answer from
 //! the record.
 
-use super::outbox::Splitter;
+use super::outbox::{Splitter, routing_of};
 use crate::{
     Error,
     gateway::TokenBucket,
@@ -22,7 +22,7 @@ use crate::{
 use bulkhead_host::{DiskError, Fetch, Fetcher, Link, Overlap, Spool, Spooled};
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
-use bulkhead_protocol::{motion::Program, terms::ListedPostings, timing};
+use bulkhead_protocol::{ledger::Deployment, shards::Routing, terms::ListedPostings, timing};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{
@@ -183,17 +183,21 @@ impl AgreedPages {
     /// This is heavy work.
     fn of(
         mut sheets: Vec<KeptSheet>,
-        program: &Program,
+        window: Window,
+        deployment: &Deployment,
+        routing: &Routing,
         listed: ListedPostings,
         spool: Spool,
     ) -> Result<Self, DiskError> {
         // Each operator got the sheets in an order of its own.
         sheets.sort_by_key(KeptSheet::id);
-        let mut splitter = Splitter::new(program, listed, spool);
+        let shards = deployment.sharding(window.round).count();
+        let mut splitter = Splitter::new(shards, listed, spool);
         for sheet in &sheets {
-            splitter.add(sheet)?;
+            splitter.add(sheet, routing)?;
         }
-        let mut streams = vec![Vec::new(); program.shards.into()];
+        splitter.add_overdrawn(&[], deployment, window.round);
+        let mut streams = vec![Vec::new(); shards.into()];
         for (clearing, page) in splitter.take_all() {
             streams[usize::from(clearing)].push((page_digest(&page.read()?), page));
         }
@@ -260,9 +264,9 @@ pub async fn cut_when_asked(server: Arc<ShardServer>) {
 async fn cut(server: Arc<ShardServer>, window: Window) -> Result<(), Error> {
     let listed = server.listed_postings(window).await;
     let sheets = server.agreed_sheets(window).await;
-    let program = server.program.clone();
+    let (deployment, routing) = routing_of(&server, window).await;
     let spool = server.worker.spool();
-    let cut = move || AgreedPages::of(sheets, &program, listed, spool);
+    let cut = move || AgreedPages::of(sheets, window, &deployment, &routing, listed, spool);
     let pages = server.worker.host.compute(cut).await?;
     server.clearing.rescuer.windows.update(|windows| {
         if let Some(place) = windows.get_mut(&window) {
@@ -282,7 +286,9 @@ impl ShardServer {
         request: RescueRequest,
         mut link: Link,
     ) -> Option<()> {
-        if !self.may_be_cleared(window) || clearing == self.index || clearing >= self.program.shards
+        if !self.may_be_cleared(window)
+            || clearing == self.index
+            || !self.sharding(window).has(clearing)
         {
             return None;
         }
@@ -335,7 +341,7 @@ impl ShardServer {
         let deployment = view.deployment(self.deployment);
         window >= deployment.first_in_backlog()
             && window <= deployment.first_open()
-            && window.stage < self.program.form.stages
+            && self.is_in(&view, window)
     }
 }
 
@@ -347,7 +353,7 @@ mod tests {
     #[test]
     fn the_pages_of_an_agreed_set_do_not_depend_on_the_order_in_which_it_came() {
         let ledger = ledger(2);
-        let program = &ledger.deployments()[0].program;
+        let deployment = &ledger.deployments()[0];
         let mut sheets = Vec::new();
         for version in 0..2_000 {
             let mut header = header(Window::first(0).shard(0), party(0), version);
@@ -355,14 +361,16 @@ mod tests {
             let sheet = CheckedSheet::from_own_disk(sheet(&ledger, header), &Digest::ZERO);
             sheets.push(KeptSheet::new(
                 sheet,
-                program.clearing_shards(),
+                deployment.sharding(0).even_parts(),
                 &Spool::in_memory(),
             ));
         }
         let digests = |sheets: &[KeptSheet]| {
             let pages = AgreedPages::of(
                 sheets.to_vec(),
-                program,
+                Window::first(0),
+                deployment,
+                &deployment.routing(0).unwrap(),
                 ListedPostings::default(),
                 Spool::in_memory(),
             )

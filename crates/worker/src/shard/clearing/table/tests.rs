@@ -38,6 +38,7 @@ fn a_rule_whose_cost_grows_with_the_square_of_its_bids_gets_smaller_batches() {
 fn batches_depend_on_the_agreed_set_alone() {
     let ledger = ledger(1);
     let program = &ledger.deployments()[0].program;
+    let routing = ledger.deployments()[0].routing(0).unwrap();
     let window = Window::first(0);
     let offer = |auction, number, version| {
         let mut header = header(window.shard(0), party(number), version);
@@ -64,6 +65,7 @@ fn batches_depend_on_the_agreed_set_alone() {
         let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).remove(0);
         let mut table = Table::new(
             program,
+            program.first_sharding(),
             Arc::new(PadCache::new(seeds.into(), 0)),
             room_bytes,
             Spool::in_memory(),
@@ -72,11 +74,11 @@ fn batches_depend_on_the_agreed_set_alone() {
         let ended = StreamId([1; 16]);
         let whole = StreamId([2; 16]);
         for (stream, sheets) in [(ended, &held[..9]), (whole, &held[..])] {
-            let mut splitter = Splitter::new(program, Default::default(), Spool::in_memory());
+            let mut splitter = Splitter::new(1, Default::default(), Spool::in_memory());
             for three in sheets.chunks(3) {
                 for sheet in three {
                     let sheet = KeptSheet::new(sheet.clone(), 1, &Spool::in_memory());
-                    splitter.add(&sheet).unwrap();
+                    splitter.add(&sheet, &routing).unwrap();
                 }
                 for (_, bytes) in splitter.take_all() {
                     table.add(Page { stream, bytes }).unwrap();

@@ -102,7 +102,7 @@ fn half_a_million_parties_fit_the_defaults_and_borrow_all_that_five_national_rou
     let parties = [members(0, 0..440_000), members(1, 0..60_000)].concat();
     admit(&mut ledger, &parties, QuotaOptions::default());
     let deployment = &ledger.deployments()[1];
-    assert!(deployment.postings_quota(0) + u64::from(AUCTIONS) <= deployment.auctions_max());
+    assert!(deployment.postings_quota(0) + u64::from(AUCTIONS) <= deployment.auctions_max(0));
     assert_eq!(overrun(&ledger), None);
 
     let pool = deployment.lendable(0);
@@ -124,7 +124,13 @@ fn half_a_million_parties_fit_the_defaults_and_borrow_all_that_five_national_rou
             postings: party.role.into(),
             ..Summary::of(&sheet, SHARDS)
         };
-        let home = &mut loans[usize::from(deployment.program.intake_shard(party).index())];
+        let home = &mut loans[usize::from(
+            deployment
+                .program
+                .first_sharding()
+                .intake_shard(party)
+                .index(),
+        )];
         assert!(home.lend(&summary, bids, quota), "{party:?}");
         let (sheets, all_bids) = sent.entry(party).or_default();
         *sheets += 1;
