@@ -1,7 +1,7 @@
 //! The handshakes by which a link gets its QUIC connection.
 
 use super::{
-    Accepted, Penalty, Profile, Room, Side,
+    Accepted, Path, Penalty, Profile, Room, Side,
     port::{Port, Ticket},
 };
 use crate::{LinkKind, real::tls};
@@ -16,7 +16,6 @@ use std::{
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
-    time::Duration,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -56,16 +55,21 @@ impl Dialler {
         tls: Arc<rustls::ClientConfig>,
         ticket: Ticket,
         profile: Profile,
-        round_trip: Duration,
+        path: Path,
         permits: Vec<OwnedSemaphorePermit>,
     ) -> io::Result<Accepted> {
         let window_bytes = profile.window_bytes(Side::Caller);
         let inbox = self.port_for(address)?.inbox(ticket)?;
-        let endpoint = inbox.open(None, window_bytes, permits)?;
+        let endpoint = inbox.open(
+            None,
+            window_bytes,
+            profile.packet_bytes_max(Side::Caller),
+            permits,
+        )?;
         let mut config = ClientConfig::new(Arc::new(
             QuicClientConfig::try_from(tls).map_err(io::Error::other)?,
         ));
-        config.transport_config(profile.transport(Side::Caller, round_trip));
+        config.transport_config(profile.transport(Side::Caller, path));
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket)));
         let name = address.ip().to_string();
         loop {
@@ -137,7 +141,10 @@ impl Listener {
             };
             let config = server_config(crypto, profile);
             let window_bytes = profile.window_bytes(Side::Listener);
-            let endpoint = inbox.open(Some(config), window_bytes, permits).ok()?;
+            let packet_bytes_max = profile.packet_bytes_max(Side::Listener);
+            let endpoint = inbox
+                .open(Some(config), window_bytes, packet_bytes_max, permits)
+                .ok()?;
             loop {
                 let call = endpoint.accept().await?;
                 // A failed handshake's connection lingers for a few round trips, and there is room
@@ -167,7 +174,7 @@ fn server_config(crypto: Arc<QuicServerConfig>, profile: Profile) -> ServerConfi
     let mut config = ServerConfig::with_crypto(crypto);
     // The caller knows the round trip, and repeats its handshake. Our own guess only has to be on
     // the safe side.
-    config.transport_config(profile.transport(Side::Listener, Duration::from_millis(100)));
+    config.transport_config(profile.transport(Side::Listener, Path::UNKNOWN));
     config.max_incoming(1);
     config.incoming_buffer_size(FIRST_FLIGHT_BYTES);
     // A peer whose address changes loses its TCP connection too, and calls again.

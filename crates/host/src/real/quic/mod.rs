@@ -39,7 +39,10 @@ use crate::LinkKind;
 use bytes::Bytes;
 use parity::LossRate;
 use parking_lot::Mutex;
-use quinn::{AckFrequencyConfig, Connection, ConnectionError, IdleTimeout, TransportConfig};
+use quinn::{
+    AckFrequencyConfig, Connection, ConnectionError, IdleTimeout, MtuDiscoveryConfig,
+    TransportConfig,
+};
 use std::{
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -74,6 +77,22 @@ pub enum Profile {
     /// round. Even then only long writes make a *detour* over QUIC, behind a mark for each frame.
     /// Each direction moves once it loses packets.
     Bidder,
+}
+
+/// What a link's TCP connection has shown of the way to the peer.
+#[derive(Clone, Copy)]
+pub struct Path {
+    pub round_trip: Duration,
+    /// Zero if it is not known.
+    pub segment_bytes: u16,
+}
+
+impl Path {
+    /// On the safe side.
+    const UNKNOWN: Self = Self {
+        round_trip: Duration::from_millis(100),
+        segment_bytes: 0,
+    };
 }
 
 /// One end of a link.
@@ -141,6 +160,13 @@ impl Profile {
         }
     }
 
+    const fn packet_bytes_max(self, receiver: Side) -> u16 {
+        match (self, receiver) {
+            (Self::Mpc, Side::Listener) => port::JUMBO_PACKET_BYTES,
+            _ => port::PACKET_BYTES,
+        }
+    }
+
     fn loss_so_far(self) -> LossRate {
         match self {
             Self::Operator => LossRate::after_a_loss(),
@@ -148,7 +174,7 @@ impl Profile {
         }
     }
 
-    fn transport(self, side: Side, round_trip: Duration) -> Arc<TransportConfig> {
+    fn transport(self, side: Side, path: Path) -> Arc<TransportConfig> {
         let receiving_bytes = self.window_bytes(side);
         let sending_bytes = self.window_bytes(side.other());
         let mut transport = TransportConfig::default();
@@ -158,7 +184,13 @@ impl Profile {
         transport.send_window(sending_bytes as u64);
         transport.datagram_receive_buffer_size(Some(receiving_bytes / 4));
         transport.datagram_send_buffer_size(sending_bytes / 4);
-        transport.initial_rtt(round_trip);
+        transport.initial_rtt(path.round_trip);
+        // On any other path, a search among sizes that cannot pass would only find the right one later.
+        if path.segment_bytes > port::PACKET_BYTES {
+            let mut search = MtuDiscoveryConfig::default();
+            search.upper_bound(path.segment_bytes.min(self.packet_bytes_max(side.other())));
+            transport.mtu_discovery_config(Some(search));
+        }
         let mut acknowledgements = AckFrequencyConfig::default();
         acknowledgements.ack_eliciting_threshold(UNACKNOWLEDGED_PACKETS_MAX.into());
         acknowledgements.max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));

@@ -35,8 +35,10 @@ use tokio::{
 const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 /// The kernel hands over a run of packets as one message, of up to this length.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
-/// What fits an Ethernet frame. Our endpoints tell their peers so.
-const PACKET_BYTES_MAX: u16 = 1472;
+/// What fits an Ethernet frame.
+pub const PACKET_BYTES: u16 = 1472;
+/// For a path with jumbo frames. `quinn` sends ten packets as one message, which must fit 64 KiB.
+pub const JUMBO_PACKET_BYTES: u16 = 6400;
 /// Every path carries this much, so a full packet is no shorter.
 const FULL_PACKET_BYTES_MIN: usize = 1200;
 /// The room in an inbox that has no endpoint yet. A caller's first flight is two packets.
@@ -96,6 +98,7 @@ impl Port {
             packets: VecDeque::new(),
             bytes: VecDeque::new(),
             packets_max: FIRST_PACKETS_MAX,
+            packet_bytes_max: PACKET_BYTES.into(),
         };
         let queue = entry.insert(Arc::new(Queue {
             waiting: Mutex::new(waiting),
@@ -166,9 +169,6 @@ async fn share_out(socket: Arc<dyn AsyncUdpSocket>, routes: Routes, gathering: D
 /// links. The inboxes that were empty are added to `filled`.
 fn deliver(routes: &Routes, message: &RecvMeta, mut bytes: &[u8], filled: &mut Vec<Arc<Queue>>) {
     let stride = message.stride.max(1);
-    if stride.min(bytes.len()) > PACKET_BYTES_MAX.into() {
-        return;
-    }
     while !bytes.is_empty() {
         let route = route_of(&bytes[..stride.min(bytes.len())]);
         let count = bytes
@@ -209,18 +209,23 @@ struct Waiting {
     /// Of all those packets, end to end.
     bytes: VecDeque<u8>,
     packets_max: usize,
+    packet_bytes_max: usize,
 }
 
 impl Waiting {
     /// Drops the packets that there is no room for.
     fn push(&mut self, message: &RecvMeta, run: &[u8]) {
-        let stride = message.stride.max(1);
-        let room_bytes = (self.packets_max - self.packets.len()) * stride;
-        let run = &run[..run.len().min(room_bytes)];
+        let stride = message.stride.clamp(1, run.len());
+        if stride > self.packet_bytes_max {
+            return;
+        }
+        let bytes_max = self.packets_max * usize::from(PACKET_BYTES);
+        let free_places = self.packets_max - self.packets.len();
+        let fitting = free_places.min((bytes_max - self.bytes.len()) / stride);
+        let run = &run[..run.len().min(fitting * stride)];
         let needed_bytes = self.bytes.len() + run.len();
         if needed_bytes > self.bytes.capacity() {
             // Plain doubling could take twice what the link is allowed.
-            let bytes_max = self.packets_max * usize::from(PACKET_BYTES_MAX);
             self.bytes
                 .reserve_exact(bytes_max.min(2 * needed_bytes) - self.bytes.len());
         }
@@ -268,19 +273,23 @@ impl Inbox {
     }
 
     /// Starts the link's endpoint. The inbox then has room for all that an honest peer can have in
-    /// flight.
+    /// flight. The endpoint tells its peer of `packet_bytes_max`.
     pub fn open(
         mut self,
         server: Option<ServerConfig>,
         window_bytes: usize,
+        packet_bytes_max: u16,
         permits: Vec<OwnedSemaphorePermit>,
     ) -> io::Result<Endpoint> {
         self._permits = permits;
-        self.queue.waiting.lock().packets_max = window_bytes / FULL_PACKET_BYTES_MIN;
+        let mut waiting = self.queue.waiting.lock();
+        waiting.packets_max = window_bytes / FULL_PACKET_BYTES_MIN;
+        waiting.packet_bytes_max = packet_bytes_max.into();
+        drop(waiting);
         let route = self.route;
         let mut config = EndpointConfig::default();
         config
-            .max_udp_payload_size(PACKET_BYTES_MAX)
+            .max_udp_payload_size(packet_bytes_max)
             .map_err(io::Error::other)?;
         config.cid_generator(move || Box::new(Ids(route)));
 
@@ -378,6 +387,25 @@ mod tests {
         let mut packet = [route; 100];
         packet[0] = 0x40;
         packet
+    }
+
+    #[test]
+    fn jumbo_packets_take_no_more_memory_than_a_full_inbox_of_ordinary_ones() {
+        let stride = usize::from(JUMBO_PACKET_BYTES);
+        let mut waiting = Waiting {
+            packets: VecDeque::new(),
+            bytes: VecDeque::new(),
+            packets_max: 10,
+            packet_bytes_max: stride,
+        };
+        let message = RecvMeta {
+            stride,
+            ..RecvMeta::default()
+        };
+        for _ in 0..3 {
+            waiting.push(&message, &vec![0; 10 * stride]);
+        }
+        assert_eq!(waiting.bytes.len(), 2 * stride);
     }
 
     #[test]

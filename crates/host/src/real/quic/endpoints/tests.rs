@@ -5,10 +5,16 @@ use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use futures::FutureExt;
 use std::net::UdpSocket;
+use std::time::Duration;
 use tokio::{
     runtime,
     sync::mpsc,
     time::{sleep, timeout},
+};
+
+const NEAR: Path = Path {
+    round_trip: Duration::from_millis(10),
+    segment_bytes: 0,
 };
 
 #[tokio::test]
@@ -29,14 +35,7 @@ async fn a_stolen_ticket_gets_no_other_key_and_no_other_kind_of_link_in() {
             let tls = tls::client(caller, own.public(), kind).unwrap();
             let dialler = Dialler::default();
             let called = dialler
-                .call(
-                    address,
-                    tls,
-                    [7; 16],
-                    Profile::Mpc,
-                    Duration::from_millis(10),
-                    Vec::new(),
-                )
+                .call(address, tls, [7; 16], Profile::Mpc, NEAR, Vec::new())
                 .await;
             called.unwrap().connection.closed().await
         };
@@ -79,14 +78,7 @@ async fn call(
     );
     let tls = tls::client(&key(bidder), key(0).public(), LinkKind::Bidder).unwrap();
     let dialler = Dialler::default();
-    let called = dialler.call(
-        address,
-        tls,
-        ticket,
-        Profile::Bidder,
-        Duration::from_millis(10),
-        Vec::new(),
-    );
+    let called = dialler.call(address, tls, ticket, Profile::Bidder, NEAR, Vec::new());
     let (near, far) = tokio::join!(called, expected);
     (near.unwrap(), far.unwrap())
 }
@@ -206,17 +198,9 @@ fn a_connection_that_is_far_behind_does_not_stop_the_others_on_its_port() {
     let (listener, address) = running.block_on(async { listener_with_room_for(2) });
     let slow = running.spawn({
         let tls = tls::client(&key(1), key(0).public(), LinkKind::Bidder).unwrap();
-        let round_trip = Duration::from_millis(10);
         async move {
             Dialler::default()
-                .call(
-                    address,
-                    tls,
-                    [1; 16],
-                    Profile::Bidder,
-                    round_trip,
-                    Vec::new(),
-                )
+                .call(address, tls, [1; 16], Profile::Bidder, NEAR, Vec::new())
                 .await
         }
     });
