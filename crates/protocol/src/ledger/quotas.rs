@@ -126,6 +126,10 @@ impl Deployment {
     /// party's, with amendments. Withdrawals are left out, since nothing is computed for them.
     pub fn overdrawn(&self, round: u64, bids: &BTreeMap<Party, u64>) -> BTreeSet<Party> {
         let mut overdrawn = BTreeSet::new();
+        // No other rule has a strict quota of bids, and the clearing would wait for a look at every party.
+        if self.program.form.group_key.is_none() {
+            return overdrawn;
+        }
         for (&party, &count) in bids {
             if let Some(quota) = self.strict_quota(party, round)
                 && count > quota.bids.saturating_mul(QUOTAS_MAX)
