@@ -72,6 +72,18 @@ impl KnownOperators {
         Ok(known)
     }
 
+    /// The same keys, for a client that has heard nobody yet.
+    pub fn afresh(&self) -> Self {
+        let mut fresh = Self::new(&self.host, &self.cluster());
+        fresh.state.get_mut().directory = self.state.lock().directory.clone();
+        fresh.journal.clone_from(&self.journal);
+        fresh
+    }
+
+    pub fn may_be_misled(&self) -> bool {
+        self.state.lock().may_be_misled
+    }
+
     pub fn cluster(&self) -> Cluster {
         self.state.lock().directory.cluster().clone()
     }

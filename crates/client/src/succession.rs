@@ -52,6 +52,12 @@ impl Succession {
         }
     }
 
+    /// The word of a retired key must not count beside that of t cheaters.
+    pub fn forget(&self, operator: OperatorId) {
+        self.claims
+            .send_modify(|claims| _ = claims.remove(&operator));
+    }
+
     pub fn is_given_up(&self, genesis: &Genesis) -> bool {
         let claims = self.claims.borrow();
         if claims.is_empty() && self.journals.is_empty() {

@@ -66,12 +66,18 @@ impl RosterHistory {
 
     /// The latest roster, for someone who trusts the founders'. `None` if the history is false.
     pub fn verify(&self, founders: &Roster) -> Option<Roster> {
+        self.verify_beyond(founders, 0)
+    }
+
+    /// The certificates of so many changes have been checked before.
+    fn verify_beyond(&self, founders: &Roster, checked: usize) -> Option<Roster> {
         let mut keys = founders.keys().to_vec();
         for (serial, logged) in (1..).zip(&*self.changes) {
             let change = &logged.certificate.statement;
             let signers = Roster::new(logged.genesis, keys.clone())?;
+            let is_new = serial as usize > checked;
             // With fewer than a quorum, a thief and t cheaters could lead a bidder to keys of their own.
-            if change.serial != serial || !logged.certificate.verify(&signers) {
+            if change.serial != serial || (is_new && !logged.certificate.verify(&signers)) {
                 return None;
             }
             *keys.get_mut(change.operator.index())? = change.key.clone();
@@ -130,7 +136,15 @@ impl Directory {
             return false;
         };
         // It must lead through the keys that we trust. Those before them may all be in other hands by now.
-        if known.keys() != self.cluster.keys() || history.verify(&known.of_founders()).is_none() {
+        if known.keys() != self.cluster.keys() {
+            return false;
+        }
+        let pairs = history.changes.iter().zip(&*self.history.changes);
+        let checked = pairs.take_while(|(theirs, ours)| theirs == ours).count();
+        if history
+            .verify_beyond(&known.of_founders(), checked)
+            .is_none()
+        {
             return false;
         }
         for logged in &history.changes[serial..] {
