@@ -241,7 +241,7 @@ mod tests {
     use super::*;
     use bulkhead_consensus::BlockRef;
     use bulkhead_mpc_core::StockCursor;
-    use bulkhead_primitives::{OperatorId, Window};
+    use bulkhead_primitives::{Certificate, OperatorId, Window};
     use bulkhead_protocol::{
         circuits::CircuitsSerial,
         fixtures::{QUOTA, bidder_key, held_seal, ledger, motion, party, restart, sign},
@@ -250,6 +250,7 @@ mod tests {
         input_schema::{Poster, SenderRole},
         motion::{Bidder, Change, Schedule},
         posting::PostingsVote,
+        roster::KeyChange,
         stock::Continuation,
     };
 
@@ -273,6 +274,31 @@ mod tests {
 
     fn seal(judge: &LedgerJudge) -> Entry {
         Entry::Seal(held_seal(&judge.ledger, Window::first(0).shard(0), CHEATER))
+    }
+
+    #[test]
+    fn an_entry_that_was_checked_before_its_key_was_retired_has_no_effect() {
+        let mut judge = judge();
+        let by_old_key = codec::encode(&restart(&judge.ledger, Window::first(0).shard(0), CHEATER));
+        assert_eq!(judge.effect(&by_old_key), Effect::Unilateral(CHEATER));
+        let change = KeyChange {
+            serial: 1,
+            operator: CHEATER,
+            key: bidder_key(party(99)).public().clone(),
+            newcomer: None,
+        };
+        let committee = judge.ledger.roster().committee();
+        let votes = Vec::from_iter(
+            committee
+                .operators()
+                .map(|it| sign(&judge.ledger, it, change.clone())),
+        );
+        let certificate = Certificate::gather(&change, &votes, committee).unwrap();
+        judge
+            .apply(&codec::encode(&Entry::KeyChange(certificate.into())))
+            .unwrap();
+        assert!(!judge.still_counts(&by_old_key));
+        assert_eq!(judge.apply(&by_old_key), None, "the ledgers fork");
     }
 
     #[test]

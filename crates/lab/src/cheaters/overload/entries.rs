@@ -1,7 +1,7 @@
 //! The dearest entries of each kind: those that pass every cheap check, and fail the last one or
 //! take effect.
 
-use super::{ACCOUNTS, CHECKPOINTS, ENTRIES_A_HEARTBEAT, accounts, checkpoints};
+use super::{ACCOUNTS, CHECKPOINTS, ENTRIES_A_HEARTBEAT, ROSTERS, accounts, checkpoints, rosters};
 use crate::intercept::Insider;
 use bulkhead_primitives::{
     Certificate, Digest, OperatorId, Shard, Signature, Signed, Statement, Time, Window, codec,
@@ -42,6 +42,7 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
         8 => forged_postings_vote(insider, ledger, window)?,
         ACCOUNTS => return accounts::batches_of_strangers(ledger, &mut insider.host.rng()),
         CHECKPOINTS => checkpoints::forged_entry(insider, ledger)?,
+        ROSTERS => rosters::forged_entry(insider, ledger)?,
         _ => Entry::PostingsPage(PostingsPage {
             shard: window.shard(0),
             number: 0,

@@ -11,6 +11,7 @@ mod checkpoints;
 mod entries;
 mod messages;
 mod rescues;
+mod rosters;
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
 use bulkhead_consensus::Message as Log;
@@ -28,7 +29,7 @@ use std::{
 };
 
 /// How many kinds there are on each link.
-pub const KINDS: u64 = 12;
+pub const KINDS: u64 = 13;
 /// The kind with the largest frames. It comes first, so that a short run sees it.
 const LARGEST: u64 = 6;
 /// The kinds after it are new only among entries and between workers.
@@ -39,6 +40,8 @@ const RESCUES: u64 = 9;
 const CHECKPOINTS: u64 = 10;
 /// This one is new among entries.
 const ACCOUNTS: u64 = 11;
+/// This one is new where `CHECKPOINTS` is.
+const ROSTERS: u64 = 12;
 const LEAD: Duration = Duration::from_millis(500);
 const VOLLEY_PERIOD: Duration = Duration::from_millis(20);
 /// With each heartbeat to or from a peer. Six peers' worth fills a block.
@@ -230,6 +233,7 @@ impl Overload {
                 LinkType::Control if kind == CHECKPOINTS => {
                     checkpoints::for_control(insider, self.seen.summary)
                 }
+                LinkType::Control if kind == ROSTERS => rosters::for_control(insider),
                 LinkType::Log => messages::for_log(insider, &self.seen, aim(0)),
                 LinkType::Control => messages::for_control(insider, &self.seen, aim(0)),
                 LinkType::Notes(index) => messages::for_notes(insider, &self.seen, aim(index)),
