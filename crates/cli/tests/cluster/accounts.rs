@@ -224,3 +224,26 @@ fn separate_administrators_list_a_motion_and_approve_it_by_its_id() {
     assert!(admin(5, "pending").succeeds().contains("no motion"));
     assert!(admin(5, &approval).succeeds().contains("already"));
 }
+
+#[test]
+fn the_guide_to_accounts_works() {
+    let market = Market::open();
+    let blocks = crate::documents::blocks(include_str!("../../../../docs/accounts.md"));
+    let script = String::from_iter(blocks.map(|(_, _, text)| text));
+    let definition = format!(
+        "bulkhead() {{ '{}' \"$@\"; }}\n",
+        env!("CARGO_BIN_EXE_bulkhead")
+    );
+    let mut shell = Command::new("bash");
+    let printed = shell
+        .args(["-ec", &(definition + &script)])
+        .current_dir(&market.folder)
+        .succeeds();
+    for words in [
+        r#"["carrier-100001","shipper-100001"]"#,
+        r#""devices":["laptop"]"#,
+        "has no registrar",
+    ] {
+        assert!(printed.contains(words), "{printed}");
+    }
+}

@@ -82,7 +82,16 @@ fn working_key(recovery_key: &KeyBytes, secret: &Secret, role: &str) -> SecretKe
 
 fn sealing_context(record: &AccountRecord) -> Digest {
     let name = (record.recovery_key, record.revision);
-    Digest::of("secret of an account", &name)
+    let devices = Vec::from_iter(record.devices.iter().map(|it| (&it.name, it.key)));
+    let content = (&record.profile, devices, &record.keyring.earlier_secrets);
+    Digest::of("secret of an account", &(name, content))
+}
+
+/// Nobody else can make it, not even a device. So the owner opens no record that it has not written, and never
+/// seals a secret for a device that somebody has slipped in.
+fn pad_for_owner(record: &AccountRecord, recovery_key: &SecretKey) -> [u8; 32] {
+    let context = (sealing_context(record), record.keyring.encapsulated_key);
+    Digest::of("pad of an owner", &(recovery_key.expose_seed(), context)).0
 }
 
 impl AccountKeys {
@@ -94,14 +103,14 @@ impl AccountKeys {
             ..
         } = record;
         let public = key.public().to_bytes();
-        let sealed = if public == *recovery_key {
-            keyring.secret
+        let secret = if public == *recovery_key {
+            masked(keyring.secret, &pad_for_owner(record, key))
         } else {
-            record.devices.iter().find(|it| it.key == public)?.secret
+            let device = record.devices.iter().find(|it| it.key == public)?;
+            let context = sealing_context(record);
+            let pad = key_agreement::as_recipient(key, &keyring.encapsulated_key, &context)?;
+            masked(device.secret, &*pad)
         };
-        let context = sealing_context(record);
-        let pad = key_agreement::as_recipient(key, &keyring.encapsulated_key, &context)?;
-        let secret = masked(sealed, &*pad);
 
         let mut earlier_secrets = Vec::new();
         let mut oldest = secret;
@@ -224,8 +233,9 @@ impl RecoveryCode {
         }
         let refused = |reason: &str| AccountError::Refused(reason.into());
         record.check().map_err(refused)?;
-        seal(&mut record, secret, &random.random())
+        seal_for_devices(&mut record, secret, &random.random())
             .ok_or_else(|| refused("a device has an unusable key"))?;
+        record.keyring.secret = masked(secret, &pad_for_owner(&record, &self.key()));
         let application = amendment.apply_to.map(|deployment| Application {
             deployment,
             adopts: adopted.map(|key| key.public().to_bytes()),
@@ -241,7 +251,7 @@ impl RecoveryCode {
 }
 
 /// The coins must be fresh, or a removed device could take its old pad off the new secret.
-fn seal(record: &mut AccountRecord, secret: Secret, coins: &[u8; 32]) -> Option<()> {
+fn seal_for_devices(record: &mut AccountRecord, secret: Secret, coins: &[u8; 32]) -> Option<()> {
     let sender = [key_agreement::Sender::new(coins)];
     let context = sealing_context(record);
     let sealed_for = |key: &KeyBytes| {
@@ -250,7 +260,6 @@ fn seal(record: &mut AccountRecord, secret: Secret, coins: &[u8; 32]) -> Option<
         Some(masked(secret, &*pad))
     };
     record.keyring.encapsulated_key = key_agreement::encapsulated_key(coins);
-    record.keyring.secret = sealed_for(&record.recovery_key)?;
     for device in &mut record.devices {
         device.secret = sealed_for(&device.key)?;
     }
@@ -284,6 +293,7 @@ impl FromStr for RecoveryCode {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rand::SeedableRng;
 
     fn device(number: u8) -> SecretKey {
         SecretKey::from_seed(&[number; 32])
@@ -297,20 +307,23 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_new_device_gets_every_earlier_key_and_a_removed_one_no_later_key() {
-        let random = &mut rand::rng();
-        let code = RecoveryCode::generate(random);
-        let bare = device(9);
-        let content = Amendment {
+    fn acme() -> Amendment {
+        Amendment {
             profile: Some(Profile {
                 company: "Acme".into(),
                 ..Profile::default()
             }),
             new_roles: vec!["carrier".into()],
             ..swapping(&[], 0)
-        };
-        let first = code.open_account(content, Some(&bare), random).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_new_device_gets_every_earlier_key_and_a_removed_one_no_later_key() {
+        let random = &mut rand::rng();
+        let code = RecoveryCode::generate(random);
+        let bare = device(9);
+        let first = code.open_account(acme(), Some(&bare), random).unwrap();
         let mut amend = |old: &Declaration, it| code.amend(&old.record, it, random).unwrap();
         let second = amend(&first, swapping(&[], 1));
         let third = amend(&second, swapping(&[0], 2));
@@ -322,11 +335,34 @@ mod tests {
         assert!(AccountKeys::open(&third.record, &device(0)).is_none());
         assert!(![&third, &fourth].map(key_of).contains(&key_of(&stale)));
 
+        let mut forged = fourth.record.clone();
+        forged.devices.push(first.record.devices[0].clone());
+        assert!(AccountKeys::open(&forged, &code.key()).is_none());
+
         let keys = AccountKeys::open(&fourth.record, &device(3)).unwrap();
         let former = keys.former_keys("carrier");
         assert_eq!(
             Vec::from_iter(former.iter().map(|it| it.public().to_bytes())),
             [key_of(&third), key_of(&first), bare.public().to_bytes()]
+        );
+    }
+
+    /// A code on paper must open its account under every later release.
+    #[test]
+    fn the_derivations_are_pinned() {
+        let random = &mut bulkhead_host::Rng::seed_from_u64(1);
+        let code = RecoveryCode([1; CODE_BYTES]);
+        let first = code.open_account(acme(), Some(&device(9)), random).unwrap();
+        let second = code
+            .amend(&first.record, swapping(&[0], 1), random)
+            .unwrap();
+        assert_eq!(
+            format!(
+                "{} {:.16}",
+                &code.to_string()[45..],
+                second.digest().to_string()
+            ),
+            "89be 474c5067ad2ae2d5"
         );
     }
 
