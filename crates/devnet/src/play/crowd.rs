@@ -44,7 +44,9 @@ const TURNS_MAX: usize = 256;
 /// More parties than this in one process do not all ask for the next round's auctions at once, but
 /// over [`ASKING_TIME`]. No real ones would.
 const ASKING_AT_ONCE: usize = 1_000;
-const ASKING_TIME: Duration = Duration::from_secs(4);
+const ASKING_TIME: Duration = Duration::from_secs(2);
+/// A client that has just started asks a dozen questions, and not one.
+const STARTING_TIME: Duration = Duration::from_secs(8);
 /// So many also leave the processor alone for this long once they have their results, since other
 /// processes' parties may still be waiting for theirs.
 const REST: Duration = Duration::from_secs(2);
@@ -186,7 +188,9 @@ impl Crowd {
         let mut tasks = Vec::new();
         let mut spacing = Duration::ZERO;
         if self.is_large() {
-            spacing = ASKING_TIME / self.members.len() as u32;
+            let is_first = round == self.play.first_round();
+            spacing =
+                if is_first { STARTING_TIME } else { ASKING_TIME } / self.members.len() as u32;
         }
         let mut turn = host.now();
         for (member, hand) in self.members.iter().zip(&dealt.hands) {
@@ -230,19 +234,14 @@ impl Crowd {
             .await
     }
 
-    /// Posts the auctions of the next round, if this is the window for that.
-    pub async fn post(&self, window: Window) -> Result<()> {
+    /// Posts the auctions of the next round over `span`, if this is the window for that.
+    pub async fn post(&self, window: Window, span: Duration) -> Result<()> {
         if !self.play.posted || window.stage != 0 || window.round >= self.script.rounds() {
             return Ok(());
         }
         let script = self.script.clone();
         let host = &self.play.host;
         let auctions = host.compute(move || script.market(window.round)).await;
-        // The first round is closed by hand, once all is posted.
-        let mut span = Duration::ZERO;
-        if self.is_large() && window.round > 0 {
-            span = self.play.window.unwrap_or_default() * 9 / 10;
-        }
         posting::post(&self.play, &self.members, window, auctions, span).await
     }
 
@@ -463,10 +462,14 @@ impl Crowd {
                     .collect::<Vec<_>>(),
             );
             let bidding = async {
-                if let Some((opens, _)) = span {
+                let mut posting_span = Duration::ZERO;
+                if let Some((opens, closes)) = span {
                     host.sleep_until_wall_clock(opens).await;
+                    if self.is_large() {
+                        posting_span = closes.since(host.wall_clock()) * 9 / 10;
+                    }
                 }
-                let (bidding, ()) = try_join(bidding, self.post(window)).await?;
+                let (bidding, ()) = try_join(bidding, self.post(window, posting_span)).await?;
                 Ok(bidding)
             };
 

@@ -166,7 +166,7 @@ pub async fn play(
     let crowd = Arc::new(play.step("connecting the bidders", connecting).await?);
     if play.posted {
         let posting = async {
-            crowd.post(first_window(deployment)).await?;
+            crowd.post(first_window(deployment), Duration::ZERO).await?;
             players.await_ready().await?;
             play.close_first_round(deployment, &script).await
         };

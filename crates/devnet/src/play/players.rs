@@ -321,7 +321,9 @@ impl Job {
         let crowd = Crowd::connect(play.clone(), self.clone(), self.deployment, keys).await?;
         let crowd = Arc::new(crowd);
         if play.posted {
-            crowd.post(first_window(self.deployment)).await?;
+            crowd
+                .post(first_window(self.deployment), Duration::ZERO)
+                .await?;
             say(&Message::Ready)?;
         }
         let first = crowd.prepare(play.first_round()).await?;
