@@ -162,7 +162,10 @@ pub(crate) fn ask_to_watch(
         let host = &client.0.host;
         let moment = |time: Time| host.now() + time.since(host.wall_clock());
         if clearing.start > host.wall_clock() {
-            watch = watch.resting(moment(clearing.start)..moment(clearing.end));
+            // A whole market must not ask again in the same second.
+            let spread = 2 * timing::delivery_spread(auctions);
+            let end = clearing.end + host.rng().random_range(Duration::ZERO..=spread);
+            watch = watch.resting(moment(clearing.start)..moment(end));
         }
     }
     // At worst an operator answers for each shard apart. Its answer to a repetition may be close
