@@ -15,7 +15,8 @@ use bulkhead_primitives::{OperatorId, Party, PublicKey, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     extract::Extract,
-    feed::Feed,
+    feed::{Feed, Report},
+    ledger::Entry,
 };
 use bulkhead_simulator::Machine;
 use bulkhead_worker::wire::SiblingMessage;
@@ -51,6 +52,8 @@ struct Observations {
     /// Calendars that show the first window closed, and those of them that left before any head was signed.
     calendars: usize,
     early_calendars: usize,
+    /// Whether each vote on the next round's postings left before any head was signed.
+    postings_votes: Vec<bool>,
     /// Subscriptions, reports and certificates.
     sibling_frames: usize,
     /// The watches in those subscriptions that were sent before any head was signed.
@@ -77,6 +80,10 @@ impl Meddler for Observer {
     fn outgoing(&mut self, _: &mut Insider, link: &TappedLink, message: Message) -> Vec<Message> {
         let mut seen = self.seen.lock();
         match &message {
+            Message::Report(Report::Submit(Entry::PostingsVote(_))) => {
+                let is_early = seen.first_head.is_none();
+                seen.postings_votes.push(is_early);
+            }
             _ if seen.is_over => {}
             Message::Reply(Reply::Results(answer)) => {
                 seen.answers += 1;
@@ -275,7 +282,17 @@ fn the_news_of_a_close_waits_for_the_results() {
 }
 
 #[test]
-fn but_not_for_results_that_are_stalled() {
+fn so_do_the_next_rounds_postings() {
+    let mut scenario = market(1, 20, 2);
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.is_posted_to = true;
+    exchange.list_only_the_first_round();
+    let are_early = deliver(scenario, |_, _| Vec::new()).postings_votes;
+    assert!(!are_early.is_empty() && !are_early.contains(&true));
+}
+
+#[test]
+fn the_news_does_not_wait_for_results_that_are_stalled() {
     let mut scenario = market(2, 40, 1);
     scenario
         .meddlers

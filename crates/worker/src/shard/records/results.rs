@@ -317,6 +317,8 @@ pub fn piece_range(page_bytes: usize, number: u64, pieces: u64) -> Option<Range<
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bulkhead_primitives::Window;
+    use bulkhead_protocol::{extract::ExtractedResult, shuffle::ParticipationBuilder};
 
     impl ResultIndex {
         /// Operator 0's, in a deployment of one shard.
@@ -331,7 +333,11 @@ mod tests {
                 openings_bytes: 0,
                 blamed: Vec::new(),
             };
-            let results = Results::new(vec![result], Carry(Vec::new()), Participation::default());
+            Self::of(vec![result], Participation::default())
+        }
+
+        fn of(auctions: Vec<AuctionResult>, participation: Participation) -> Self {
+            let results = Results::new(auctions, Carry(Vec::new()), participation);
             Self {
                 cutter: Cutter::new(&results.auctions),
                 results: Arc::new(results),
@@ -342,6 +348,46 @@ mod tests {
                 served: Mutex::default(),
                 drafting: Drafting::default(),
             }
+        }
+    }
+
+    #[test]
+    fn a_broker_with_300_000_bids_and_each_of_60_000_rivals_for_one_load_get_their_extracts_unasked()
+     {
+        const AUCTIONS: u32 = 50_000;
+        const RIVALS: u32 = 60_000;
+        let party = |number| Party { number, role: 0 };
+        let result = |auction| AuctionResult {
+            auction,
+            parameters: vec![1 << 40, 2_000],
+            outcome: Outcome::Result {
+                public: vec![1; 5],
+                private: vec![(party(0), vec![2; 5])],
+            },
+            openings_bytes: 0,
+            blamed: Vec::new(),
+        };
+        let mut bids = ParticipationBuilder::default();
+        bids.add(party(0), (0..300_000).map(|bid| bid % AUCTIONS));
+        for rival in 1..=RIVALS {
+            bids.add(party(rival), [7]);
+        }
+        let mut index = ResultIndex::of((0..AUCTIONS).map(result).collect(), bids.finish());
+        index.audience.named = (0..AUCTIONS).map(|place| (party(0), place)).collect();
+        let read = |number| {
+            let shard = Window::first(0).shard(0);
+            match index.extract(shard, party(number), &Interest::NamingMe) {
+                Some((Extract::Whole(bytes), _)) => ExtractedResult::all_in(&bytes).unwrap(),
+                _ => panic!("party {number} is not sent its results"),
+            }
+        };
+        let won = read(0).into_iter().filter(|it| it.ciphertext.is_some());
+        assert!(won.map(|it| it.auction).eq(0..AUCTIONS));
+        for rival in 1..=RIVALS {
+            let [own] = &read(rival)[..] else {
+                panic!("a rival has other results");
+            };
+            assert_eq!((own.auction, &own.ciphertext), (7, &None));
         }
     }
 
