@@ -19,7 +19,10 @@ use crate::{
 };
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
-use bulkhead_protocol::bidder::{EXACT_WATCH_MAX, Interest, Packing, Reply};
+use bulkhead_protocol::{
+    bidder::{EXACT_WATCH_MAX, Interest, Packing, Reply},
+    timing,
+};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -263,10 +266,15 @@ pub(super) async fn release(gateway: Arc<Gateway>) {
             gateway.delivery.reported.notified().await;
             continue;
         };
-        let pause = gateway.siblings.spread();
+        // In a large round a healthy shard's reports take a while, and an early answer costs a second write.
+        let auctions = watches.lock().held_auctions();
+        let pause = gateway.siblings.spread() + timing::delivery_spread(auctions) / 2;
         host.sleep_until(paused_since + pause).await;
         // Those that are nearly due go too, or each would cost a pass of its own.
         let replies = watches.lock().release(paused_since + pause / 4);
+        if !replies.is_empty() {
+            tracing::debug!(answers = replies.len(), "answering without some shards");
+        }
         gateway.send_replies(replies, None);
     }
 }

@@ -262,6 +262,15 @@ impl Watches {
         self.holding.iter().filter_map(last_report).min()
     }
 
+    /// How many auctions the window has whose reports are held.
+    pub fn held_auctions(&self) -> u32 {
+        let head = self
+            .holding
+            .first()
+            .and_then(|it| self.pending[it].head.as_ref());
+        head.map_or(0, |head| head.statement.auctions)
+    }
+
     /// Stops waiting for further shards, where none has reported after `moment`.
     pub fn release(&mut self, moment: Instant) -> Replies {
         let is_due = |ticket: &Ticket| self.pending[ticket].last_report <= Some(moment);
