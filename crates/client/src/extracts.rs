@@ -18,6 +18,7 @@ use bulkhead_protocol::{
     timing,
 };
 use bytes::Bytes;
+use rand::RngExt;
 use std::{collections::BTreeSet, sync::Arc};
 use tally::{Agreed, Tally};
 
@@ -34,7 +35,6 @@ pub(crate) struct Extracts {
 impl Extracts {
     pub fn ask(opener: Arc<Opener>, window: Window, shards: u16, also: &Interest) -> Self {
         let client = &opener.client;
-
         let question = also.name();
         let is_answer = move |reply: &Reply| match reply {
             // Another reader of this party may have asked for more, and honest operators tell us both.
@@ -61,6 +61,8 @@ impl Extracts {
     /// The results in order of auction, or `None` as soon as it is time to ask for proofs.
     pub async fn while_likely(&mut self) -> Result<Option<Vec<Opened>>, Error> {
         let client = self.opener.client.0.clone();
+        // If an operator is only slow, a whole market must not turn to proofs in the same second.
+        self.tally.spreads = client.host.rng().random_range(1.0..3.0);
         let mut next_reminder = Instant::NEVER;
         loop {
             let patience = client.rpc.timeout(timing::RETRY);

@@ -291,7 +291,6 @@ impl Gathering {
             _ => return Ok(()),
         };
         self.opener.count(operator, &answer.head)?;
-
         let mut room_bytes = unchecked_bytes_max(self.sharding.count());
         let head = self.opener.head();
         if head.is_some_and(|head| head.statement == answer.head.statement) {

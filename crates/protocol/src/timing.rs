@@ -60,7 +60,7 @@ pub const DELIVERY_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// How long after its close the results of so many auctions are not yet overdue.
 pub fn clearing_time(auctions: u32) -> Duration {
-    DELIVERY_TIME_MAX.min(HEDGE + Duration::from_millis(1) * auctions)
+    STEP_TIMEOUT.min(HEDGE + Duration::from_millis(1) * auctions)
 }
 
 /// How long a connection waits for the other side's next step.

@@ -8,6 +8,8 @@ use std::{collections::BTreeSet, time::Duration};
 pub(super) struct Tally {
     committee: Committee,
     shards: u16,
+    /// How many [spreads](timing::delivery_spread) this bidder waits beyond its patience.
+    pub spreads: f64,
     /// At most one for each operator, in the order of their first answers.
     speakers: Vec<Speaker>,
     /// With the moment at which we learnt of it.
@@ -40,6 +42,7 @@ impl Tally {
         Self {
             committee,
             shards,
+            spreads: 1.0,
             speakers: Vec::new(),
             certified: None,
         }
@@ -135,7 +138,7 @@ impl Tally {
         if (0..self.shards.into()).any(|shard| self.is_hopeless(head, shard, awaited.len())) {
             return Instant::LONG_AGO;
         }
-        since + patience + timing::delivery_spread(head.auctions)
+        since + patience + timing::delivery_spread(head.auctions).mul_f64(self.spreads)
     }
 
     /// A head that some honest operator has signed, and since when the others' answers are due.
