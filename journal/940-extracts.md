@@ -27,7 +27,8 @@ result. They include the lab's delay lines and the player's history. Each is one
 | writes by one operator after the close | 3, and a read for most | 1 | 1 |
 | one operator, one shard | 93 µs | 47 µs | about 20 µs, which the kernel takes for the write on loopback |
 | the client, one shard | 540 µs | 370 µs | about 170 µs: 80 for five signatures, and 90 in the kernel |
-@12@
+| one operator, 12 shards on three workers | 112 µs | 98 µs | the same |
+| the client, 12 shards | 430 µs | 440 µs | the same |
 
 No function above the floor has more than 5% of the time. Each link and each client is touched once in a long while, so we take the rest for cache misses, but did not count those.
 The calendar, the certificate and the extracts were measured only together.
@@ -40,5 +41,5 @@ The calendar, the certificate and the extracts were measured only together.
 - Checking the five signatures as a batch was not tried again: below six, single checks are quicker. A cache of checked signatures that the player's clients share would flatter the benchmark, and help no real bidder.
 
 ## What it costs
-With two cheaters and a dead worker, or with three operators out of a bidder's reach, results take a round trip more, and up to 250 ms plus 50 µs for each auction (1.25 s at most).
+With two cheaters and a dead worker, or with three operators out of a bidder's reach, results take a round trip more, and 250 ms plus a random 50 to 150 µs for each auction (3.25 s at most). It was 50 µs at first. On separate machines, where a worker took half a second to reach 12,500 parties, 21,545 of 100,000 asked for proofs.
 A broker's extract repeats each auction's parameters, which are about half of its bytes.

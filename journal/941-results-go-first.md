@@ -10,7 +10,7 @@ The gateway holds a claim for each watch until its answer has been written (`wor
 | work | now |
 | --- | --- |
 | the calendar after a close that was due | shares a write with the party's results. A moved close, an early one and any other change still go at once |
-| a repeated watch | none from the close until 0.5 s, plus 1 ms for each auction, and 5 s at most |
+| a repeated watch | none from the close until 0.5 s, plus 1 ms for each auction, and 10 s at most |
 | a question about a round that is not open | once, and then every 16 to 64 s. The calendar ends the wait. It was every second |
 | a question about postings | repeated after 2 s and not 250 ms, since the gateway keeps it |
 | the first questions about the next round | wait 50 to 100 µs for each auction, and 2 s at most, so those who are served first do not hold up the rest |
