@@ -12,7 +12,7 @@ use crate::{history::History, local::Launcher, run::client_threads};
 use anyhow::{Context, Result, bail};
 use bulkhead_client::{Admin, Event, Fate};
 use bulkhead_host::{Host, Runtime, Threads, open_file_limit};
-use bulkhead_primitives::{DeploymentId, Party, SecretKey, codec};
+use bulkhead_primitives::{DeploymentId, Party, SecretKey};
 use bulkhead_protocol::{genesis::Cluster, motion::Program, sheet::SheetId};
 use bulkhead_workload::Listing;
 use futures::StreamExt;
@@ -159,7 +159,7 @@ impl Hiring {
         // It holds keys.
         let mut private = fs::File::options();
         private.write(true).create_new(true).mode(0o600);
-        private.open(file)?.write_all(&codec::encode(job))?;
+        private.open(file)?.write_all(&serde_json::to_vec(job)?)?;
 
         let mut arguments = vec!["player".into(), file.into()];
         arguments.extend(self.arguments.iter().cloned());
@@ -236,7 +236,7 @@ impl Job {
     /// Is the player of the job in this file. Each bidder runs on a host that `wrap` makes.
     pub fn work(file: &Path, wrap: impl Fn(Host) -> Host + Send + Sync + 'static) -> Result<()> {
         let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-        let job: Arc<Self> = Arc::new(codec::decode(&bytes)?);
+        let job: Arc<Self> = Arc::new(serde_json::from_slice(&bytes)?);
         fs::remove_file(file)?;
         let lifeline = thread::spawn(|| {
             io::copy(&mut io::stdin(), &mut io::sink()).ok();
