@@ -544,3 +544,74 @@ fn appeals_for_facts_move_no_close_and_delay_none() {
         assert!(rush.has_facts(&facts_appeal(0, 1)));
     }
 }
+
+/// Has an account take party 0 over.
+fn replace_key(ledger: &mut Ledger) {
+    use bulkhead_protocol::account::*;
+    let [registrar, recovery, working, old] = [90, 91, 92, 0].map(|it| bidder_key(party(it)));
+    let mandate = Mandate {
+        key: registrar.public().clone(),
+        first_number: 100,
+        budget: vec![RoleBudget {
+            name: "carrier".into(),
+            role: 0,
+            parties: 0,
+            quota: fixtures::QUOTA,
+        }],
+    };
+    let appointment = Appointment {
+        serial: 0,
+        mandate: Some(mandate),
+        revoke_from: None,
+    };
+    let change = Change::Registrar {
+        deployment: 0,
+        appointment,
+    };
+    ledger.apply(&fixtures::motion(ledger, change)).unwrap();
+    let record = AccountRecord {
+        recovery_key: recovery.public().to_bytes(),
+        revision: 0,
+        profile: Profile {
+            company: "Acme".into(),
+            ..Profile::default()
+        },
+        keys: vec![WorkingKey {
+            role: "carrier".into(),
+            key: working.public().to_bytes(),
+        }],
+        devices: Vec::new(),
+        keyring: Keyring::default(),
+    };
+    let application = Application {
+        deployment: ledger.deployments()[0].program.name.clone(),
+        adopts: Some(old.public().to_bytes()),
+    };
+    let batch = vec![Declaration::new(
+        record,
+        Some(application),
+        [&recovery, &working, &old],
+    )];
+    let acceptance = Acceptance::new(ledger.roster().genesis(), 0, batch, &registrar);
+    ledger
+        .apply(&Entry::Account(AccountEntry::Accepted(acceptance)))
+        .unwrap();
+}
+
+#[test]
+fn an_appeal_that_is_open_when_its_key_is_replaced_moves_no_close() {
+    let mut rush = Rush::new(silent);
+    let appeal = rush.appeal(0, 0, 5);
+    rush.send(&appeal);
+    // So it lacks one grant.
+    rush.bench.nodes[0].is_up = false;
+    assert!(rush.tick() > 0);
+    rush.bench.nodes[0].is_up = true;
+    replace_key(&mut rush.bench.ledger);
+    while rush.bench.ledger.seals(SHARD).is_empty() {
+        assert!(rush.elapsed < 2 * LEAD, "the shard does not close");
+        rush.send(&appeal);
+        rush.tick();
+    }
+    assert!(!rush.has_won(&appeal) && !close_has_moved(&rush.bench));
+}
