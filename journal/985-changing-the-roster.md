@@ -25,6 +25,7 @@ The new key's nodes then simply rejoin, as after a reboot or on an empty disk, a
 - A bidder believes three operators. A leaver and two cheaters are three, to one that has been away. So gateways send the history first, the folder keeps it, and the signatures of an appeal name the roster.
 - Five retired keys could forge a history that passes each place through its true key and on to their own. So a history must pass through *all* of a file's keys at once.
 - After seven rotations a returning bidder knows no key to dial. One kind of link therefore checks none.
+- A node that stopped the moment it saw its key retired could take with it the fifth vote that the others needed to see the same. So its log runs on for three seconds, also at each later start.
 
 ## What went wrong
 The first test on real processes stopped two operators as soon as `status` succeeded, while the newcomer's worker was still copying books. That is three faults, and rounds rightly stopped.

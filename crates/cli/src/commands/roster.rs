@@ -203,7 +203,9 @@ async fn status(admin: &Admin) -> Result<()> {
         have_erased.count() >= admin.quorum() && ledger.first_needed_epoch() >= epoch,
         "the earlier seeds are not erased yet, so the last retired key still counts among the faults"
     );
-    print_line("the earlier seeds are erased")
+    print_line(
+        "the earlier seeds are erased here. Any operator that is down erases its own when it is back",
+    )
 }
 
 /// The first round whose seeds are of this epoch or a later one.

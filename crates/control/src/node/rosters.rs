@@ -9,6 +9,7 @@ use bulkhead_protocol::{
     genesis::Cluster,
     ledger::Entry,
     roster::{Directory, KeyChange, RosterHistory},
+    timing,
 };
 use std::collections::BTreeMap;
 
@@ -33,13 +34,16 @@ impl Rosters {
 
 impl Node {
     /// It must come before anything is sent on account of a new ledger.
-    pub(super) fn follow_roster(&mut self) -> Result<(), Error> {
+    pub(super) async fn follow_roster(&mut self) -> Result<(), Error> {
         self.endpoint.roster_desk.follow(&self.ledger);
         let history = self.ledger.roster_history().clone();
         if history.progress() == self.rosters.followed {
             return Ok(());
         }
         if self.ledger.roster().has_retired(self.context.key.public()) {
+            // Our log runs on meanwhile. Its last vote may be one that the others need to see the change
+            // final, and they hear no new key until they have.
+            self.context.host.sleep(timing::SUSPECT_AFTER).await;
             return Err(bulkhead_folder::Error::KeyRetired.into());
         }
         self.hear_roster(&history);

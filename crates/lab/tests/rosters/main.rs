@@ -10,11 +10,12 @@ mod scene;
 use bulkhead_client::{Focus, proof::verify_file, roster};
 use bulkhead_lab::{
     cheaters::Cheat,
-    simulate::{Cluster, Member},
+    simulate::{Cluster, Member, Scenario},
 };
 use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_workload::Arbitrary;
 use scene::*;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 const CHEATS: [[Cheat; 2]; 4] = [
     [Cheat::SpoilSeeds, Cheat::SpoilSeeds],
@@ -87,6 +88,73 @@ at_each_step! {
     a_replacement_survives_kills_when_the_key_changes: Replacement at 1,
     a_replacement_survives_kills_when_the_newcomer_joins: Replacement at 2,
     a_replacement_survives_kills_when_the_seeds_change: Replacement at 3,
+}
+
+#[test]
+fn with_two_operators_down_a_rotation_waits_only_for_its_administrators_word() {
+    for seed in 0..3 {
+        play(seed, savings(10), async |cluster| {
+            let down = || {
+                [0, 1]
+                    .into_iter()
+                    .flat_map(|it| cluster.nodes_of(OperatorId(it)))
+                    .map(Member::Node)
+            };
+            for member in down() {
+                cluster.machine(&member).kill();
+            }
+            change_key(cluster, PLACE, Procedure::Rotation).await;
+            start_nodes(cluster, PLACE, Procedure::Rotation);
+            while !cluster.has_rejoined(PLACE).await {
+                for waiting in cluster.waiting(PLACE).await {
+                    cluster.vouch(PLACE, &waiting).await;
+                }
+            }
+            let ledger = until_confirmed(cluster).await;
+            until_published(cluster, ledger.deployments()[0].first_future_round()).await;
+            for member in down() {
+                cluster.boot(&member);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_busy_rule_in_two_shards_survives_both_changes_on_lossy_links() {
+    for seed in 0..3 {
+        let workload = Arbitrary {
+            rounds: 12,
+            auctions: 4,
+            members: 2,
+            seed,
+            ..Arbitrary::default()
+        };
+        let lane = include_str!("../../../../examples/lane.bh");
+        let mut scenario = Scenario::calm()
+            .deploying(lane, |it| workload.generate(it))
+            .unwrap();
+        Arc::get_mut(&mut scenario.exchanges[0])
+            .unwrap()
+            .program
+            .shards = 2;
+        scenario.workers = 2;
+        scenario.weather.loss = 0.01;
+        scenario.weather.repeat = 0.01;
+        play(seed, scenario, async |cluster| {
+            for (operator, procedure) in [
+                (PLACE, Procedure::Rotation),
+                (OperatorId(5), Procedure::Replacement),
+            ] {
+                cluster
+                    .world
+                    .sleep(Duration::from_millis(seed * 1_100 % 3_000))
+                    .await;
+                change_key(cluster, operator, procedure).await;
+                start_nodes(cluster, operator, procedure);
+                until_rejoined(cluster, operator).await;
+            }
+        });
+    }
 }
 
 #[test]
