@@ -169,7 +169,8 @@ impl Admin {
     /// If this is cancelled, the approvals stand for
     /// [some rounds](bulkhead_protocol::motion::APPROVAL_ROUNDS) more.
     pub async fn enact(&self, motion: Motion) -> Result<(), NotEnacted> {
-        if codec::encode(&motion).len() > MOTION_BYTES_MAX {
+        let motion_bytes = codec::encoded_bytes(&motion);
+        if motion_bytes > MOTION_BYTES_MAX {
             let reason = format!("it is larger than {MOTION_BYTES_MAX} bytes");
             return Err(NotEnacted::Declined(reason));
         }
@@ -185,6 +186,10 @@ impl Admin {
             attempt: ours,
         };
         let mut inquiry = self.rpc.ask(self.operators.clone(), &request, is_answer);
+        // A long motion takes a while to judge, and each copy would add to that.
+        if motion_bytes > MOTION_BYTES_MAX / 8 {
+            inquiry = inquiry.pausing(timing::RESEND_MIN..=timing::RESEND_MAX);
+        }
         let mut tally = Tally::default();
         while tally.enacted.len() < self.one_honest() {
             // A quorum that has not signed leaves too few, even with the cheaters among it.

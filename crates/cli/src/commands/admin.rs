@@ -33,6 +33,7 @@ use std::{
     time::Duration,
 };
 use time::Windows;
+use tokio::sync::Notify;
 
 /// How long to wait before the log is read again.
 const POLL: Duration = Duration::from_millis(50);
@@ -238,6 +239,8 @@ struct AdminSession {
     admin: Admin,
     /// Whether it speaks for a quorum, so that nobody else has to arrive at the same motion.
     is_alone: bool,
+    /// Woken when one of several motions has been enacted.
+    progress: Notify,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -253,6 +256,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         host: host.clone(),
         is_alone: admin.operators().len() >= quorum,
         admin,
+        progress: Notify::new(),
     };
     let (notice, afterwards) = if matches!(action, Action::Close { .. }) {
         let enough = session.admin.committee().one_honest();
@@ -275,7 +279,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if !session.is_alone {
         eprintln!("{notice}");
     }
-    let outcome = runtime.block_on(host.timeout(timeout, session.act(action)));
+    let outcome = runtime.block_on(session.act_patiently(action, timeout));
     let done = outcome.with_context(|| {
         format!(
             "not done after {} s; it takes {quorum} operators that are up and approve. {afterwards}",
@@ -286,6 +290,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 impl AdminSession {
+    /// `None` if the action makes no progress for so long.
+    async fn act_patiently(&self, action: Action, patience: Duration) -> Option<Result<String>> {
+        let progress = || self.host.timeout(patience, self.progress.notified());
+        tokio::select! {
+            biased;
+            done = self.act(action) => Some(done),
+            () = async { while progress().await.is_some() {} } => None,
+        }
+    }
+
     /// Gives what was done, in words.
     async fn act(&self, action: Action) -> Result<String> {
         // `close` speaks only of our own operators, and needs no others.

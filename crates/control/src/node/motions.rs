@@ -62,6 +62,8 @@ struct Pending {
     check: Option<Task<Verdict>>,
     /// Checked. Those that have ended are dropped after each block.
     approvals: BTreeMap<OperatorId, Signed<Approval>>,
+    /// What the ledger last said of it, and at which height. That takes a look at each party that it admits.
+    allowed: Option<(u64, Result<(), Rejection>)>,
     /// For how many heartbeats the ledger would have taken it without a break. `None` if it would
     /// not now.
     ripe_heartbeats: Option<u32>,
@@ -70,6 +72,13 @@ struct Pending {
 }
 
 impl Pending {
+    fn allowed_by(&mut self, ledger: &Ledger) -> Result<(), Rejection> {
+        self.allowed
+            .take_if(|(height, _)| *height != ledger.height());
+        let judge = || (ledger.height(), ledger.allows_motion(&self.motion));
+        self.allowed.get_or_insert_with(judge).1
+    }
+
     fn tell(&self, reply: &Reply) {
         for (_, listener) in &self.listeners {
             listener.send(codec::encode(reply));
@@ -244,6 +253,7 @@ impl Node {
                 listeners: VecDeque::new(),
                 check,
                 approvals: BTreeMap::new(),
+                allowed: None,
                 ripe_heartbeats: None,
                 submitted: None,
             }
@@ -291,7 +301,7 @@ impl Node {
         let Some(mut pending) = self.motions.pending.remove(&id) else {
             return;
         };
-        let verdict = match self.ledger.allows_motion(&pending.motion) {
+        let verdict = match pending.allowed_by(&self.ledger) {
             Err(Rejection::Invalid(reason)) => {
                 let reason = reason.into();
                 return pending.tell(&Reply::Declined { motion: id, reason });
@@ -357,7 +367,7 @@ impl Node {
                 pending.tell(&Reply::Enacted { motion: id });
                 return false;
             }
-            let allowed = ledger.allows_motion(&pending.motion);
+            let allowed = pending.allowed_by(ledger);
             if let Err(Rejection::Invalid(reason)) = allowed {
                 let reason = reason.into();
                 pending.tell(&Reply::Declined { motion: id, reason });

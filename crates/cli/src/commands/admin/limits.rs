@@ -236,6 +236,7 @@ impl AdminSession {
         for change in batches.into_iter().map(admission) {
             let serial = deployment.serials().next_for(&change);
             self.admin.enact(Motion { serial, change }).await?;
+            self.progress.notify_one();
         }
         self.enact(&deployment, admission(last)).await
     }
