@@ -22,6 +22,8 @@ use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 const CUT: f64 = 0.9;
 /// So many leave nothing of any capacity.
 const CUTS_MAX: i32 = 256;
+/// No forecast has been a smaller part of the true wait.
+const FORECAST_PART_MIN: f64 = 0.6;
 
 /// A deployment's windows, under some period and circuits.
 pub(super) struct Windows<'a> {
@@ -31,13 +33,21 @@ pub(super) struct Windows<'a> {
     /// `None` if the windows are closed by hand, and so have no length, or if no capacity is stated.
     engine: Option<Engine>,
     /// By the auctions and the bids of each. One can take a second, and a search meets many again.
-    forecasts_s: RefCell<BTreeMap<(u64, Vec<usize>), f64>>,
+    forecasts: RefCell<BTreeMap<(u64, Vec<usize>), Forecast>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Forecast {
+    wait_s: f64,
+    /// How long the line takes for all that an operator sends, before the close too.
+    line_s: f64,
 }
 
 #[derive(Default)]
 struct LargestRound {
     auctions: u64,
     bids: u64,
+    forecast: Forecast,
     seconds_max: f64,
 }
 
@@ -72,7 +82,7 @@ impl<'a> Windows<'a> {
             period,
             pool: deployment.capacity().pool,
             engine,
-            forecasts_s: RefCell::default(),
+            forecasts: RefCell::default(),
         })
     }
 
@@ -144,17 +154,20 @@ impl<'a> Windows<'a> {
                 .min(u32::MAX.into())
         };
         let forecast = |auctions: u64, bids_per_input: &[usize]| {
-            let mut known = self.forecasts_s.borrow_mut();
-            let forecast_s = known.entry((auctions, bids_per_input.to_vec()));
-            *forecast_s.or_insert_with(|| {
-                cost::of_round(engine, auctions as usize, bids_per_input)
-                    .wait
-                    .total_s
+            let mut known = self.forecasts.borrow_mut();
+            let entry = known.entry((auctions, bids_per_input.to_vec()));
+            *entry.or_insert_with(|| {
+                let cost = cost::of_round(engine, auctions as usize, bids_per_input);
+                let megabits = self.deployment.circuits().network.megabits_per_second;
+                Forecast {
+                    wait_s: cost.wait.total_s,
+                    line_s: cost.sent_bytes as f64 / (f64::from(megabits) * 125_000.0),
+                }
             })
         };
         let all_bids = load.bids.saturating_mul(counted.bids);
         let mut auctions = in_all_shards(all_bids.div_ceil(bids));
-        let mut forecast_s = forecast(auctions, &bids_per_input);
+        let mut longest = forecast(auctions, &bids_per_input);
 
         // Parties may instead post as many auctions as they can, and spread their bids over those.
         // With groups, the bound on one auction below covers any such round.
@@ -162,11 +175,11 @@ impl<'a> Windows<'a> {
         if load.postings > 0 && posted > auctions && program.form.group_key.is_none() {
             let thinned = |bids: u64| bids.saturating_mul(auctions).div_ceil(posted);
             let each = bids_per_input.iter().map(|it| thinned(*it as u64) as usize);
-            let posted_s = forecast(posted, &Vec::from_iter(each));
-            if posted_s > forecast_s {
+            let spread = forecast(posted, &Vec::from_iter(each));
+            if spread.wait_s > longest.wait_s {
                 bids = thinned(bids);
                 auctions = posted;
-                forecast_s = posted_s;
+                longest = spread;
             }
         }
         // Bids can steer a rule's loops into more work than made-up ones do.
@@ -174,7 +187,8 @@ impl<'a> Windows<'a> {
         LargestRound {
             auctions,
             bids,
-            seconds_max: auction_s.max(forecast_s * (1.0 + cost::FORECAST_ERROR)),
+            forecast: longest,
+            seconds_max: auction_s.max(longest.wait_s * (1.0 + cost::FORECAST_ERROR)),
         }
     }
 
@@ -248,7 +262,16 @@ impl<'a> Windows<'a> {
                 ..uncut
             }
         };
-        let part_with = |pool| self.part_taken(&self.largest_round(self.load_with(pool, changes)));
+        // A few parties can borrow much of it, so it must fit even by the worst reckoning.
+        let part_with = |pool| {
+            let round = self.largest_round(self.load_with(pool, changes));
+            let Forecast { wait_s, line_s } = round.forecast;
+            let seconds = round
+                .seconds_max
+                .max(wait_s / FORECAST_PART_MIN)
+                .max(line_s);
+            seconds / self.length().as_secs_f64()
+        };
         let taken = part_with(Pool::NONE);
         let allowed = taken + (1.0 - taken).max(0.0) * f64::from(percent) / 100.0;
         after_cuts(fewest_cuts(|cuts| part_with(after_cuts(cuts)) <= allowed))

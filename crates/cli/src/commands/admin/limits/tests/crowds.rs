@@ -35,6 +35,17 @@ fn newcomers_take_half_of_a_traders_quota_at_most_however_many_they_are() {
     assert_eq!(standing(&ledger), (after, pool));
 }
 
+#[test]
+fn the_line_carries_all_of_the_pool_within_a_window() {
+    let (mut ledger, rule) = deployed_for(&source_of("lane"), 60, "60", "100");
+    admit(&mut ledger, &first_carriers(2_000), QuotaOptions::default());
+    let deployment = &ledger.deployments()[1];
+    assert!(deployment.pool(0).bids > 100_000);
+    let auctions = deployment.load(0, &[]).bids as usize / 200;
+    let seconds = of_round(&rule.engine, auctions, &[1, 200]).sent_bytes / (100 * 125_000);
+    assert!(seconds <= 60, "{seconds} s");
+}
+
 /// Draws members of which the one of rank r is as busy as r to the power of `-skew`.
 fn uneven(parties: Vec<Party>, skew: f64) -> impl Fn(&mut StdRng) -> Party {
     let mut total = 0.0;
