@@ -51,6 +51,11 @@ fn seeds_with_postings_and_groups_keep_every_promise() {
 }
 
 #[test]
+fn seeds_whose_parties_borrow_keep_every_promise() {
+    passes(46_000_000..46_000_012);
+}
+
+#[test]
 fn seeds_keep_every_promise_without_the_grace_period_however_many_restart() {
     for seed in (0..8).chain(3_500_000..3_500_004) {
         if let Err(error) = simulate_default_policy(seed, Size::Small) {

@@ -10,7 +10,7 @@ use bulkhead_language::ir;
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, DeploymentId, Party, SecretKey, Window};
 use bulkhead_protocol::{
-    limits::Quota,
+    limits::{Pool, Quota},
     motion::{Bidder, Change, Program, Schedule},
 };
 use bulkhead_workload::{Arbitrary, Tidewater, Workload};
@@ -45,6 +45,8 @@ const POSTED_RULES: &[(&str, &str)] = &[
 ];
 /// Two seeds in three then take a rule with groups of auctions, and small quotas.
 const GROUPS_FROM_SEED: u64 = 8_400_000;
+/// With these, the parties of a rule without groups have next to no quota, and borrow the rest.
+const BORROWING_SEEDS: std::ops::Range<u64> = 46_000_000..47_000_000;
 const GROUP_RULES: &[(&str, &str)] = &examples!["fleet", "packages", "shipper_budget"];
 const POSTED_GROUP_RULES: &[(&str, &str)] = &[
     examples!["freight"][0],
@@ -172,6 +174,22 @@ impl Exchange {
             program.capacity.auctions = 100;
             // With a capacity, operators check for room, and one worker may serve six shards.
             program.auction_bytes = program.batch_bytes;
+        } else if BORROWING_SEEDS.contains(&seed) {
+            quota = Quota {
+                bids: 2,
+                sheets: 1,
+                slots: 1,
+                postings: 1,
+                borrows: true,
+            };
+            program.capacity.pool = Pool {
+                bids: 1 << 20,
+                sheets: 1 << 16,
+                slots: 1 << 16,
+                postings: 1 << 12,
+            };
+            program.auction_bytes = program.batch_bytes;
+            program.max_auction_bids = None;
         }
         let mut exchange = Self {
             id,

@@ -159,7 +159,12 @@ pub fn check_listings(
         let postings = postings_for(round, facts, agreed);
         for (&(party, _), versions) in &postings {
             let references = postings.range((party, 0)..=(party, u64::MAX)).count() as u64;
-            let references_max = 2 * exchange.quota.postings;
+            // No rogue comes near a borrower's ceiling.
+            let references_max = if exchange.quota.borrows {
+                u64::MAX
+            } else {
+                2 * exchange.quota.postings
+            };
             let is_overdrawn = references > references_max;
             // The log names only as many as it takes to see that the party has overdrawn.
             if fates.get(&party).map_or(0, Vec::len) as u64 > references_max {

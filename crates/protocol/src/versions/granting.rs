@@ -191,8 +191,8 @@ impl Grants {
         }
     }
 
-    /// The answer for [`Confirming`], which shows the highest grant to any process but the range's.
-    /// It may be one of those that are `known` from before this incarnation. [`Reserving`] must not
+    /// The answer for [`super::Confirming`], which shows the highest grant to any process but the range's.
+    /// It may be one of those that are `known` from before this incarnation. [`super::Reserving`] must not
     /// hear that, or a grant that a replaced worker made would count again.
     pub fn rival(
         &mut self,
