@@ -22,6 +22,8 @@ use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 const CUT: f64 = 0.9;
 /// So many leave nothing of any capacity.
 const CUTS_MAX: i32 = 256;
+/// In auctions of this size a bid takes more bytes than in the largest.
+const SMALL_AUCTION_BIDS: u64 = 128;
 /// No forecast has been a smaller part of the true wait.
 const FORECAST_PART_MIN: f64 = 0.6;
 
@@ -263,14 +265,22 @@ impl<'a> Windows<'a> {
             }
         };
         // A few parties can borrow much of it, so it must fit even by the worst reckoning.
-        let part_with = |pool| {
-            let round = self.largest_round(self.load_with(pool, changes));
+        let part_of = |load| {
+            let round = self.largest_round(load);
             let Forecast { wait_s, line_s } = round.forecast;
             let seconds = round
                 .seconds_max
                 .max(wait_s / FORECAST_PART_MIN)
                 .max(line_s);
             seconds / self.length().as_secs_f64()
+        };
+        let part_with = |pool| {
+            let load = self.load_with(pool, changes);
+            let largest_auction = load.largest_auction.min(SMALL_AUCTION_BIDS);
+            part_of(load).max(part_of(Load {
+                largest_auction,
+                ..load
+            }))
         };
         let taken = part_with(Pool::NONE);
         let allowed = taken + (1.0 - taken).max(0.0) * f64::from(percent) / 100.0;
