@@ -207,7 +207,11 @@ def encode_predecessor(predecessor):
     start = predecessor["start"]
     digests = predecessor["genesis"], predecessor["origin"], start["digest"], predecessor["carried"]
     genesis, origin, image, carried = (with_length(bytes.fromhex(it)) for it in digests)
-    return varint(1) + genesis + origin + image + varint(start["bytes"]) + carried
+    ancestors = varint(len(predecessor["ancestors"]))
+    for ancestor in predecessor["ancestors"]:
+        rounds = ancestor["void_from"]
+        ancestors += with_length(bytes.fromhex(ancestor["genesis"])) + b"".join(map(varint, [len(rounds), *rounds]))
+    return varint(1) + genesis + origin + image + varint(start["bytes"]) + carried + ancestors
 
 
 class Roster:
@@ -217,13 +221,29 @@ class Roster:
         encoded = varint(genesis["format"])
         for name in "keys", "nonces", "seeds":
             encoded += varint(len(genesis[name])) + b"".join(with_length(bytes.fromhex(it)) for it in genesis[name])
+            if name == "keys" and "roots" in genesis:
+                encoded += varint(len(genesis["roots"]))
+                for root in genesis["roots"]:
+                    encoded += varint(1) + with_length(bytes.fromhex(root)) if root else varint(0)
+        self.ancestors = (genesis.get("predecessor") or {}).get("ancestors", [])
         if "predecessor" in genesis:  # Format 11 has no such field.
             encoded += encode_predecessor(genesis["predecessor"])
         self.genesis = digest("genesis", encoded)
         self.keys = [bytes.fromhex(key) for key in genesis["keys"]]
 
+    def genesis_of(self, deployment, round_):
+        """A round that a refounding has kept stays under the genesis in which it was agreed."""
+        genesis = self.genesis
+        for ancestor in reversed(self.ancestors):
+            if deployment >= len(ancestor["void_from"]) or round_ >= ancestor["void_from"][deployment]:
+                break
+            genesis = bytes.fromhex(ancestor["genesis"])
+        return genesis
+
     def has_signed(self, operator, domain, statement, signature):
-        message = with_length(NAMESPACE) + digest(domain, with_length(self.genesis) + statement)
+        window = Reader(statement.hex())
+        genesis = self.genesis_of(window.number(), window.number())
+        message = with_length(NAMESPACE) + digest(domain, with_length(genesis) + statement)
         return operator < len(self.keys) and ed25519_holds(self.keys[operator], message, signature)
 
     def receipt(self, signed):

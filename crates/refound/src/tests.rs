@@ -16,16 +16,16 @@ use std::{
 };
 use tempfile::TempDir;
 
-struct Cluster {
+pub struct Cluster {
     folder: TempDir,
-    runtime: Runtime,
+    pub runtime: Runtime,
 }
 
 fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verify/formats/11")
 }
 
-fn refusal<T>(outcome: Result<T>) -> String {
+pub fn refusal<T>(outcome: Result<T>) -> String {
     format!("{:#}", outcome.err().expect("it was not refused"))
 }
 
@@ -40,11 +40,31 @@ impl Cluster {
         Self { folder, runtime }
     }
 
-    fn path(&self, within: &str) -> PathBuf {
+    /// Operators 0 to 4 have carried their folders over, and none has started.
+    pub fn converted() -> Self {
+        let cluster = Self::unpack("running");
+        let compiled = |hash| {
+            Ok(fs::read(
+                fixtures().join(format!("compiled/{hash}.compiled")),
+            )?)
+        };
+        let plan = Plan::of(
+            &cluster.site(0),
+            cluster.reports(0, |_| {}),
+            compiled,
+            |_, _| {},
+        )
+        .unwrap();
+        let consents = Vec::from_iter((0..5).map(|it| cluster.site(it).sign(&plan).unwrap()));
+        (0..5).for_each(|it| cluster.site(it).finish(&plan, &consents).unwrap());
+        cluster
+    }
+
+    pub fn path(&self, within: &str) -> PathBuf {
         self.folder.path().join("site").join(within)
     }
 
-    fn key(&self, owner: &str) -> SecretKey {
+    pub fn key(&self, owner: &str) -> SecretKey {
         let text = fs::read_to_string(self.path(owner).join("identity.key")).unwrap();
         SecretKey::from_seed(&hex::decode(text.trim()).unwrap().try_into().unwrap())
     }

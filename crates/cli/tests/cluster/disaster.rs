@@ -5,6 +5,8 @@ use crate::{
     Expect, Running, Turn, agent::Agent, bulkhead, example, processes::until,
     refounding::killed_and_repeated,
 };
+use bulkhead_client::proof::{Claim, Proof};
+use bulkhead_primitives::codec;
 use std::{
     collections::BTreeMap,
     fs,
@@ -25,9 +27,10 @@ struct Exchange {
 }
 
 impl Exchange {
-    fn new() -> Self {
+    /// No node has started.
+    fn configured() -> Self {
         static CLUSTERS: AtomicU32 = AtomicU32::new(0);
-        let mut exchange = Self {
+        let exchange = Self {
             nodes: BTreeMap::new(),
             _turn: Turn::take(),
             folder: TempDir::new().unwrap(),
@@ -54,19 +57,28 @@ impl Exchange {
             exchange.at(operator, "folder").succeeds();
             exchange.at(operator, "folder --index 0").succeeds();
         }
+        exchange
+    }
+
+    fn new() -> Self {
+        let mut exchange = Self::configured();
         exchange.start(ALL);
-        let mut deploy = exchange.run("admin deploy --shards 2");
+        exchange.deploy();
+        exchange
+    }
+
+    fn deploy(&self) {
+        let mut deploy = self.run("admin deploy --shards 2");
         deploy.arg(example("budget")).succeeds();
         let mut admit = String::from("admin admit budget");
         for party in ["buyer-0", "carrier-0", "carrier-1", "carrier-2"] {
             let init = format!("bidder {party} init --cluster cluster.toml --deployment budget");
-            admit += &format!(" {party}={}", exchange.ok(&init).trim());
+            admit += &format!(" {party}={}", self.ok(&init).trim());
         }
-        exchange.ok(&admit);
-        fs::write(exchange.path("orders.csv"), "order\n1\n2\n").unwrap();
-        exchange.list(0);
-        exchange.ok("bidder buyer-0 --round 0 bid deposit 0 1000");
-        exchange
+        self.ok(&admit);
+        fs::write(self.path("orders.csv"), "order\n1\n2\n").unwrap();
+        self.list(0);
+        self.ok("bidder buyer-0 --round 0 bid deposit 0 1000");
     }
 
     fn path(&self, within: &str) -> PathBuf {
@@ -89,12 +101,16 @@ impl Exchange {
         ))
     }
 
-    fn start(&mut self, operators: Range<u8>) {
+    fn spawn(&mut self, operators: Range<u8>) {
         for operator in operators {
             let spawn = |node| Running(self.at(operator, node).spawn().unwrap());
             let nodes = ["control", "worker"].map(spawn);
             self.nodes.insert(operator, nodes.into());
         }
+    }
+
+    fn start(&mut self, operators: Range<u8>) {
+        self.spawn(operators);
         until(|| self.run("status").output().unwrap().status.success());
     }
 
@@ -166,6 +182,30 @@ fn once(command: &mut Command) {
     command.succeeds();
 }
 
+/// It checks signatures with code of its own, and must know which genesis each round is under.
+fn assert_the_history_checker_agrees(proof: &str) {
+    const CHECK: &str = "
+import json, signatures, sys
+genesis, kind, signed = json.loads(sys.argv[1]), *sys.argv[2:]
+def holds():
+    roster = signatures.Roster(genesis)
+    return len(roster.head(signed).signers) == 5 if kind == 'head' else roster.receipt(signed).holds
+assert holds()
+genesis['predecessor']['ancestors'][0]['void_from'] = [0]
+assert not holds()";
+    let (proof, _) = Proof::from_file(proof).unwrap();
+    let (kind, signed) = match &proof.claim {
+        Claim::Award { result, .. } => ("head", codec::encode(&result.head)),
+        Claim::Bids { sheets, .. } => ("receipt", codec::encode(&sheets[0].1[0])),
+    };
+    let genesis = serde_json::to_string(&proof.subject.genesis).unwrap();
+    let mut python = Command::new("python3");
+    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../verify/history"));
+    python
+        .args(["-B", "-c", CHECK, &genesis, kind, &hex::encode(signed)])
+        .succeeds();
+}
+
 fn agent_offers(agent: &Agent, round: u64, price: u32) {
     let request = format!("PUT /v1/rounds/{round}/bids/offers/0/0");
     let (status, answer) = agent.ask(&request, &format!(r#"{{"price":{price}}}"#));
@@ -218,8 +258,9 @@ fn four_lost_disks_cost_only_the_open_rounds_although_each_step_is_killed() {
     exchange.assert_bought(6, 30, 870);
 
     exchange.assert_bought(0, 100, 900);
-    for claim in ["award", "bids"] {
-        let proof = exchange.ok(&format!("bidder carrier-0 --round 0 prove {claim} 0"));
+    for (round, claim) in [(0, "award"), (0, "bids"), (6, "award"), (6, "bids")] {
+        let proof = exchange.ok(&format!("bidder carrier-0 --round {round} prove {claim} 0"));
+        assert_the_history_checker_agrees(&proof);
         fs::write(exchange.path("proof.json"), proof).unwrap();
         exchange.ok("verify proof.json --cluster cluster.toml");
     }
@@ -314,6 +355,20 @@ fn a_result_that_the_survivors_hide_is_void_and_no_bidder_goes_back_for_it() {
             .unwrap()["void"],
         true
     );
+    // One of the lost machines was only cut off. It has lost its address, but can dial out.
+    let file = exchange.path("late-6/operator.toml");
+    let control = r#"folder = "control""#;
+    let moved = fs::read_to_string(&file)
+        .unwrap()
+        .replace(control, &format!("{control}\nlisten = \"127.0.0.1:0\""));
+    fs::write(file.with_file_name("moved.toml"), moved).unwrap();
+    let ending = exchange.run("control --config late-6/moved.toml").fails();
+    assert!(ending.contains("given this cluster up"), "{ending}");
+    // A disk that is lost later is replaced as in any cluster.
+    exchange.nodes.remove(&5);
+    fs::remove_dir_all(exchange.path("operator-5/control")).unwrap();
+    exchange.at(5, "folder --replaces 1").succeeds();
+    exchange.start(5..6);
     agent_offers(&agent, 1, 20);
     exchange.close(1);
     exchange.assert_bought(1, 20, 880);
@@ -330,6 +385,31 @@ fn a_result_that_the_survivors_hide_is_void_and_no_bidder_goes_back_for_it() {
     assert!(ask("carrier-0").output().unwrap().status.success());
     let refusal = ask("buyer-0").args(["--patience", "5"]).fails();
     assert!(refusal.contains("too few operators answer"), "{refusal}");
+}
+
+#[test]
+fn five_administrators_found_a_cluster_that_two_operators_stay_away_from() {
+    let mut exchange = Exchange::configured();
+    exchange.spawn(0..5);
+    let codes = || {
+        let status = exchange.run("status").output().unwrap().stdout;
+        let status = String::from_utf8(status).unwrap();
+        let lines = status
+            .lines()
+            .filter_map(|it| it.trim().strip_prefix("code"));
+        Vec::from_iter(lines.map(|it| it.split(',').next().unwrap().trim().to_owned()))
+    };
+    until(|| codes().len() == 5);
+    assert!(exchange.run("found 1 2 3 4 5").fails().contains("own code"));
+    exchange.ok(&format!("found {}", codes().join(" ")));
+    exchange.deploy();
+    exchange.offer(0, 0, 100);
+    exchange.close(0);
+    exchange.assert_bought(0, 100, 900);
+    for latecomer in 5..7 {
+        exchange.at(latecomer, "folder --replaces 1").succeeds();
+    }
+    exchange.start(5..7);
 }
 
 /// As a reboot does. Each witness names its data folder.

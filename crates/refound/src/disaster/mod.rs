@@ -12,6 +12,8 @@ mod plan;
 mod report;
 mod salvage;
 mod site;
+#[cfg(test)]
+mod tests;
 
 pub use plan::Plan;
 pub use report::Report;

@@ -11,7 +11,7 @@ use bulkhead_consensus::BlockRef;
 use bulkhead_primitives::{Ancestor, Committee, Digest, OperatorId, Signed, Time, Window};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
-    genesis::{Cluster, Genesis, Predecessor},
+    genesis::Cluster,
     ledger::{Deployment, Entry, Ledger},
     snapshot::Image,
 };
@@ -62,27 +62,15 @@ impl Plan {
         let salvaged = old.deployments().iter().map(|it| survivors.salvage(it));
         let salvaged: Vec<_> = salvaged.collect::<Result<_>>()?;
 
-        let roster = old.roster();
         let ancestor = Ancestor {
-            genesis: *roster.genesis(),
+            genesis: *old.roster().genesis(),
             void_from: salvaged.iter().map(|it| it.first_void).collect(),
         };
-        let image = old.image_after_disaster(&ancestor);
-        let image = image.context("the ledger cannot go back to the first void round")?;
-        let mut ancestors = roster.lineage().clone();
-        ancestors.0.push(ancestor);
         let reporters = BTreeSet::from_iter(reports.keys().copied());
-        let predecessor = Predecessor {
-            genesis: *roster.genesis(),
-            origin: *roster.origin(),
-            start: image.id(),
-            carried: Digest::of("losses", &(tip, &reporters, &erased, &salvaged)),
-            ancestors,
-        };
-        let genesis = Genesis {
-            predecessor: Some(Box::new(predecessor)),
-            ..old.genesis().clone()
-        };
+        let losses = Digest::of("losses", &(tip, &reporters, &erased, &salvaged));
+        let successor = old.successor(ancestor, losses);
+        let (genesis, image) =
+            successor.context("the ledger cannot go back to the first void round")?;
         Ok(Self {
             ledger: Ledger::from_image(genesis, &image).context("the new ledger is impossible")?,
             old,

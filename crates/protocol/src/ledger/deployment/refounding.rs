@@ -3,10 +3,14 @@
 //! After a disaster that is the old ledger, whole, but for what is named here. That of format 11 has
 //! another form, and so is put together from its parts.
 
+#[cfg(test)]
+mod tests;
+
 use super::{Deployment, OPEN_ROUNDS};
 use crate::{
     circuits::{Circuits, CircuitsSerial},
     close::{Cause, Moves},
+    genesis::{Genesis, Predecessor},
     incarnation::Scope,
     ledger::{Admission, Ledger, State},
     limits::{Capacity, Quota},
@@ -23,9 +27,28 @@ use std::collections::{BTreeMap, BTreeSet};
 const SERIALS_SKIPPED: u32 = 1 << 16;
 
 impl Ledger {
-    /// The image from which the successor starts, once this cluster has become that ancestor: rule G7.
-    /// `None` if it voids a round that an image does not remember, or keeps one that is not agreed.
-    pub fn image_after_disaster(&self, ancestor: &Ancestor) -> Option<Image> {
+    /// The genesis and the image from which the successor starts, once this cluster has become that
+    /// ancestor: rule G7. `None` if it voids a round that an image does not remember, or keeps one that
+    /// is not agreed.
+    pub fn successor(&self, ancestor: Ancestor, losses: Digest) -> Option<(Genesis, Image)> {
+        let image = self.image_after_disaster(&ancestor)?;
+        let mut ancestors = self.roster.lineage().clone();
+        ancestors.0.push(ancestor);
+        let predecessor = Predecessor {
+            genesis: *self.roster.genesis(),
+            origin: *self.roster.origin(),
+            start: image.id(),
+            carried: losses,
+            ancestors,
+        };
+        let genesis = Genesis {
+            predecessor: Some(Box::new(predecessor)),
+            ..self.genesis().clone()
+        };
+        Some((genesis, image))
+    }
+
+    fn image_after_disaster(&self, ancestor: &Ancestor) -> Option<Image> {
         let mut next = self.clone();
         next.forget_old_windows();
         // The old cluster may have cleared a void round, and so have spent its pads.
