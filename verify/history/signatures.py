@@ -211,6 +211,9 @@ def encode_predecessor(predecessor):
     for ancestor in predecessor["ancestors"]:
         rounds = ancestor["void_from"]
         ancestors += with_length(bytes.fromhex(ancestor["genesis"])) + b"".join(map(varint, [len(rounds), *rounds]))
+        ancestors += varint(len(ancestor["new_keys"]))
+        for operator, key in ancestor["new_keys"]:
+            ancestors += varint(operator) + with_length(bytes.fromhex(key))
     return varint(1) + genesis + origin + image + varint(start["bytes"]) + carried + ancestors
 
 

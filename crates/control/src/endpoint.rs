@@ -44,7 +44,7 @@ const GATEWAY_LIMITS: Limits = Limits {
 };
 const GREETING_BYTES: usize = 16;
 /// Room for the one answer that a link can get before it is adopted.
-const GENESIS_BYTES: usize = 64 << 10;
+const GENESIS_BYTES: usize = message::LIMITS.frame_bytes;
 const UNGREETED_PER_PEER_MAX: usize = 4;
 const ADMIN_LINKS_MAX: usize = 256;
 const WORKER_LINKS_MAX: usize = 4096;

@@ -345,6 +345,7 @@ impl Founding<'_> {
             && let Some(signatures) = self.ceremony.signatures()
         {
             self.progress.locked = Some(SignedGenesis {
+                history: Default::default(),
                 statement,
                 signatures: self.context.committee.operators().zip(signatures).collect(),
             });

@@ -4,7 +4,7 @@
 //! sheets, receipts, heads and vouchers hold as they are, however many there are and wherever they
 //! are stored. Nothing that the old cluster has signed about a later round counts.
 
-use crate::{DeploymentId, Digest, Window};
+use crate::{DeploymentId, Digest, OperatorId, PublicKey, Window};
 use serde::{Deserialize, Serialize};
 
 /// A cluster that has been given up.
@@ -13,6 +13,8 @@ pub struct Ancestor {
     pub genesis: Digest,
     /// For each deployment, the first round that its successor has declared void.
     pub void_from: Vec<u64>,
+    /// Each key that had replaced another by then, in order. The successor's log starts under those.
+    pub new_keys: Vec<(OperatorId, PublicKey)>,
 }
 
 impl Ancestor {
@@ -52,6 +54,7 @@ mod tests {
         let ancestor = |number, round| Ancestor {
             genesis: genesis(number),
             void_from: vec![round],
+            new_keys: Vec::new(),
         };
         let lineage = Lineage(vec![ancestor(0, 10), ancestor(1, 8), ancestor(2, 12)]);
         let of = |deployment, round| {

@@ -317,13 +317,8 @@ pub fn move_close(ledger: &Ledger, shard: Shard, proposed: Time) -> Entry {
 
 /// The ledger of a successor in which each deployment's rounds are void from these on.
 pub fn refounded(old: &Ledger, void_from: &[u64]) -> Ledger {
-    let roster = old.roster();
-    let ancestor = bulkhead_primitives::Ancestor {
-        genesis: *roster.genesis(),
-        void_from: void_from.into(),
-    };
     let (genesis, image) = old
-        .successor(ancestor, Digest::ZERO)
+        .successor(void_from.into(), Digest::ZERO)
         .expect("those rounds are remembered");
     Ledger::from_image(genesis, &image).expect("its image is possible")
 }

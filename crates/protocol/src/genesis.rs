@@ -1,6 +1,6 @@
 //! How a cluster is founded, and how its seeds are renewed.
 
-use crate::{incarnation::Incarnation, snapshot::SnapshotId};
+use crate::{incarnation::Incarnation, roster::RosterHistory, snapshot::SnapshotId};
 use bulkhead_primitives::{
     Digest, Lineage, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement,
 };
@@ -178,6 +178,9 @@ pub struct SignedGenesis {
     pub statement: Genesis,
     /// In rising order of operator.
     pub signatures: Vec<(OperatorId, Signature)>,
+    /// How the signers came by their keys, if those are not the founders'.
+    #[serde(default)]
+    pub history: RosterHistory,
 }
 
 impl SignedGenesis {
@@ -196,6 +199,16 @@ impl SignedGenesis {
         if self.signatures.len() != signers || !are_distinct {
             return false;
         }
+        let predecessor = roster.lineage().0.last();
+        let named = predecessor.map_or(&[][..], |it| &it.new_keys);
+        // Otherwise anybody could found a successor under keys of its own.
+        let Some(roster) = self
+            .history
+            .verify(roster)
+            .filter(|_| self.history.new_keys() == named)
+        else {
+            return false;
+        };
         let digest = self.statement.digest(roster.genesis());
         let mut signatures = self.signatures.iter();
         signatures.all(|(signer, signature)| roster.verify(*signer, &digest, signature))

@@ -118,6 +118,7 @@ impl Plan {
         let genesis = SignedGenesis {
             statement: self.ledger.genesis().clone(),
             signatures: on(0),
+            history: Default::default(),
         };
         let mut published = BTreeMap::new();
         for (position, (window, (head, shards))) in (1..).zip(&self.windows) {

@@ -388,6 +388,34 @@ fn a_result_that_the_survivors_hide_is_void_and_no_bidder_goes_back_for_it() {
 }
 
 #[test]
+fn a_successor_runs_under_the_keys_that_have_replaced_the_founders() {
+    let mut exchange = Exchange::new();
+    exchange.offer(0, 0, 100);
+    exchange.close(0);
+    exchange.assert_bought(0, 100, 900);
+    // Without these three, the log has no quorum.
+    for operator in 2..5 {
+        let key = format!("new-{operator}.key");
+        exchange.ok(&format!("keygen --out {key}"));
+        exchange.ok(&format!(
+            "roster sign {operator} --root root-{operator}.key --key {key} --out {operator}.json"
+        ));
+        exchange.ok(&format!("roster rotate {operator}.json"));
+        exchange.nodes.remove(&operator);
+        let identity = exchange.path(&format!("operator-{operator}/identity.key"));
+        fs::rename(exchange.path(&key), identity).unwrap();
+        exchange.start(operator..operator + 1);
+    }
+    exchange.refound(3, once);
+    exchange.list(1);
+    exchange.offer(0, 1, 50);
+    exchange.close(1);
+    exchange.assert_bought(1, 50, 850);
+    exchange.assert_bought(0, 100, 900);
+    exchange.ok("bidder buyer-0 audit");
+}
+
+#[test]
 fn five_administrators_found_a_cluster_that_two_operators_stay_away_from() {
     let mut exchange = Exchange::configured();
     exchange.spawn(0..5);

@@ -67,6 +67,7 @@ impl Founding<'_> {
         Some(SignedGenesis {
             statement: chosen.clone(),
             signatures,
+            history: Default::default(),
         })
     }
 }

@@ -76,10 +76,11 @@ impl EpochEnds {
 impl EpochBoundary {
     /// As things stand at genesis.
     pub fn new(roster: &Roster) -> Self {
+        let predecessor = roster.lineage().0.last();
         let ends = EpochEnds {
             latest: vec![None; roster.committee().size()],
             checkpoints: 0,
-            new_keys: Vec::new(),
+            new_keys: predecessor.map_or(Vec::new(), |it| it.new_keys.clone()),
         };
         Self::after(roster, ends)
     }

@@ -2,7 +2,7 @@
 
 use super::KeyChange;
 use crate::genesis::{Cluster, SignedEpoch};
-use bulkhead_primitives::{Certificate, Digest, Roster, Term};
+use bulkhead_primitives::{Certificate, Digest, OperatorId, PublicKey, Roster, Term};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -42,6 +42,12 @@ impl RosterHistory {
     /// Whether a retired key has had the seeds that the next round will use.
     pub fn awaits_confirmation(&self) -> bool {
         self.confirmed() < self.changes.len()
+    }
+
+    /// Each key that has replaced another, in order.
+    pub fn new_keys(&self) -> Vec<(OperatorId, PublicKey)> {
+        let changes = self.changes.iter().map(|it| &it.certificate.statement);
+        changes.map(|it| (it.operator, it.key.clone())).collect()
     }
 
     /// It rises with each entry that adds to the history.

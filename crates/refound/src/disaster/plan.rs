@@ -8,7 +8,7 @@ use super::{
 };
 use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_consensus::BlockRef;
-use bulkhead_primitives::{Ancestor, Committee, Digest, OperatorId, Signed, Time, Window};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, Time, Window};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::Cluster,
@@ -46,6 +46,10 @@ impl Plan {
     ) -> Result<Self> {
         let reports = of_the_latest_cluster(cluster, reports, ignore)?;
         let (old, tip) = longest_ledger(&reports);
+        ensure!(
+            old.roster().keys() == cluster.keys(),
+            "the cluster's file does not have the keys with which the reports' log ends. Use that of the operator whose key changed last"
+        );
         let survivors = Survivors {
             ledger: &old,
             reports: reports.values().map(|it| &it.report).collect(),
@@ -55,20 +59,20 @@ impl Plan {
         for epoch in epochs.clone().filter(|it| !survivors.have_seeds(*it)) {
             erased.insert(epoch);
         }
+        // The next seeds take over a part of some that this roster has made.
+        let confirmation = old.roster_history().confirmation.as_ref();
+        let mut of_roster = confirmation.map_or(0, |it| it.seeds.statement.epoch)..epochs.end;
         ensure!(
-            epochs.is_empty() || epochs.clone().any(|it| !erased.contains(it)),
+            epochs.is_empty() || of_roster.any(|it| !erased.contains(it)),
             "these reports do not have all the seeds of any epoch. It takes another operator's report"
         );
         let salvaged = old.deployments().iter().map(|it| survivors.salvage(it));
         let salvaged: Vec<_> = salvaged.collect::<Result<_>>()?;
 
-        let ancestor = Ancestor {
-            genesis: *old.roster().genesis(),
-            void_from: salvaged.iter().map(|it| it.first_void).collect(),
-        };
+        let void_from = salvaged.iter().map(|it| it.first_void).collect();
         let reporters = BTreeSet::from_iter(reports.keys().copied());
         let losses = Digest::of("losses", &(tip, &reporters, &erased, &salvaged));
-        let successor = old.successor(ancestor, losses);
+        let successor = old.successor(void_from, losses);
         let (genesis, image) =
             successor.context("the ledger cannot go back to the first void round")?;
         Ok(Self {
@@ -142,7 +146,10 @@ fn of_the_latest_cluster(
 }
 
 fn longest_ledger(reports: &Reports) -> (Ledger, BlockRef) {
-    let longest = reports.values().max_by_key(|it| it.tip);
+    // Five keys that were retired long ago could certify a longer log, but of an earlier roster.
+    let longest = reports
+        .values()
+        .max_by_key(|it| (it.ledger.roster().serial(), it.tip));
     let CheckedReport { ledger, tip, .. } = longest.expect("there are reports");
     let mut ledger = ledger.clone();
     // A block that a survivor has voted for may be final on the lost disks, and a revocation in it

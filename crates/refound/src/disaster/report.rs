@@ -3,17 +3,17 @@
 use anyhow::{Context, Result, ensure};
 use bulkhead_consensus::{BlockRef, Position, Verifier};
 use bulkhead_control::refounding::LogEnd;
-use bulkhead_primitives::{DeploymentId, Digest, Signed, Statement, codec};
+use bulkhead_primitives::{Digest, Roster, Signed, Statement, codec};
 use bulkhead_protocol::{
     genesis::Cluster,
     ledger::{Entry, Ledger},
     release::PROTOCOLS,
     snapshot::Image,
 };
-use bulkhead_worker::refounding::Holdings;
+use bulkhead_worker::refounding::AllHoldings;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// Its log proves itself. The rest is only its signer's word.
 #[derive(Clone, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Report {
     pub(super) is_rebuilding: bool,
     /// To the seeds that it has.
     pub(super) commitments: BTreeSet<Digest>,
-    pub(super) shards: BTreeMap<(DeploymentId, u16), Holdings>,
+    pub(super) shards: AllHoldings,
 }
 
 impl Statement for Report {
@@ -47,9 +47,11 @@ pub(super) fn entries<'a>(
 impl CheckedReport {
     pub fn of(signed: Signed<Report>, cluster: &Cluster) -> Result<Self> {
         let (ledger, tip) = replay(&signed.statement.log, cluster)?;
+        // Its own ledger will not do, since a thief may show one from before its key was retired.
+        let present = Roster::new(*ledger.roster().genesis(), cluster.keys());
         ensure!(
-            signed.verify(ledger.roster()),
-            "that operator has not signed it"
+            present.is_some_and(|roster| signed.verify(&roster)),
+            "it is not signed by that operator's key in the cluster's file"
         );
         Ok(Self {
             report: signed.statement,
@@ -60,7 +62,7 @@ impl CheckedReport {
 }
 
 /// Trusts nothing but the cluster's keys.
-pub(super) fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRef)> {
+fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRef)> {
     let genesis = end.genesis.statement.clone();
     let founders = genesis.roster().context("it is in another format")?;
     ensure!(
@@ -70,16 +72,18 @@ pub(super) fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRe
     let image = end.image.clone().map(Image::new);
     let summary = end.summary.as_ref();
     let named = summary.map(|it| it.statement.image).or(genesis.start());
-    // Otherwise one cheater could give the successor a ledger of its own making.
-    ensure!(
-        image.as_ref().map(Image::id) == named && summary.is_none_or(|it| it.verify(&founders)),
-        "its snapshot is not certified"
-    );
     let ledger = match &image {
         Some(image) => Ledger::from_image(genesis, image),
         None => Ledger::new(genesis),
     };
     let mut ledger = ledger.context("its snapshot is of another release")?;
+    let signers = ledger.roster_history().verify(&founders);
+    let is_certified = signers.is_some_and(|by| summary.is_none_or(|it| it.verify(&by)));
+    // Otherwise one cheater could give the successor a ledger of its own making.
+    ensure!(
+        is_certified && image.as_ref().map(Image::id) == named,
+        "its snapshot is not certified"
+    );
     let start = match summary {
         Some(summary) => Position::of_snapshot(&summary.statement, &ledger),
         None => Position::genesis(ledger.roster()),

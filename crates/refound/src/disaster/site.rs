@@ -15,13 +15,12 @@ use bulkhead_control::refounding::{
     Contents, Homes, Remains, copy_results, read_log_end, read_vault,
 };
 use bulkhead_host::Runtime;
-use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Roster, SecretKey, Signed, Statement};
+use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Signed, Statement};
 use bulkhead_protocol::{
     genesis::{Cluster, SignedGenesis},
     operator::Operator,
 };
-use bulkhead_worker::refounding::{Holdings, read_holdings, window_of};
-use std::collections::BTreeMap;
+use bulkhead_worker::refounding::{AllHoldings, read_holdings, window_of};
 
 /// The folders of one operator, whose nodes must be stopped.
 pub struct Site<'a> {
@@ -40,7 +39,12 @@ impl<'a> Site<'a> {
     ) -> Result<Self> {
         let place = cluster.keys().iter().position(|it| it == key.public());
         let place = place.context("this operator's key is not in the cluster's file")?;
-        let folders = NodeFolders::new(runtime, operator, key.public(), PREDECESSOR);
+        let folders = NodeFolders::new(
+            runtime,
+            operator,
+            cluster.operators[place].first_key(),
+            PREDECESSOR,
+        );
         folders.all().try_for_each(DataFolder::shelve_originals)?;
         let vault = runtime.block_on(read_vault(&folders.control.host()));
         let vault = vault.with_context(|| {
@@ -109,14 +113,11 @@ impl<'a> Site<'a> {
 
     /// The worker that is to serve each shard, and what it has. Without a vault that names one, it is
     /// the worker with the latest record.
-    fn holdings(
-        &self,
-        roster: &Roster,
-    ) -> Result<(Homes, BTreeMap<(DeploymentId, u16), Holdings>)> {
+    fn holdings(&self, roster: &Roster) -> Result<(Homes, AllHoldings)> {
         let mut homes = self.vault.homes.clone();
         homes.retain(|_, address| self.folders.workers.contains_key(address));
         let named = homes.clone();
-        let mut chosen = BTreeMap::<_, Holdings>::new();
+        let mut chosen = AllHoldings::new();
         for (address, folder) in &self.folders.workers {
             let host = folder.host();
             for (shard, holdings) in self
@@ -254,6 +255,7 @@ fn certify(plan: &Plan, consents: &[Consent]) -> Result<SignedGenesis> {
     let statement = plan.ledger.genesis().clone();
     let signers = quorum_of(consents, &[statement.digest(&plan.id())], &plan.old)?;
     Ok(SignedGenesis {
+        history: plan.old.roster_history().clone(),
         statement,
         signatures: signers
             .iter()

@@ -36,13 +36,13 @@ impl Holdings {
     }
 }
 
-/// By deployment and shard. Whatever is damaged is left out.
-pub async fn read_holdings(
-    host: &Host,
-    roster: &Roster,
-) -> Result<BTreeMap<(DeploymentId, u16), Holdings>, Error> {
+/// By deployment and shard.
+pub type AllHoldings = BTreeMap<(DeploymentId, u16), Holdings>;
+
+/// Whatever is damaged is left out.
+pub async fn read_holdings(host: &Host, roster: &Roster) -> Result<AllHoldings, Error> {
     let journals = BTreeSet::from_iter(host.journals().await?);
-    let mut all = BTreeMap::<_, Holdings>::new();
+    let mut all = AllHoldings::new();
     for name in &journals {
         if let Some(Shard { window, index }) = shard_named(name, "intake") {
             if host.check_journal(name).await? == Condition::Whole {

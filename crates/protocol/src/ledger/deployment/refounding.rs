@@ -27,10 +27,15 @@ use std::collections::{BTreeMap, BTreeSet};
 const SERIALS_SKIPPED: u32 = 1 << 16;
 
 impl Ledger {
-    /// The genesis and the image from which the successor starts, once this cluster has become that
-    /// ancestor: rule G7. `None` if it voids a round that an image does not remember, or keeps one that
+    /// The genesis and the image from which the successor starts, given each deployment's first void
+    /// round: rule G7. `None` if it voids a round that an image does not remember, or keeps one that
     /// is not agreed.
-    pub fn successor(&self, ancestor: Ancestor, losses: Digest) -> Option<(Genesis, Image)> {
+    pub fn successor(&self, void_from: Vec<u64>, losses: Digest) -> Option<(Genesis, Image)> {
+        let ancestor = Ancestor {
+            genesis: *self.roster.genesis(),
+            void_from,
+            new_keys: self.roster_history().new_keys(),
+        };
         let image = self.image_after_disaster(&ancestor)?;
         let mut ancestors = self.roster.lineage().clone();
         ancestors.0.push(ancestor);
