@@ -1,14 +1,18 @@
-# One operator can stop the first ceremony (finding 229, open)
+# One operator could stop the first ceremony (finding 229)
 
-**How it shows.** It was listed among the limits, and a developer turned it into a test. Six operators start, and the seventh keeps silent. The six wait for ever, and `status` names the seventh. A cheater can also send two holders of a seed
-different contributions, and is then not surely named. No bid, seed or result exists by then, so nothing is lost. The others can found a cluster with another operator in its place.
+**How it showed.** Six operators started, and the seventh kept silent. The six waited for ever. A cheater could also send two holders of a seed different contributions, and was then not surely named.
 
-**Cause.** The genesis has the first seeds, and takes seven signatures. There is no log yet that could choose between two outcomes.
+**Cause.** The genesis had the first seeds, and took seven signatures. There was no log yet that could choose between two outcomes.
 
-**What was considered.** Nothing was built. A renewal falls back on every set of five, and the log takes the first outcome. Without a log, several sets finish, and each node may lock on only one. A cheater that shows
-different outcomes to different nodes then keeps every one short of five locks for good. To let a lock move is to write a second consensus protocol, and a mistake in that would found two clusters, which is worse than this bug.
+| option | outcome |
+| --- | --- |
+| Fall back on every set of five, as a renewal does | Several sets finish, and a node may lock on only one. To let a lock move is a second consensus protocol. |
+| A genesis of the keys alone, or with a nonce in the cluster file | Five empty disks would start a second log under the same genesis, and old signatures would count in it. A bidder's old pad keys would pass for the new ones. |
+| Any fallback by a timer | A node on an empty disk cannot tell a new cluster from one whose other operators are away. Five failed mounts would found an empty exchange. |
+| The administrators name whom to leave out | They cannot tell who is cheating, so it takes up to 21 tries. |
+| The administrators agree on a word | A cheater could propose an earlier cluster's. |
+| **Each node draws a code, and five administrators give the list** | Chosen. The genesis follows from the list, so a cheater has no say. It is new, since each signer's own code is in it. |
 
-**What is left to try.** Found the log on the keys alone, and make the first seeds by a renewal, which five can finish. The genesis must still be new, since its hash keeps an earlier cluster's signatures from counting, and a node
-knows by its own nonce in it that it has never voted. Administrators could agree on such a nonce beforehand.
+That genesis has no seeds. Its first epoch is awaited, and an ordinary renewal fills it. A refounding needed the same ([journal 1015](1015-disaster.md)). The ceremony among all seven stays, since it needs no command.
 
-**Test.** `six_operators_found_the_cluster_if_the_seventh_keeps_silent` in `control` is expected to fail.
+**Test.** `six_operators_found_the_cluster_if_the_seventh_keeps_silent` expected the six to go on unasked. It now requires that they do not, and that after their administrators' word they are ready, enact a motion, and take in the seventh.
