@@ -85,6 +85,8 @@ pub enum Request {
     Record {
         shard: Shard,
         piece: u32,
+        /// Which of the piece's bytes. A slow line takes few at a time, so that a lost link loses little.
+        span: Range<u32>,
     },
     /// Some of a published shard's results.
     Page(PieceName),
@@ -272,7 +274,8 @@ pub enum Reply {
         is_last: bool,
     },
     Results(Box<Answer>),
-    Record(Piece),
+    /// The piece has only the bytes of the span that was asked for.
+    Record(Piece, Range<u32>),
     /// Follows an answer to `Watch` that had only the operator's own signature: the head under a
     /// quorum's.
     Certified(Box<SignedHead>),

@@ -22,11 +22,13 @@ use bulkhead_primitives::{
 use bytes::Bytes;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 /// An encoded record travels in pieces of this size, all from one operator: two copies may differ
 /// in whose signatures certify them.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// The span that asks for all of a piece.
+pub const WHOLE_PIECE: Range<u32> = 0..PIECE_BYTES as u32;
 /// A request for a piece with this number or a higher one is a *probe*. Whoever stores the record
 /// answers with an empty piece of the same number, behind the pieces that were asked for earlier. So
 /// the asker learns cheaply who has a record, and whether a piece is lost or only slow.

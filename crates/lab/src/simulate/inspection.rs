@@ -8,7 +8,7 @@ use bulkhead_protocol::{
     bidder::{Reply, Request},
     genesis::Contact,
     ledger::Ledger,
-    record::{PIECE_BYTES, Record},
+    record::{PIECE_BYTES, Record, WHOLE_PIECE},
     sheet::SheetId,
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -58,10 +58,14 @@ pub async fn records(
         let mut piece = 0;
         let mut pieces = 1;
         while piece < pieces {
-            sender.send(codec::encode(&Request::Record { shard, piece }));
+            sender.send(codec::encode(&Request::Record {
+                shard,
+                piece,
+                span: WHOLE_PIECE,
+            }));
             while let Some(event) = host.timeout(ASK_AGAIN, events.recv()).await {
                 if let Event::Frame(frame) = event
-                    && let Ok(Reply::Record(got)) = codec::decode(&frame)
+                    && let Ok(Reply::Record(got, _)) = codec::decode(&frame)
                     && (got.shard, got.number) == (shard, piece)
                 {
                     bytes.extend_from_slice(&got.bytes);

@@ -168,9 +168,8 @@ fn an_auditor_on_a_line_that_crawls_gets_a_record() {
     });
 }
 
-/// Finding 266, which is open. Three copies of six pieces take 1,152 s, and there is time for one more.
+/// Three copies of six pieces take 1,152 s, and there is time for one more.
 #[test]
-#[should_panic(expected = "the auditor has no record")]
 fn an_auditor_gives_up_no_source_whose_piece_is_still_arriving() {
     after_a_record_of(240, 90, async |cluster| {
         let world = &cluster.world;
@@ -179,9 +178,8 @@ fn an_auditor_gives_up_no_source_whose_piece_is_still_arriving() {
     });
 }
 
-/// The same finding. A real line that is crowded loses links, and here they are broken.
+/// A real line that is crowded loses links, and here they are broken.
 #[test]
-#[should_panic(expected = "the auditor has no record")]
 fn an_auditor_on_a_line_that_crawls_and_loses_links_gets_a_record() {
     after_a_record_of(240, 60, async |cluster| {
         let world = &cluster.world;

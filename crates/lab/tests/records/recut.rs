@@ -32,7 +32,7 @@ impl Meddler for Recut {
             return vec![message];
         }
         match &mut message {
-            Message::Reply(Reply::Record(_)) => return Vec::new(),
+            Message::Reply(Reply::Record(..)) => return Vec::new(),
             Message::Note(Note::Piece(piece))
                 if self.is_recutting && !piece.answers_probe() && piece.shard.window.round == 0 =>
             {

@@ -9,7 +9,7 @@ use bulkhead_lab::{
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
-    record::{PIECE_BYTES, Piece},
+    record::Piece,
 };
 use bulkhead_workload::Arbitrary;
 use std::{
@@ -28,7 +28,7 @@ struct Drip(Arc<AtomicBool>);
 
 impl Meddler for Drip {
     fn incoming(&mut self, insider: &mut Insider, line: &TappedLink, it: Message) -> Vec<Message> {
-        let Message::Request(Request::Record { shard, piece }) = it else {
+        let Message::Request(Request::Record { shard, piece, span }) = it.clone() else {
             return vec![it];
         };
         if insider.me != CHEATER || !matches!(line.peer, Peer::Outsider(_)) || !self.0.load(Relaxed)
@@ -40,12 +40,15 @@ impl Meddler for Drip {
         let answer = async move {
             delay.await;
             tracing::info!(path = "false-piece");
-            line.send(&Message::Reply(Reply::Record(Piece {
-                shard,
-                number: piece,
-                of: 4_096,
-                bytes: vec![0; PIECE_BYTES].into(),
-            })));
+            line.send(&Message::Reply(Reply::Record(
+                Piece {
+                    shard,
+                    number: piece,
+                    of: 4_096,
+                    bytes: vec![0; span.len()].into(),
+                },
+                span,
+            )));
         };
         insider.host.spawn(answer).detach();
         Vec::new()

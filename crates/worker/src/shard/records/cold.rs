@@ -434,7 +434,7 @@ impl Keeper {
     fn payer<'a>(&'a mut self, query: &'a ColdQuery) -> Option<&'a TokenBucket> {
         match query {
             ColdQuery::Record(query) => query.payer(),
-            ColdQuery::Piece(PieceQuery::Party(account, _)) => Some(&account.allowance),
+            ColdQuery::Piece(PieceQuery::Party(account, ..)) => Some(&account.allowance),
             ColdQuery::Piece(PieceQuery::Peer(peer, _)) | ColdQuery::VoucherPage(peer, _) => {
                 Some(self.allowances.entry(*peer).or_default())
             }

@@ -22,21 +22,22 @@ use bulkhead_protocol::{
     record::{FIRST_PROBE, PIECE_BYTES, Piece},
 };
 use bytes::Bytes;
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// What a piece costs beyond its bytes: the opening of its journal, and the check of a first piece.
 const OPENING_BYTES: usize = 32 << 10;
 
 /// Who wants a piece of a stored window's record, and its number.
 pub enum PieceQuery {
-    Party(Arc<Account>, u32),
+    /// With the span of its bytes that is wanted.
+    Party(Arc<Account>, u32, Range<u32>),
     Peer(OperatorId, u32),
 }
 
 impl Queued for PieceQuery {
     fn asker(&self) -> Asker {
         match self {
-            Self::Party(account, _) => Asker::Bidder(account.party),
+            Self::Party(account, ..) => Asker::Bidder(account.party),
             Self::Peer(peer, _) => Asker::Operator(Some(*peer)),
         }
     }
@@ -54,7 +55,7 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
     loop {
         let (window, query) = server.archive.piece_queries.next().await;
         let (allowance, number) = match &query {
-            PieceQuery::Party(account, number) => (&account.allowance, *number),
+            PieceQuery::Party(account, number, _) => (&account.allowance, *number),
             PieceQuery::Peer(peer, number) => (&allowances[peer.index()], *number),
         };
         if allowance.debt(host.now()).is_zero() && server.archive.is_on_disk(window) {
@@ -77,8 +78,9 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
                 read(&server, window, number).await?
             };
             match (piece, &query) {
-                // This charges for the bytes.
-                (Some(piece), PieceQuery::Party(account, _)) => account.tell(&Reply::Record(piece)),
+                (Some(piece), PieceQuery::Party(account, _, span)) => {
+                    send_span(account, piece, span.clone())
+                }
                 (Some(piece), PieceQuery::Peer(peer, _)) => {
                     allowance.charge(piece.bytes.len(), host.now());
                     server.tell(*peer, &Note::Piece(piece));
@@ -88,6 +90,15 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
         }
         host.yield_now().await;
     }
+}
+
+/// The party pays for the whole piece, since that has been read.
+fn send_span(account: &Account, mut piece: Piece, span: Range<u32>) {
+    let end = piece.bytes.len().min(span.end as usize);
+    let start = end.min(span.start as usize);
+    account.charge(piece.bytes.len() - (end - start));
+    piece.bytes = piece.bytes.slice(start..end);
+    account.tell(&Reply::Record(piece, span));
 }
 
 /// If the journal turns out to be damaged, the window is missing again.
