@@ -74,7 +74,6 @@ impl Opener {
         let Some(head) = self.head() else {
             return false;
         };
-
         excerpt.is_covered(&head.statement, self.client.party())
     }
 
