@@ -48,6 +48,8 @@ and reads the whole directory if the *type* of a private output can name anybody
 | its snapshot | 162 MB, of which the parties are 24 MB; 1.0 s to encode, 10.6 s to decode |
 | a page of 512 profiles | 46 KB, 5.2 ms |
 
+On real processes, `registrar accept` took 3.8 s for a file of 1,000 applications with one bad one, and 0.4 s for the same file again.
+
 A worker gave up on its feed after five seconds without a whole frame, so it now waits while bytes come. The time of a sheet's path was not measured.
 
 ## Files
