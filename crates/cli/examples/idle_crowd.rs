@@ -46,7 +46,7 @@ fn main() -> Result<()> {
             .await?;
         clients.push(one);
         let host = runtime.host_without_disk();
-        for client in clients.iter().cloned() {
+        for client in clients.clone() {
             let window = Window::first(client.welcome().deployment);
             host.spawn(async move { client.results(window, &Focus::OWN).await })
                 .detach();
