@@ -31,7 +31,8 @@ result. They include the lab's delay lines and the player's history. Each is one
 | the client, 12 shards | 430 µs | 440 µs | the same |
 
 No function above the floor has more than 5% of the time. Each link and each client is touched once in a long while, so we take the rest for cache misses, but did not count those.
-The calendar, the certificate and the extracts were measured only together.
+The calendar, the certificate and the extracts were measured only together. The runs with 12 shards show no gain beyond their noise: under more load the old code took 182 µs.
+We suspected answers that left without a slow shard and so cost a second frame, and a gateway now waits 25 µs longer for each auction, up to 0.5 s. That was not measured.
 
 ## What failed
 - **Waiting twice.** After 250 ms without a quorum the bidder asked for proofs, and then waited another 250 ms for senders whose workers were dead. A fault test caught it at 677 ms. An operator that has had its time for a shard is not awaited again.
