@@ -15,8 +15,12 @@ const PERIOD: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);
 const SPARE: u16 = 2;
 
-/// Each operator has two shards, and three workers.
 fn staged(script: impl AsyncFnOnce(&Cluster, Time)) -> Staged {
+    staged_with(true, script)
+}
+
+/// Each operator has two shards, and three workers.
+fn staged_with(all_reserve: bool, script: impl AsyncFnOnce(&Cluster, Time)) -> Staged {
     let workload = Arbitrary {
         rounds: 3,
         auctions: 6,
@@ -31,7 +35,7 @@ fn staged(script: impl AsyncFnOnce(&Cluster, Time)) -> Staged {
     exchange.period = PERIOD;
     scenario.workers = 3;
     scenario.policy.spares = 1;
-    scenario.all_reserve = true;
+    scenario.all_reserve = all_reserve;
     let staged = stage(0, scenario, async |cluster| {
         let first_close = cluster.admin.agreed(|status| {
             let deployment = status.deployments.first()?;
@@ -232,4 +236,26 @@ fn a_move_to_a_spare_does_not_wait_for_a_clearing_and_the_old_worker_becomes_the
         cluster.boot(&worker(0, 1));
     });
     assert_eq!(staged.took("shard-moved"), 2);
+}
+
+/// It still hears bidders and counterparts, and cannot tell whether its spare is about to take its place.
+#[test]
+fn a_worker_that_is_cut_off_from_its_spare_and_the_log_gives_no_receipts() {
+    staged_with(false, async |cluster, close| {
+        until(cluster, close - 40 * SECOND).await;
+        crash(cluster, &last_two_operators(cluster));
+        let control = Member::Node(Node {
+            operator: OperatorId(0),
+            worker: None,
+        });
+        let paused = [control, worker(0, SPARE)].map(|it| cluster.machine(&it));
+        paused.iter().for_each(Machine::pause);
+        let verdicts = cluster.history.facts().fates.len();
+        until(cluster, close - 20 * SECOND).await;
+        assert_eq!(cluster.history.facts().fates.len(), verdicts);
+        paused.iter().for_each(Machine::resume);
+        until(cluster, close).await;
+        assert!(cluster.history.facts().fates.len() > verdicts);
+        boot(cluster, &last_two_operators(cluster));
+    });
 }
