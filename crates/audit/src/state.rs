@@ -22,13 +22,18 @@ pub(crate) fn check(
         let mut keys = Vec::new();
         for carry in &record.carry.0 {
             let key = engine.key_of_carry(carry)?;
-            ensure!(kept.insert(key.clone()), "the key {key:?} has two states");
+            if let Some(key) = &key {
+                ensure!(kept.insert(key.clone()), "the key {key:?} has two states");
+            }
             keys.push(key);
         }
+        let mut seen = BTreeSet::new();
         for (index, result) in record.results.iter().enumerate() {
             let key = engine.interface().state_key_of(&result.parameters);
+            // A group's state is left by its first auction.
+            let is_holder = seen.insert(key.clone()) || !engine.interface().groups_own_state();
             ensure!(
-                keys.get(index) == Some(&key),
+                keys.get(index) == Some(&is_holder.then(|| key.clone())),
                 "auction {} left no state for its own key",
                 result.auction
             );
@@ -47,7 +52,7 @@ pub(crate) fn keys(shards: &[Record], engine: &Engine) -> Result<BTreeSet<StateK
     let mut keys = BTreeSet::new();
     if engine.has_state() {
         for carry in shards.iter().flat_map(|record| &record.carry.0) {
-            keys.insert(engine.key_of_carry(carry)?);
+            keys.extend(engine.key_of_carry(carry)?);
         }
     }
     Ok(keys)

@@ -64,6 +64,15 @@ impl InputSchema {
             .collect()
     }
 
+    /// Whether a round may list a key of state many times. Those auctions are then one group, which
+    /// starts from one state and leaves one.
+    pub fn groups_own_state(&self) -> bool {
+        match (&self.state_key, &self.group_key) {
+            (Some(state), Some(group)) => state.iter().map(|word| &word.index).eq(group),
+            _ => false,
+        }
+    }
+
     /// The key of an auction's group, if the program clears them in groups.
     pub fn group_of(&self, parameters: &[u64]) -> Option<Vec<u64>> {
         let words = self.group_key.as_ref()?;

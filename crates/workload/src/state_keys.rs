@@ -1,5 +1,5 @@
 //! No two auctions of one round may have the same key, since each would leave a different state for
-//! it.
+//! it. The exception is a program with `state per group`.
 
 use crate::Listing;
 use bulkhead_language::interface::Interface;
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 /// Refuses the first two auctions that share a key, in words for whoever listed them.
 pub fn check_state_keys(interface: &Interface, listings: &[Listing]) -> Result<(), String> {
-    if interface.state_key.is_none() {
+    if interface.state_key.is_none() || interface.groups_own_state() {
         return Ok(());
     }
     let mut owners = BTreeMap::new();
@@ -24,7 +24,8 @@ pub fn check_state_keys(interface: &Interface, listings: &[Listing]) -> Result<(
             let key = describe_key(interface, parameters);
             return Err(format!(
                 "auctions {owner} and {auction} of round {round} have the same key ({key}), \
-                 but persistent state allows a round only one auction for each key"
+                 but persistent state allows a round only one auction for each key, \
+                 unless the rule says `state per group`"
             ));
         }
     }

@@ -47,6 +47,18 @@ pub fn report(interface: &Interface) -> Option<Grouping> {
             quoted(&inputs)
         ));
     }
+    if interface.stages.len() > 1 {
+        sentences.push(
+            "A group has the same auctions in every stage. One that aborts takes back nothing that the others have seen."
+                .to_owned(),
+        );
+    }
+    if interface.groups_own_state() {
+        sentences.push(
+            "A group's auctions share one set of state. It stays as it was only if all of them abort."
+                .to_owned(),
+        );
+    }
     if interface.poster.is_some() {
         sentences.push(
             "Posters sway which auctions a group has and their order, and so the results of others' auctions."

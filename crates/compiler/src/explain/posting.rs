@@ -74,7 +74,9 @@ fn sentences(interface: &Interface, posting: &Posting) -> Vec<String> {
             quoted(chosen_key.into_iter())
         ));
     }
-    if posting.shares_state {
+    if posting.shares_state && interface.groups_own_state() {
+        sentences.push("State is shared across posters. One can use what another left.".to_owned());
+    } else if posting.shares_state {
         sentences.push(
             "State is shared across posters. One can use what another left, and by posting the same key \
              it can keep another's auction out of a round."

@@ -9,7 +9,11 @@
 //!
 //! A carry says whose state it holds and which pad it is under, so the next window can give it to
 //! an auction of any number, in any shard.
+//!
+//! What belongs to a group is carried once, by its first auction, even if that has aborted. If the
+//! state is the group's, the others' carries have none, and are empty when the round ends.
 
+use super::lanes::{Lanes, Place};
 use crate::{
     Auction, Error,
     bytes::{self, Finished, Piece, width},
@@ -18,13 +22,13 @@ use crate::{
     machine::{Effects, carried_into},
     segments::Segments,
 };
-use bulkhead_circuit::Circuit;
+use bulkhead_circuit::{Circuit, Route};
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{interface::StateKey, ir::Type, scalar::Scalar};
 use bulkhead_mpc_core::{MpcBackend, Rows, WhichCarry};
 use bulkhead_primitives::{Party, codec};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 const BAD_CARRY: Error = Error::Malformed("carry");
 
@@ -49,6 +53,31 @@ pub fn key_of(carry: &[u8]) -> Result<StateKey, Error> {
     Ok(key)
 }
 
+/// The key of each auction's carry. Where the first of a group holds the state, the others add
+/// their numbers to its key.
+pub fn keys(compiled: &Compiled, auctions: &[Auction]) -> Vec<StateKey> {
+    if compiled.program.state.is_empty() {
+        return vec![StateKey::new(); auctions.len()];
+    }
+    let interface = compiled.interface();
+    let mut held = BTreeSet::new();
+    let mut keys = Vec::with_capacity(auctions.len());
+    for auction in auctions {
+        let mut key = interface.state_key_of(&auction.parameters);
+        if interface.groups_own_state() && !held.insert(key.clone()) {
+            key.push(auction.number.into());
+        }
+        keys.push(key);
+    }
+    keys
+}
+
+/// Whether the carry with this one of [`keys`] has state in it.
+pub fn holds_state(compiled: &Compiled, key: &StateKey) -> bool {
+    let words = compiled.interface().state_key.as_ref();
+    words.is_some_and(|words| words.len() == key.len())
+}
+
 /// The type of each scalar of state, and whether it is clear.
 fn state(compiled: &Compiled) -> impl Iterator<Item = (Type, bool)> {
     let declared = compiled.program.state.iter().zip(&compiled.state);
@@ -71,6 +100,13 @@ fn variables(compiled: &Compiled, stage: usize) -> impl Iterator<Item = (Type, b
             compiled.mechanism(var).is_plaintext(),
         )
     })
+}
+
+/// Whether each of those variables belongs to a group.
+fn are_of_group(compiled: &Compiled, stage: usize) -> Vec<bool> {
+    let of_group = compiled.program.group_variables();
+    let carried = carried_into(compiled, stage).iter();
+    carried.map(|var| of_group[var.index()]).collect()
 }
 
 /// How much of each of a carry's two strings is state.
@@ -98,14 +134,9 @@ impl UnmaskedCarry {
         compiled: &Compiled,
         stage: usize,
         auction: &Auction,
+        key: StateKey,
         mpc: &mut impl MpcBackend,
     ) -> Result<Self, Error> {
-        let has_state = !compiled.program.state.is_empty();
-        let key = if has_state {
-            compiled.interface().state_key_of(&auction.parameters)
-        } else {
-            Vec::new()
-        };
         let mut inheritance = if auction.carry.is_empty() {
             Self {
                 key: key.clone(),
@@ -141,7 +172,8 @@ impl UnmaskedCarry {
         } = codec::decode(carry).map_err(|_| BAD_CARRY)?;
         let mut secret = Rows::public(secret);
         let state_bytes = state_bytes(compiled);
-        if clear.len() < state_bytes.plaintext || secret.bytes() < state_bytes.secret {
+        let is_short = clear.len() < state_bytes.plaintext || secret.bytes() < state_bytes.secret;
+        if is_short && holds_state(compiled, &key) {
             return Err(BAD_CARRY);
         }
         // Public bytes plus our share of their pad are our share of the secret. Nobody sees it
@@ -178,37 +210,47 @@ impl UnmaskedCarry {
     }
 }
 
-/// The state and the inherited variables, with a lane for each heir.
+/// The state and the inherited variables, with a lane for each auction that runs or for each of
+/// their groups. `heirs` are all of the batch.
 pub fn restore(
     compiled: &Compiled,
     stage: usize,
-    heirs: &[&UnmaskedCarry],
+    heirs: &[UnmaskedCarry],
+    lanes: &Lanes,
     circuit: &mut Circuit,
 ) -> Result<(Vec<Column>, Vec<Data>), Error> {
-    let unread = heirs.iter().map(|heir| Unread {
-        clear: &heir.clear,
-        secret: heir.secret.planes.each_ref().map(Vec::as_slice),
-    });
-    let mut unread: Vec<_> = unread.collect();
-    let mut read = |(ty, clear): (Type, bool)| {
+    let mut read = |(ty, clear): (Type, bool), holders: &Route, unread: &mut [Unread]| {
         let mut found = Found {
             ty,
             clear,
             lengths: vec![Vec::new(); ty.depth.into()],
             rows: Rows::default(),
         };
-        for unread in &mut unread {
-            found.read(0, unread).ok_or(BAD_CARRY)?;
+        for &holder in holders.indices() {
+            found
+                .read(0, &mut unread[holder as usize])
+                .ok_or(BAD_CARRY)?;
         }
         Ok::<_, Error>(found.into_data(circuit))
     };
+    let nothing = StateBytes::default();
+    let mut unread: Vec<_> = heirs.iter().map(|it| Unread::after(&nothing, it)).collect();
+    let holders = lanes.holders(compiled.interface().groups_own_state());
     let mut columns = Vec::new();
     for declared in state(compiled) {
-        columns.push(read(declared)?.column);
+        columns.push(read(declared, holders, &mut unread)?.column);
+    }
+
+    // The first of a group may not run, and its own state is then still unread.
+    let state_bytes = state_bytes(compiled);
+    for (unread, heir) in unread.iter_mut().zip(heirs) {
+        if holds_state(compiled, &heir.key) {
+            *unread = Unread::after(&state_bytes, heir);
+        }
     }
     let mut carried = Vec::new();
-    for variable in variables(compiled, stage) {
-        carried.push(read(variable)?);
+    for (variable, of_group) in variables(compiled, stage).zip(are_of_group(compiled, stage)) {
+        carried.push(read(variable, lanes.holders(of_group), &mut unread)?);
     }
     Ok((columns, carried))
 }
@@ -216,6 +258,16 @@ pub fn restore(
 struct Unread<'a> {
     clear: &'a [u8],
     secret: [&'a [u8]; 3],
+}
+
+impl<'a> Unread<'a> {
+    fn after(read: &StateBytes, carry: &'a UnmaskedCarry) -> Self {
+        let planes = carry.secret.planes.each_ref();
+        Self {
+            clear: &carry.clear[read.plaintext..],
+            secret: planes.map(|plane| &plane[read.secret..]),
+        }
+    }
 }
 
 /// One variable, as far as it has been read from the carries of a batch.
@@ -274,16 +326,19 @@ impl Found {
 }
 
 /// What a stage leaves, in all its lanes. With each value goes whether it is clear.
-pub struct NextCarry {
+pub struct NextCarry<'a> {
+    compiled: &'a Compiled,
     /// Empty if the stage leaves the state alone.
     state: Vec<(Finished, bool)>,
     state_bytes: StateBytes,
     variables: Vec<(Finished, bool)>,
+    /// For each of the variables.
+    of_group: Vec<bool>,
     ends_round: bool,
 }
 
-impl NextCarry {
-    pub fn new(compiled: &Compiled, stage: usize, effects: &Effects) -> Result<Self, Error> {
+impl<'a> NextCarry<'a> {
+    pub fn new(compiled: &'a Compiled, stage: usize, effects: &Effects) -> Result<Self, Error> {
         let finish = |(data, (_, clear)): (&Data, (Type, bool))| {
             // The mechanism decides, and not what this batch happens to hold in plaintext.
             let finished = if clear {
@@ -304,6 +359,7 @@ impl NextCarry {
             return Err(Error::Invalid("only some of the state is kept"));
         }
         Ok(Self {
+            compiled,
             state: kept
                 .iter()
                 .zip(state(compiled))
@@ -316,26 +372,29 @@ impl NextCarry {
                 .zip(variables(compiled, stage + 1))
                 .map(finish)
                 .collect::<Result<_, Error>>()?,
+            of_group: are_of_group(compiled, stage + 1),
             ends_round: stage + 1 == compiled.program.stages.len(),
         })
     }
 
     /// What a window leaves for a key that it does not list.
-    pub fn unchanged(compiled: &Compiled) -> Self {
+    pub fn unchanged(compiled: &'a Compiled) -> Self {
         Self {
+            compiled,
             state: Vec::new(),
             state_bytes: state_bytes(compiled),
             variables: Vec::new(),
+            of_group: Vec::new(),
             ends_round: true,
         }
     }
 
     /// Appends one auction's secrets under one of this window's pads, which nothing else may be
-    /// under. `lane` is `None` if the auction has aborted.
+    /// under.
     pub fn write(
         &self,
         inheritance: &UnmaskedCarry,
-        lane: Option<usize>,
+        place: Place,
         guilty: Option<Party>,
         pad_number: u64,
         masked: &mut Rows,
@@ -343,15 +402,19 @@ impl NextCarry {
     ) -> MaskedCarry<Range<usize>> {
         let mut clear = Vec::new();
         let start = masked.bytes();
+        let holds_state = holds_state(self.compiled, &inheritance.key);
+        let state_lane = place.lane(self.compiled.interface().groups_own_state());
         // An auction that aborted leaves its state as it found it.
-        if lane.is_none() || self.state.is_empty() {
+        if holds_state && (state_lane.is_none() || self.state.is_empty()) {
             clear.extend(&inheritance.clear[..self.state_bytes.plaintext]);
             for (plane, old) in masked.planes.iter_mut().zip(&inheritance.secret.planes) {
                 plane.extend(&old[..self.state_bytes.secret]);
             }
         }
-        if let Some(lane) = lane {
-            for (value, is_plaintext) in self.state.iter().chain(&self.variables) {
+        let state = self.state.iter().map(|value| (value, state_lane));
+        let lanes = self.of_group.iter().map(|&of_group| place.lane(of_group));
+        for ((value, is_plaintext), lane) in state.chain(self.variables.iter().zip(lanes)) {
+            if let Some(lane) = lane {
                 value.visit(0, lane, &mut |piece| match piece {
                     Piece::Length(length) => bytes::put(&mut clear, Scalar::COUNT, length),
                     Piece::Scalar(index) if *is_plaintext => {
@@ -371,8 +434,13 @@ impl NextCarry {
                 masked.tail(masked.bytes() - start),
             );
         }
+        let has_heir = holds_state || !self.ends_round;
         MaskedCarry {
-            key: inheritance.key.clone(),
+            key: if has_heir {
+                inheritance.key.clone()
+            } else {
+                StateKey::new()
+            },
             guilty: if self.ends_round { None } else { guilty },
             clear,
             pad_number: if has_secret { pad_number } else { 0 },

@@ -5,7 +5,10 @@
 //! ever been listed. Each window masks them all anew, so no key depends on an old record or on old
 //! seeds.
 
-use super::carry::{self, NextCarry, UnmaskedCarry};
+use super::{
+    carry::{self, NextCarry, UnmaskedCarry},
+    lanes::Place,
+};
 use crate::{Auction, Engine, Error, bytes};
 use bulkhead_language::interface::StateKey;
 use bulkhead_mpc_core::{MpcBackend, Rows};
@@ -45,9 +48,19 @@ impl Engine {
         !self.compiled.program.state.is_empty()
     }
 
-    /// The key whose state a carry holds, in a program that [`Self::has_state`].
-    pub fn key_of_carry(&self, carry: &[u8]) -> Result<StateKey, Error> {
-        carry::key_of(carry)
+    /// The key whose state a carry holds, in a program that [`Self::has_state`]. It is `None` if the
+    /// state is a group's, and lies in the carry of another of its auctions.
+    pub fn key_of_carry(&self, carry: &[u8]) -> Result<Option<StateKey>, Error> {
+        if self.is_spent(carry) {
+            return Ok(None);
+        }
+        let key = carry::key_of(carry)?;
+        Ok(carry::holds_state(&self.compiled, &key).then_some(key))
+    }
+
+    /// Whether it is what the later auctions of a group with state leave at the end of a round.
+    fn is_spent(&self, carry: &[u8]) -> bool {
+        carry.is_empty() && self.interface().groups_own_state()
     }
 
     /// Gives each auction the carry that was left for its key, and returns the other carries in
@@ -65,14 +78,14 @@ impl Engine {
             return Ok(Vec::new());
         }
         let mut heirs = BTreeMap::new();
-        for auction in auctions {
-            let key = self.interface().state_key_of(&auction.parameters);
+        let keys = carry::keys(&self.compiled, auctions);
+        for (auction, key) in auctions.iter_mut().zip(keys) {
             if heirs.insert(key, auction).is_some() {
                 return Err(Error::Malformed("listing, which has one key twice,"));
             }
         }
         let mut others = Vec::new();
-        for carry in carries {
+        for carry in carries.into_iter().filter(|it| !self.is_spent(it)) {
             match heirs.get_mut(&carry::key_of(&carry)?) {
                 Some(heir) => heir.carry = carry,
                 None => others.push(carry),
@@ -106,7 +119,14 @@ impl Engine {
         let mut drafts = Vec::new();
         for Dormant { pad_number, carry } in dormant {
             let inheritance = UnmaskedCarry::unmask(&self.compiled, carry, mpc)?;
-            drafts.push(next_carry.write(&inheritance, None, None, *pad_number, &mut masked, mpc));
+            drafts.push(next_carry.write(
+                &inheritance,
+                Place::default(),
+                None,
+                *pad_number,
+                &mut masked,
+                mpc,
+            ));
         }
         let opened = bytes::open(&masked, mpc).await;
         Ok(drafts

@@ -3,7 +3,7 @@
 //!
 //! The program still describes one auction, and all of a group's auctions run it in step. So a
 //! value can be gathered only where every one of them is certain to arrive: outside conditions and
-//! loops, and before any `abort`.
+//! loops, and before any `abort` of any stage.
 
 use super::{
     Lowered, Lowerer,
@@ -27,12 +27,10 @@ impl<'a> Lowerer<'a> {
         }
         // Set first, so that a mistake in the key is not also reported as a missing key.
         self.interface.group_key = Some(Vec::new());
-        if !self.stages.is_empty() {
-            return self.check_groups_allow_a_stage();
-        }
         let is_whole_round =
             matches!(names, [only] if only.node == "round" && self.local("round").is_none());
         if is_whole_round {
+            self.check_keys_differ()?;
             return self.check_poster_in_group_key(names, across_posters);
         }
         let mut words = Vec::new();
@@ -42,19 +40,11 @@ impl<'a> Lowerer<'a> {
         words.sort_unstable();
         words.dedup();
         self.interface.group_key = Some(words);
+        self.check_keys_differ()?;
         self.check_poster_in_group_key(names, across_posters)
     }
 
-    /// What a stage hands to the next is kept auction by auction, so each would keep a copy of all
-    /// that its group had gathered.
-    pub fn check_groups_allow_a_stage(&mut self) -> Lowered<()> {
-        if self.interface.group_key.is_some() {
-            return self.fail("a program with groups has only one stage");
-        }
-        Ok(())
-    }
-
-    fn require_groups(&mut self, what: &str) -> Lowered<()> {
+    pub fn require_groups(&mut self, what: &str) -> Lowered<()> {
         // A function that this program never calls may be for another, which has groups.
         if self.interface.group_key.is_some() || self.stand_ins != StandIns::None {
             return Ok(());
@@ -100,7 +90,7 @@ impl<'a> Lowerer<'a> {
     /// `across_group`: the list of what `value` is in each auction of the group.
     pub fn gather_from_group(&mut self, value: Term<'a>) -> Lowered<Term<'a>> {
         self.require_groups("`across_group`")?;
-        if self.builder.level() > 0 || self.guard().is_some() || self.running.is_some() {
+        if self.builder.level() > 0 || self.guard().is_some() || self.may_have_aborted {
             let error = self
                 .error("group", "not every auction of the group may come to this `across_group`")
                 .note("it cannot stand under a condition, in a loop over a list, or after an `abort`")

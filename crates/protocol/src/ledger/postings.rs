@@ -327,8 +327,9 @@ impl Deployment {
                     let mut fate = PostingFate::Listed(next_auction);
                     if let Some(key) = self.program.form.key_of(&parameters) {
                         // Two auctions with one key would both start from its state, and each leave
-                        // another. So the first to have a key keeps it.
-                        if let Some(&owner) = owners.get(&key) {
+                        // another. So the first to have a key keeps it, unless they are one group.
+                        let is_exclusive = !self.program.form.groups_own_state();
+                        if is_exclusive && let Some(&owner) = owners.get(&key) {
                             fate = PostingFate::KeyTaken(owner);
                         } else if self.register_posted_key(
                             &key,

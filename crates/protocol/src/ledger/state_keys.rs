@@ -86,7 +86,7 @@ impl Deployment {
     }
 
     /// Two auctions of a round with one key would both start from its state, and each leave
-    /// another.
+    /// another, unless the state is their group's.
     pub(super) fn allows_state_keys(
         &self,
         round: u64,
@@ -107,7 +107,7 @@ impl Deployment {
                 }
             }
             require(
-                keys.insert(key),
+                keys.insert(key) || self.program.form.groups_own_state(),
                 "two auctions of one round have the same key of persistent state",
             )?;
         }

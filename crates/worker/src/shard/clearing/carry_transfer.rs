@@ -160,7 +160,11 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
             return None;
         }
         for carry in page {
-            if wanted(&engine.key_of_carry(&carry).ok()?) {
+            if engine
+                .key_of_carry(&carry)
+                .ok()?
+                .is_some_and(|key| wanted(&key))
+            {
                 found.push(carry.to_vec());
             }
         }

@@ -50,7 +50,8 @@ pub async fn inherit(
     }
     let mut staying = Vec::new();
     for carry in engine.hand_out(own_carries, auctions)? {
-        if !listed_keys.contains(&engine.key_of_carry(&carry)?) {
+        let key = engine.key_of_carry(&carry)?;
+        if key.is_some_and(|key| !listed_keys.contains(&key)) {
             staying.push(carry);
         }
     }
@@ -126,9 +127,12 @@ async fn search_other_shards(
     auctions: &[Auction],
 ) -> Vec<Vec<u8>> {
     let mut wanted = BTreeSet::new();
+    let mut seen = BTreeSet::new();
     for auction in auctions {
-        if auction.carry.is_empty() {
-            wanted.insert(engine.interface().state_key_of(&auction.parameters));
+        let key = engine.interface().state_key_of(&auction.parameters);
+        // Of a group with one key, only the first auction holds the state.
+        if seen.insert(key.clone()) && auction.carry.is_empty() {
+            wanted.insert(key);
         }
     }
     let others: Vec<u16> = (0..server.sharding(previous).count())
