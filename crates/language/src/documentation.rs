@@ -161,6 +161,7 @@ impl<'a> Reader<'a> {
             (
                 Shape::Optional(inner)
                 | Shape::Array(inner, _)
+                | Shape::Bounded(inner, _)
                 | Shape::List(inner)
                 | Shape::Table(inner),
                 _,
@@ -207,6 +208,7 @@ impl<'a> Reader<'a> {
                 Some(
                     TypeKind::Optional(inner)
                     | TypeKind::Array(inner, _)
+                    | TypeKind::Bounded(inner, _)
                     | TypeKind::List(inner)
                     | TypeKind::Table(inner),
                 ) => Some(inner),

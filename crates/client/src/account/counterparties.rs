@@ -114,9 +114,10 @@ fn can_name_a_party(shape: &Shape) -> bool {
     match shape {
         Shape::Scalar(Scalar::Party) | Shape::Member(_) | Shape::Table(_) => true,
         Shape::Scalar(_) | Shape::Quantity(..) | Shape::Text(_) | Shape::Date => false,
-        Shape::Optional(inner) | Shape::Array(inner, _) | Shape::List(inner) => {
-            can_name_a_party(inner)
-        }
+        Shape::Optional(inner)
+        | Shape::Array(inner, _)
+        | Shape::Bounded(inner, _)
+        | Shape::List(inner) => can_name_a_party(inner),
         Shape::Tuple(parts) => parts.iter().any(can_name_a_party),
         Shape::Record(fields) => fields.iter().any(|field| can_name_a_party(&field.shape)),
         Shape::Enum(enumeration) => {
@@ -140,7 +141,7 @@ pub fn parties_named<'a>(shape: &Shape, value: &'a Value) -> Vec<&'a str> {
             .iter()
             .map(|it| (&it.shape, &value[&it.name]))
             .collect(),
-        Shape::Array(item, _) | Shape::List(item) => {
+        Shape::Array(item, _) | Shape::Bounded(item, _) | Shape::List(item) => {
             let items = value.as_array().into_iter().flatten();
             items.map(|value| (&**item, value)).collect()
         }

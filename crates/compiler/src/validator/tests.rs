@@ -251,3 +251,21 @@ fn secrets_cannot_be_kept_in_the_clear() {
     });
     assert!(matches!(found, Flaw::Secrecy(_)));
 }
+
+const SHARED_BY_A_GROUP: &str = "committee 4 tolerating 1; party Alice;
+    program shared(miles: u32) {
+        group per round; state per group; state total: u32 = 0;
+        output miles to all;
+        stage later;
+        total += across_group(miles).sum();
+        if miles == 3 { abort Alice; }
+    }";
+
+#[test]
+fn a_group_keeps_no_value_of_one_auction() {
+    let flaw = flaw(SHARED_BY_A_GROUP, |broken| {
+        let value = statement(broken, |op| matches!(op, Op::Parameter(_))).results[0];
+        statement(broken, |op| matches!(op, Op::Keep { .. })).op = Op::Keep { state: 0, value };
+    });
+    assert_eq!(flaw, Flaw::ContestedState(0));
+}

@@ -7,7 +7,6 @@
 use super::{Lowered, Lowerer};
 use crate::{
     interface::{Field, Shape, state_key_line},
-    scalar::Scalar,
     syntax::Name,
     table::POSTING_KEYS,
 };
@@ -51,7 +50,8 @@ impl Lowerer<'_> {
         let error = self.error("poster", message).help(
             "take that party as an input from the poster, or let the administrators list the auctions",
         );
-        Err(self.report(error))
+        let note = "a list such as `[party; ..8]` is only data, and may be posted, but everyone can read it and the other parameters";
+        Err(self.report(error.note(note)))
     }
 
     /// Whoever can name a key can use its state, and can keep others from it for a round.
@@ -110,6 +110,5 @@ impl Lowerer<'_> {
 }
 
 fn has_party(field: &Field) -> bool {
-    let columns = field.shape.columns();
-    columns.iter().any(|ty| ty.scalar == Scalar::Party)
+    field.shape.naming_columns().contains(&true)
 }

@@ -343,6 +343,25 @@ fn the_loser_of_a_clash_of_state_keys_is_told_who_has_the_key() {
 }
 
 #[test]
+fn a_key_is_listed_often_only_if_its_auctions_are_one_group_with_one_state() {
+    use PostingFate::{KeyTaken, Listed};
+    for (group_key, is_shared) in [(vec![0, 1], true), (vec![0], false)] {
+        let mut ledger = postable_with(1, Some(&[0, 1]), QUOTA, |program| {
+            program.form.group_key = Some(group_key);
+        });
+        assert_eq!(
+            list(&mut ledger, 2, vec![load(3, 20); 2]).is_ok(),
+            is_shared
+        );
+        agree(&mut ledger, 0);
+        let postings = [1, 2].map(|reference| posting(0, reference, 1, Some(10)));
+        submit(&mut ledger, shard(0, 0), &postings);
+        let (_, _, second) = fates(&ledger, 1)[1];
+        assert_eq!(second, if is_shared { Listed(1) } else { KeyTaken(0) });
+    }
+}
+
+#[test]
 fn a_poster_of_ever_new_keys_cannot_make_the_state_grow_for_ever() {
     use PostingFate::{Listed, TooManyKeys};
     let mut ledger = postable(1, Some(&[0, 1]));
