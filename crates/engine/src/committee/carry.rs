@@ -28,7 +28,11 @@ use bulkhead_language::{interface::StateKey, ir::Type, scalar::Scalar};
 use bulkhead_mpc_core::{MpcBackend, Rows, WhichCarry};
 use bulkhead_primitives::{Party, codec};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 const BAD_CARRY: Error = Error::Malformed("carry");
 
@@ -102,11 +106,17 @@ fn variables(compiled: &Compiled, stage: usize) -> impl Iterator<Item = (Type, b
     })
 }
 
-/// Whether each of those variables belongs to a group.
-fn are_of_group(compiled: &Compiled, stage: usize) -> Vec<bool> {
+/// The indices of those variables as a carry has them, each with whether it belongs to a group. The
+/// group's come first, since they are read even if the auction that carries them no longer runs.
+fn order(compiled: &Compiled, stage: usize) -> Vec<(usize, bool)> {
     let of_group = compiled.program.group_variables();
     let carried = carried_into(compiled, stage).iter();
-    carried.map(|var| of_group[var.index()]).collect()
+    let mut order: Vec<_> = carried
+        .map(|var| of_group[var.index()])
+        .enumerate()
+        .collect();
+    order.sort_by_key(|&(_, of_group)| !of_group);
+    order
 }
 
 /// How much of each of a carry's two strings is state.
@@ -138,10 +148,7 @@ impl UnmaskedCarry {
         mpc: &mut impl MpcBackend,
     ) -> Result<Self, Error> {
         let mut inheritance = if auction.carry.is_empty() {
-            Self {
-                key: key.clone(),
-                ..Self::initial(compiled, stage)
-            }
+            Self::initial(compiled, stage, key.clone())
         } else {
             Self::unmask(compiled, &auction.carry, mpc)?
         };
@@ -190,16 +197,25 @@ impl UnmaskedCarry {
         })
     }
 
-    /// The declared state, and zero for any variable.
-    fn initial(compiled: &Compiled, stage: usize) -> Self {
-        let mut initial = Self::default();
+    /// The declared state, if it holds any, and zero for any variable.
+    fn initial(compiled: &Compiled, stage: usize, key: StateKey) -> Self {
+        let left_out = if holds_state(compiled, &key) {
+            0
+        } else {
+            compiled.state.len()
+        };
+        let mut initial = Self {
+            key,
+            ..Self::default()
+        };
         let words = compiled
             .program
             .state
             .iter()
             .map(|state| state.initial)
             .chain(std::iter::repeat(0));
-        for ((ty, clear), word) in state(compiled).chain(variables(compiled, stage)).zip(words) {
+        let values = state(compiled).chain(variables(compiled, stage)).zip(words);
+        for ((ty, clear), word) in values.skip(left_out) {
             match (ty.depth, clear) {
                 (0, true) => bytes::put(&mut initial.clear, ty.scalar, word),
                 (0, false) => bytes::put_public(&mut initial.secret, ty.scalar, word),
@@ -248,11 +264,15 @@ pub fn restore(
             *unread = Unread::after(&state_bytes, heir);
         }
     }
-    let mut carried = Vec::new();
-    for (variable, of_group) in variables(compiled, stage).zip(are_of_group(compiled, stage)) {
-        carried.push(read(variable, lanes.holders(of_group), &mut unread)?);
+    let variables: Vec<_> = variables(compiled, stage).collect();
+    let mut carried = BTreeMap::new();
+    for (index, of_group) in order(compiled, stage) {
+        carried.insert(
+            index,
+            read(variables[index], lanes.holders(of_group), &mut unread)?,
+        );
     }
-    Ok((columns, carried))
+    Ok((columns, carried.into_values().collect()))
 }
 
 struct Unread<'a> {
@@ -332,8 +352,8 @@ pub struct NextCarry<'a> {
     state: Vec<(Finished, bool)>,
     state_bytes: StateBytes,
     variables: Vec<(Finished, bool)>,
-    /// For each of the variables.
-    of_group: Vec<bool>,
+    /// See [`order`].
+    order: Vec<(usize, bool)>,
     ends_round: bool,
 }
 
@@ -372,7 +392,7 @@ impl<'a> NextCarry<'a> {
                 .zip(variables(compiled, stage + 1))
                 .map(finish)
                 .collect::<Result<_, Error>>()?,
-            of_group: are_of_group(compiled, stage + 1),
+            order: order(compiled, stage + 1),
             ends_round: stage + 1 == compiled.program.stages.len(),
         })
     }
@@ -384,7 +404,7 @@ impl<'a> NextCarry<'a> {
             state: Vec::new(),
             state_bytes: state_bytes(compiled),
             variables: Vec::new(),
-            of_group: Vec::new(),
+            order: Vec::new(),
             ends_round: true,
         }
     }
@@ -412,8 +432,9 @@ impl<'a> NextCarry<'a> {
             }
         }
         let state = self.state.iter().map(|value| (value, state_lane));
-        let lanes = self.of_group.iter().map(|&of_group| place.lane(of_group));
-        for ((value, is_plaintext), lane) in state.chain(self.variables.iter().zip(lanes)) {
+        let variable =
+            |&(index, of_group): &(usize, bool)| (&self.variables[index], place.lane(of_group));
+        for ((value, is_plaintext), lane) in state.chain(self.order.iter().map(variable)) {
             if let Some(lane) = lane {
                 value.visit(0, lane, &mut |piece| match piece {
                     Piece::Length(length) => bytes::put(&mut clear, Scalar::COUNT, length),

@@ -67,13 +67,22 @@ fn a_group_loses_nothing_when_its_first_auction_aborts() {
             workload.auctions.iter().enumerate().any(outlives_its_first),
             "{keys}"
         );
+        println!("{keys}");
         check(keys, &source, |_| workload.clone());
     }
 }
 
 #[test]
 fn what_a_group_has_gathered_is_carried_once() {
-    let engine = engine(&rule(KEYS[0]), false);
+    let source = "committee 7 tolerating 2; family Carrier;
+        program staged() {
+            group per round;
+            input offers: [u16] from Carrier {read: sender, trust: sender};
+            let every = across_group(endorse offers to {trust: all}).flatten();
+            stage later;
+            output total to all = declassify every.sum_by(|it| it.value) to {read: all};
+        }";
+    let engine = engine(source, false);
     let carried = |auctions| {
         let plan = Arbitrary {
             rounds: 1,
