@@ -26,5 +26,10 @@ Each needs a list where the protocol wants a fixed size: in a parameter, a bid o
 ## What went wrong
 A test expected a sender to read its own list after `by_sender`. Moving rows that hold lists counts as mixing them, so that takes a `declassify`. Summing the list first does not.
 
-## Not measured
-No round was timed. A table with secret parties takes several sorts of its whole room in each round, which is why the example has 32 rows.
+The first scorecard was far too dear. These are `explain`'s estimates for 2,000 auctions of 200 bids. No round was timed.
+
+| form | AND gates | exchanges |
+| --- | --- | --- |
+| Secret parties, and `value_of` for each offer | 14.5 billion | 11,328 |
+| One join for the group, and released parties, but `{read: shipper}` on the table made them secret again | 6.7 billion | 9,353 |
+| The same, with the table's label inferred | 27 million | 103 |
