@@ -5,7 +5,10 @@
 //! that it can sign more while the operators are out of reach. Everything else can be had from the operators
 //! once more, and is synced with the next sheet or a little later.
 
-use crate::bidding::{JournalRecord, drop_torn_requests};
+use crate::{
+    Origin,
+    bidding::{JournalRecord, drop_torn_requests},
+};
 use bulkhead_host::{Condition, DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{DeploymentId, Digest, PublicKey, Roster, SeedEpoch, Window, codec};
@@ -125,6 +128,9 @@ impl JournalNames {
             {
                 carried.genesis = *self.roster.origin();
                 own.sheet.header.shard.index = self.intake_shard;
+                if let Origin::Chosen(range) | Origin::ChosenUnread(range) = &mut own.origin {
+                    range.shard = self.intake_shard;
+                }
             }
             records.push(record);
         }

@@ -60,7 +60,7 @@ fn carry(record: BidderRecord) -> Option<CarriedRecord> {
                 id,
                 sheet,
                 values,
-                origin,
+                origin: origin.carry(),
             }))
         }
         BidderRecord::Fate(id, fate) => CarriedRecord::Fate(id, fate),

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::data_folder::DataFolder;
 use anyhow::{Context, Result, bail};
-use bulkhead_client::{Fate, Origin};
+use bulkhead_client::{self as client, Fate};
 use bulkhead_consensus::{Block, Final};
 use bulkhead_mpc_core::{Holders, Seed};
 use bulkhead_primitives::{
@@ -20,6 +20,7 @@ use bulkhead_protocol::{
     seal::{BookPrefix, Seal},
     sheet::{self, Bid, Carried, Header, Refusal},
     sighting::{SheetSighting, SightedSheet},
+    versions,
 };
 use bytes::Bytes;
 use serde::Deserialize;
@@ -136,6 +137,37 @@ enum IntakeRecord {
     },
     Closed(u64),
     Sightings(u32, Vec<SheetSighting>),
+}
+
+#[derive(Deserialize)]
+pub struct VersionRange {
+    floor: u64,
+    mark: [u8; 8],
+}
+
+#[derive(Deserialize)]
+pub enum Origin {
+    Chosen(VersionRange),
+    Given,
+    TakenBack,
+    ChosenUnread(VersionRange),
+}
+
+impl Origin {
+    /// Like its sheet, a range has yet to be addressed to the party's intake shard.
+    pub fn carry(self) -> client::Origin {
+        let carry = |VersionRange { floor, mark }| versions::VersionRange {
+            floor,
+            mark,
+            shard: 0,
+        };
+        match self {
+            Self::Chosen(range) => client::Origin::Chosen(carry(range)),
+            Self::Given => client::Origin::Given,
+            Self::TakenBack => client::Origin::TakenBack,
+            Self::ChosenUnread(range) => client::Origin::ChosenUnread(carry(range)),
+        }
+    }
 }
 
 #[derive(Deserialize)]
