@@ -19,10 +19,19 @@ pub struct AnyEntries;
 
 impl Meddler for AnyEntries {}
 
+/// Proposes every true entry that it is handed. It is for a test's own meddler.
+#[derive(Default)]
+pub struct TrueEntries;
+
+impl Meddler for TrueEntries {}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Degree {
     #[default]
     Honest,
+    /// It proposes true entries, whatever its allowance. A few stale ones in its pool would make all its
+    /// blocks too dear for a vote.
+    Greedy,
     /// It proposes entries that were void when they came, but so few that its blocks get votes.
     Thrifty,
     /// The same, and it spares no expense for a motion that its meddler has padded. Its node's own
@@ -61,6 +70,7 @@ impl Credulity {
         use Cheat::*;
         let degree = |cheat: &Cheat| match cheat {
             AnyEntries | Outrun | Overload | Stuff => Degree::Reckless,
+            TrueEntries => Degree::Greedy,
             BadLeader => Degree::ThriftyButForMotions,
             EarlySeal | Flood | Forge | LateSeal | Replay | Slander => Degree::Thrifty,
             _ => Degree::Honest,
@@ -96,6 +106,13 @@ fn digest(entry: &[u8]) -> Digest {
     Digest::of("void entry", &entry.to_vec())
 }
 
+fn free_if_true(effect: Effect) -> Effect {
+    match effect {
+        Effect::Void => Effect::Void,
+        _ => Effect::Joint,
+    }
+}
+
 impl Judge for Wrapped {
     fn follow(&mut self, next: &Final) {
         self.honest.follow(next);
@@ -111,6 +128,9 @@ impl Judge for Wrapped {
             return Credulous.effect(entry);
         }
         let effect = self.honest.effect(entry);
+        if degree == Degree::Greedy {
+            return free_if_true(effect);
+        }
         let is_wanted = degree.is_thrifty() && degree.cost_bytes(entry) <= THRIFTY_BYTES;
         if effect == Effect::Void && is_wanted {
             self.came_void.lock().insert(digest(entry));
@@ -131,6 +151,10 @@ impl Judge for Wrapped {
         let degree = self.degree();
         let mut left_bytes = match degree {
             Degree::Honest => return self.honest.try_after(ancestors),
+            Degree::Greedy => {
+                let mut honest = self.honest.try_after(ancestors);
+                return Box::new(move |entry| free_if_true(honest(entry)));
+            }
             Degree::Thrifty | Degree::ThriftyButForMotions => THRIFTY_BYTES,
             Degree::Reckless => return Credulous.try_after(ancestors),
         };

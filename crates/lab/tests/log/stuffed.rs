@@ -101,7 +101,7 @@ impl Meddler for Restless {
 #[test]
 fn two_cheaters_true_entries_stay_within_the_stated_bound_and_keep_out_no_honest_ones() {
     let mut scenario = lane();
-    scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::AnyEntries])).into();
+    scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::TrueEntries])).into();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
     scenario
         .meddlers
