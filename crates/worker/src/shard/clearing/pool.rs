@@ -27,8 +27,6 @@ use tokio::sync::{mpsc, oneshot};
 const REVIEW: Duration = Duration::from_millis(100);
 /// One part in so many is made beyond each forecast.
 const MARGIN_PARTS: u64 = 4;
-/// What a first window makes beyond its forecast, shortly before its rush.
-const FIRST_RUSH_PERCENT: u64 = 70;
 /// A dry run on real bids takes an eighth of the engine's work for a round, so they are kept this
 /// far apart.
 const DRY_RUN_GAP: Duration = Duration::from_secs(1);
@@ -224,10 +222,6 @@ impl Pool<'_> {
                 // Batches differ in which gates they take, so what any sample took stays wanted.
                 wanted.cover(&self.forecast.usage.scaled(MARGIN_PARTS + 1, MARGIN_PARTS));
                 burst.cover(&self.forecast.first_burst.scaled(9, 8));
-                // No earlier round tells what the rush will bring, and its bids will need the processor.
-                if last_bids == 0 && time_left(live) <= timing::NEAR_CLOSE {
-                    burst.cover(&self.forecast.usage.scaled(100 + FIRST_RUSH_PERCENT, 100));
-                }
             }
             let spare = if is_rush(live) {
                 &Usage::default()
