@@ -145,8 +145,8 @@ impl<Item> Member<Item> {
         frame.poll_unpin(&mut Context::from_waker(&self.waker))
     }
 
-    /// See [`Receiver::partial_bytes`].
-    pub fn partial_bytes(&self) -> usize {
-        self.receiver.partial_bytes()
+    /// See [`Receiver::can_wait`].
+    pub fn can_wait(&self) -> bool {
+        self.receiver.can_wait()
     }
 }

@@ -314,6 +314,10 @@ impl Reader for Inward {
         self.frames.partial_bytes() + self.quic_frames.partial_bytes()
     }
 
+    fn can_wait(&self) -> bool {
+        self.partial_bytes() == 0 && !self.upgrade.is_established()
+    }
+
     fn watch_with(&mut self, poller: Option<&Poller>) {
         self.socket.watch_with(poller);
     }

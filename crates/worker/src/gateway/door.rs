@@ -285,8 +285,8 @@ fn read_link(
             return Poll::Ready(Some(frame));
         }
     }
-    // A long frame would otherwise get one socket's buffer further on each beat.
-    if link.partial_bytes() > 0 {
+    // A long frame would otherwise get only one buffer further on each beat.
+    if !link.can_wait() {
         return Poll::Ready(None);
     }
     Poll::Pending

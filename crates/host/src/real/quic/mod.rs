@@ -337,6 +337,10 @@ impl Upgrade {
         });
     }
 
+    pub fn is_established(&self) -> bool {
+        self.connection.get().is_some()
+    }
+
     /// `None` while the link is on TCP.
     pub fn path(&self) -> Option<quinn::PathStats> {
         Some(self.connection.get()?.stats().path)
