@@ -190,7 +190,8 @@ def check(case, options, workload, out, report):
         acceptance(oracle, out / "agreed", out / "results.jsonl")
     lost = count_lost(case, workload, out / "agreed")
     if lost:
-        raise Refused(f"{lost} bids that were due {case.margin_ms} ms before the close were not saved")
+        waits = f"results {report['close_to_result_ms']['p99']:.0f} ms, receipts {report['receipt_ms']['p99']:.0f} ms"
+        raise Refused(f"{lost} bids that were due {case.margin_ms} ms before the close were not saved ({waits}, {report['operator_cpu_s']:.0f} CPU-s)")
     if report["crashed"]:
         raise Refused(f"{report['crashed']} crashed")
     liars = {f"operator-{option.removeprefix('lie:')}" for option in options if option.startswith("lie:")}
