@@ -10,6 +10,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Twice as many as an account has devices, all of which may draw at once.
+const MARGIN_DIVISOR: u64 = 16;
+
 /// So many of each kind that a quota limits. Terms are bids.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rows {
@@ -81,6 +84,8 @@ pub struct Need {
     /// The end of this process's last draw in the window. Workers compare only different processes'.
     pub from: Rows,
     pub rows: Rows,
+    /// How many of those it could do without.
+    pub margin: Rows,
     /// With more than this in the agreed set, the party has overdrawn.
     pub ceiling: Rows,
 }
@@ -93,6 +98,16 @@ impl Need {
             from: self.from,
             until: self.from.saturating_add(self.rows),
         }
+    }
+
+    /// Moves beyond another process's draw. That process may be moving beyond ours, and each step loses
+    /// all that was asked for. So the margin shrinks fast enough for the steps to add up to little.
+    pub(crate) fn give_way_to(&mut self, taken: &Draw) {
+        self.from = self.from.max(taken.until);
+        let needed = self.rows.saturating_sub(self.margin);
+        self.margin.bids /= MARGIN_DIVISOR;
+        self.margin.postings /= MARGIN_DIVISOR;
+        self.rows = needed.saturating_add(self.margin);
     }
 
     pub(crate) fn is_over_ceiling(&self) -> bool {

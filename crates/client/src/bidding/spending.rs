@@ -119,6 +119,7 @@ impl Drawn {
             stage: window.stage,
             from,
             rows,
+            margin: rows.saturating_sub(expense.rows.saturating_sub(self.unsigned)),
             ceiling: Rows {
                 bids: bids.saturating_mul(QUOTAS_MAX),
                 postings: postings.saturating_mul(QUOTAS_MAX),

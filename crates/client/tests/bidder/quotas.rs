@@ -209,3 +209,28 @@ fn a_process_that_has_taken_stock_signs_half_its_quota_with_no_operator_in_reach
         }
     });
 }
+
+/// An account's agents all take stock as a round opens.
+#[test]
+fn processes_that_take_stock_at_once_leave_the_whole_quota() {
+    for count in [2, 3, 8] {
+        let quota = Quota { bids: 480, ..QUOTA };
+        let setup = Setup {
+            quota,
+            ..with_groups()
+        };
+        test_with(setup, async |exchange| {
+            let mut devices = Vec::new();
+            for number in 0..count {
+                let machine = exchange.world.machine(&format!("device-{number}"));
+                let truth = Arc::new(|_, reply| vec![reply]);
+                let device = exchange.client_on(&machine, CARRIER, truth).await;
+                device.get_ready(0, &[0]).await;
+                devices.push(device);
+            }
+            futures::future::join_all(devices.iter().map(|it| it.take_stock(WINDOW))).await;
+            let outcome = devices[0].submit(WINDOW, bids(480)).await;
+            assert!(!is_over_quota(outcome), "with {count} devices");
+        });
+    }
+}

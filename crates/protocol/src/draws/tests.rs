@@ -75,6 +75,7 @@ impl Committee {
             stage: 0,
             from: Rows::default(),
             rows,
+            margin: Rows::default(),
             ceiling: CEILING,
         };
         let scope = Scope::of(shard());
@@ -208,6 +209,7 @@ fn a_cheater_cannot_make_up_a_draw() {
         stage: 0,
         from: Rows::default(),
         rows: CEILING,
+        margin: Rows::default(),
         ceiling: CEILING,
     };
     let other_key = bidder_key(party(1));

@@ -135,7 +135,7 @@ impl Reserving {
         if !rival.verify(&self.roster, self.scope, self.key.public()) {
             return Err(Forged);
         }
-        need.from = need.from.max(taken.until);
+        need.give_way_to(&taken);
         // Another draw needs another number, from workers and in an appeal alike.
         let last_asked = self.asked.keys().next_back().copied().unwrap_or(0);
         self.taken = self.taken.max(last_asked).max(self.appealed);
