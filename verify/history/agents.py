@@ -77,14 +77,20 @@ def node_options(name: str) -> list[str]:
     return ["--config", f"operator-{operator}/operator.toml", *index]
 
 
+def set_policy(operator_folder: Path, name: str, value: int) -> None:
+    file = operator_folder / "operator.toml"
+    text, count = re.subn(rf"(?m)^{name} = \d+", f"{name} = {value}", file.read_text())
+    if count != 1:
+        raise RuntimeError(f"{file} has no {name}")
+    file.write_text(text)
+
+
 def age(operator_folder: Path) -> None:
     """Has an operator do within a few rounds what it would otherwise do only once its cluster is old."""
     (operator_folder / "cold").mkdir()
-    file = operator_folder / "operator.toml"
-    text, count = re.subn(r"checkpoint_rounds = \d+", "checkpoint_rounds = 1", file.read_text())
-    if count != 1:
-        raise RuntimeError(f"{file} has no checkpoint_rounds")
-    file.write_text(text + '\n[cold_store]\nkeep_rounds = 0\nfolder = "cold"\n')
+    set_policy(operator_folder, "checkpoint_rounds", 1)
+    with open(operator_folder / "operator.toml", "a") as file:
+        file.write('\n[cold_store]\nkeep_rounds = 0\nfolder = "cold"\n')
 
 
 class Site:
@@ -120,11 +126,12 @@ class Site:
             command = [self.options.bin / binary, *words]
             self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
 
-    def found(self, workers: int) -> None:
+    def found(self, workers: int, spares: int = 0) -> None:
         hosts = ["--operator=127.0.0.1"] * len(OPERATORS)
         self.bulkhead("configure", ".", "--port", self.options.port, "--workers-per-host", workers, *hosts)
-        if self.options.aged:
-            for operator in OPERATORS:
+        for operator in OPERATORS:
+            set_policy(self.folder / f"operator-{operator}", "spares", spares)
+            if self.options.aged:
                 age(self.folder / f"operator-{operator}")
         for name in nodes(*OPERATORS, workers=workers):
             self.bulkhead("folder", *node_options(name))

@@ -28,8 +28,10 @@ PATIENCE_S = 120
 COMEBACK_S = 5
 SMALL = "--auctions 40 --bids 30 --carriers 8 --shippers 12 --sheets 40"
 FAULT = re.compile(r"([a-z-]+):([\w,]+)(?:\.\d+)?(?:@(?:(-?[\d.]+)|result\d+)(?:\+([\d.]+))?)?")
-CHEATS = {"lie", "omit", "two-faced", "silent", "false-outage", "overload"}
+CHEATS = {"lie", "omit", "two-faced", "silent", "false-outage", "overload", "false-extracts", "stingy"}
 FAR = "--rtt-ms 60 --mbit 1000"
+SPARE = "--workers 2 --spares 1"
+FIRST_WORKERS = [f"{operator}.0" for operator in range(5)]
 
 
 @dataclass
@@ -52,6 +54,8 @@ class Schedule:
     must_move: str = ""
     # The rounds that must go on with an earlier round's stock of products.
     must_inherit: str = ""
+    # A path that some node must have logged, or the faults have missed their aim.
+    must_log: str = ""
 
     def parsed(self):
         """Each fault as (kind, operator, start, end), with times in seconds from the first close or None."""
@@ -175,6 +179,31 @@ SCHEDULES = [
     Schedule("posted-kills", "lane", 4, "omit:3 kill:leader@0+2 wipe:5@15.1+1 rollback:5@30.1+1", "--posted --workers 2"),
     Schedule("posted-blackouts", "lane", 4, "two-faced:2 blackout:all@0.3+2 partition:0,1,4@19+4", f"{FAR} --posted --workers 2",
              many_faulty=True),
+    # Two cheaters keep no sheet and every honest worker is lost, so a saved sheet is only in the spares' mirrors.
+    Schedule("only-mirrors-left", "lane", 2, "omit:5 omit:6 " + each("kill", FIRST_WORKERS, "@-0.4"), "--workers 1 --spares 1",
+             many_faulty=True, must_log="mirror-inherited"),
+    # They wake in the moved window, with sheets in their sockets, after their spares have taken over.
+    Schedule("all-owners-wake", "budget", 3, "omit:5 two-faced:6 " + each("pause", FIRST_WORKERS, "@-0.4+8"),
+             f"{FAR} --quic --workers 1 --spares 1", many_faulty=True, must_log="mirror-inherited"),
+    # The owners go on without their spares, and die. No spare may take its old mirror for whole.
+    Schedule("all-mirrors-stale", "lane", 2, "omit:5 omit:6 " + each("pause", [f"{n}.1" for n in range(5)], "@-5+4.9") + " "
+             + each("kill", FIRST_WORKERS, "@-0.2+12"), "--workers 1 --spares 1", many_faulty=True, must_log="mirror-dropped"),
+    Schedule("spare-takes-over", "lane", 3, "omit:5 omit:6 kill:0.0@-0.4 wipe:1.1@-0.2+9 kill:2.0@0.1+9", SPARE, many_faulty=True),
+    # The owner wakes after its spare has taken over. Another spare sleeps through the rush, and then loses its owner.
+    Schedule("spare-and-sleepers", "lane", 3, "omit:5 lie:6 pause:0.0@-0.5+9 pause:1.2@-1.5+1.7 kill:1.0@0.1+9 isolate:2.1@-0.3+9",
+             SPARE, many_faulty=True),
+    Schedule("spare-dies-too", "budget", 3, "omit:5 two-faced:6 kill:0.0@-0.4+5 kill:0.2@-0.4+1 kill:1.1@-0.3+10 kill:1.2@3.2+1 "
+             "kill:2.2@-0.6+1", SPARE, many_faulty=True),
+    # The third round is the first with other shards.
+    Schedule("resharded-postings", "lane", 5, "omit:5 stingy:6 kill:1.1@14.8+2 kill:all@result3+1",
+             "--posted --workers 3 --shards 1 --reshard 3,2,1,3", many_faulty=True),
+    Schedule("resharded-state", "budget", 6, "lie:6 wipe:1@result1+1 kill:all@result2+1 rollback:1@result3+1 wipe:1.2@result4+1",
+             "--workers 3 --shards 1 --reshard 3,2,1,3", many_faulty=True),
+    Schedule("resharded-fleet", "fleet", 4, "omit:5 lie:6 kill:0.0@14.7 pause:1,2,3@result2+4",
+             "--workers 3 --spares 1 --shards 1 --reshard 3,2", many_faulty=True),
+    # Only four honest operators are whole, so bidders must turn to proofs, and some through a sibling.
+    Schedule("extracts-and-dead-homes", "lane", 3, "false-extracts:5 false-extracts:6 kill:0.0@0.05+8 pause:1.1@0.1+5 kill:2.2@result1+4",
+             "--workers 3", many_faulty=True),
 ]
 # What `--best` plays: each mechanism under its worst faults, in a few minutes with `--small --jobs 3`.
 BEST = """full-speed all-killed-in-the-rush leaders rolling-wipes single-workers shards-partitioned state-and-wipes
@@ -282,6 +311,9 @@ def try_schedule(schedule, folder, arguments):
     struck = len(struck_us) + len(list(logged(out, "cheated: stalled the view")))
     if struck != len(faults):
         return "BROKEN", f"only {struck} of {len(faults)} faults struck"
+    reached = len(list(logged(out, schedule.must_log))) if schedule.must_log else None
+    if reached == 0:
+        return "BROKEN", f"no node logged {schedule.must_log}"
     revived = [f"--revived={span}" for span in revivals(said)]
     # systemd starts a node again after any other exit.
     if other_end := re.search(r"\S+ ended \((?!exit status: 3\)).*", said):
@@ -292,6 +324,8 @@ def try_schedule(schedule, folder, arguments):
     code, said = call(history + revived + conditions(schedule, struck_us, out), log)
     longest_ms = json.loads((out / "report.json").read_text())["close_to_result_ms"]["max"]
     said += f", longest wait {longest_ms / 1_000:.2f} s"
+    if reached:
+        said += f", {schedule.must_log} {reached} times"
     if FAR in schedule.options:
         said += f", {count_midway(struck_us, out)} faults between a close and its results"
     if audit_code:
