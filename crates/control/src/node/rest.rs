@@ -27,7 +27,6 @@ impl Node {
         self.context.host.wall_clock() < self.quiet_until()
             && self.rejoin.is_caught_up()
             && !self.has_something_to_repeat()
-            && !self.times_an_erasure(self.resting_period())
             && self.all_serve_and_are_level()
             && self.own_standings() == self.announced
     }
