@@ -193,12 +193,15 @@ fn groups_spread_over_the_shards() {
 /// Each round lists only even keys or only odd ones. So of two shards, one clears every auction and the other has dormant state.
 #[test]
 fn dormant_state_of_groups_takes_no_pad_of_an_auction() {
-    let mut scenario = scenario(
-        &BUDGET.replace("state per order;", "group per order; state per order;"),
-        &UP_AND_DOWN,
-    );
+    let source = BUDGET
+        .replace("(order: u32)", "(order: u32, line: u32)")
+        .replace(
+            "state per order;",
+            "group per order; state per order, line;",
+        );
+    let mut scenario = scenario(&source, &UP_AND_DOWN);
     for listing in &mut exchange(&mut scenario).workload.auctions {
-        listing.parameters = vec![2 * u64::from(listing.auction) + listing.round % 2];
+        listing.parameters = vec![2 * u64::from(listing.auction) + listing.round % 2, 0];
     }
     run_calmly(scenario);
 }
