@@ -134,6 +134,19 @@ impl Exchange {
         assert!(results.contains(&expected), "{results}");
     }
 
+    fn rotate(&mut self, operator: u8) {
+        let key = format!("new-{operator}.key");
+        self.ok(&format!("keygen --out {key}"));
+        self.ok(&format!(
+            "roster sign {operator} --root root-{operator}.key --key {key} --out {operator}.json"
+        ));
+        self.ok(&format!("roster rotate {operator}.json"));
+        self.nodes.remove(&operator);
+        let identity = self.path(&format!("operator-{operator}/identity.key"));
+        fs::rename(self.path(&key), identity).unwrap();
+        self.start(operator..operator + 1);
+    }
+
     /// Copies all that an operator has. Its nodes must be stopped.
     fn copy(&self, from: &str, to: &str) {
         fs::remove_dir_all(self.path(to)).ok();
@@ -395,16 +408,7 @@ fn a_successor_runs_under_the_keys_that_have_replaced_the_founders() {
     exchange.assert_bought(0, 100, 900);
     // Without these three, the log has no quorum.
     for operator in 2..5 {
-        let key = format!("new-{operator}.key");
-        exchange.ok(&format!("keygen --out {key}"));
-        exchange.ok(&format!(
-            "roster sign {operator} --root root-{operator}.key --key {key} --out {operator}.json"
-        ));
-        exchange.ok(&format!("roster rotate {operator}.json"));
-        exchange.nodes.remove(&operator);
-        let identity = exchange.path(&format!("operator-{operator}/identity.key"));
-        fs::rename(exchange.path(&key), identity).unwrap();
-        exchange.start(operator..operator + 1);
+        exchange.rotate(operator);
     }
     exchange.refound(3, once);
     exchange.list(1);
@@ -453,4 +457,41 @@ fn forget_witnesses(exchange: &Exchange) {
             fs::remove_file(file.path()).unwrap();
         }
     }
+}
+
+#[test]
+fn a_refounding_takes_a_cluster_file_from_before_or_after_its_time() {
+    let mut exchange = Exchange::new();
+    exchange.offer(0, 0, 100);
+    exchange.close(0);
+    exchange.assert_bought(0, 100, 900);
+    // A survivor and an operator that loses its disks never run `roster update`.
+    fs::copy(exchange.path("cluster.toml"), exchange.path("first.toml")).unwrap();
+    for operator in [0, 6] {
+        let file = exchange.path(&format!("operator-{operator}/operator.toml"));
+        let text = fs::read_to_string(&file).unwrap();
+        assert!(text.contains("../cluster.toml"));
+        fs::write(file, text.replace("../cluster.toml", "../first.toml")).unwrap();
+    }
+    exchange.rotate(2);
+    let plan = exchange.refound(3, once);
+
+    // Operator 5 joins only when the successor has replaced a reporter's key.
+    exchange.nodes.remove(&5);
+    for disk in ["control", "worker-0"] {
+        let disk = exchange.path(&format!("operator-5/{disk}"));
+        fs::remove_dir_all(&disk).unwrap();
+        fs::create_dir(disk).unwrap();
+    }
+    exchange.ok("keygen --out later.key");
+    exchange.ok("roster sign 1 --root root-1.key --key later.key --out later.json");
+    exchange.ok("roster rotate later.json");
+    let hash = plan.split_whitespace().last().unwrap();
+    exchange.at(5, "refound finish 00").fails();
+    exchange.at(5, &format!("refound finish {hash}")).succeeds();
+
+    exchange.list(1);
+    exchange.offer(0, 1, 50);
+    exchange.close(1);
+    exchange.assert_bought(1, 50, 850);
 }

@@ -3,7 +3,7 @@
 
 use super::{
     Report,
-    report::{CheckedReport, entries},
+    report::{CheckedReport, entries, follow_keys},
     salvage::{Salvage, Survivors},
 };
 use anyhow::{Context, Result, anyhow, ensure};
@@ -44,11 +44,14 @@ impl Plan {
         reports: Vec<Signed<Report>>,
         ignore: impl FnMut(OperatorId, anyhow::Error),
     ) -> Result<Self> {
-        let reports = of_the_latest_cluster(cluster, reports, ignore)?;
+        let mut directory = follow_keys(cluster, &reports);
+        let reports = of_the_latest_cluster(directory.cluster(), reports, ignore)?;
         let (old, tip) = longest_ledger(&reports);
+        // A block that is not final may have one more change.
+        directory.learn(old.roster_history());
         ensure!(
-            old.roster().keys() == cluster.keys(),
-            "the cluster's file does not have the keys with which the reports' log ends. Use that of the operator whose key changed last"
+            old.roster().keys() == directory.cluster().keys(),
+            "the cluster's file has a key that the reports' log lacks. Wait for more reports, or use the file from before that change and repeat the change afterwards"
         );
         let survivors = Survivors {
             ledger: &old,

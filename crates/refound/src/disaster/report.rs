@@ -8,6 +8,7 @@ use bulkhead_protocol::{
     genesis::Cluster,
     ledger::{Entry, Ledger},
     release::PROTOCOLS,
+    roster::Directory,
     snapshot::Image,
 };
 use bulkhead_worker::refounding::AllHoldings;
@@ -59,6 +60,17 @@ impl CheckedReport {
             tip,
         })
     }
+}
+
+/// Takes the changes of keys that the reports prove, and the file lacks. No node is left to tell of them.
+pub(super) fn follow_keys(cluster: &Cluster, reports: &[Signed<Report>]) -> Directory {
+    let mut directory = Directory::new(cluster.clone());
+    for report in reports {
+        if let Ok((ledger, _)) = replay(&report.statement.log, cluster) {
+            directory.learn(ledger.roster_history());
+        }
+    }
+    directory
 }
 
 /// Trusts nothing but the cluster's keys.

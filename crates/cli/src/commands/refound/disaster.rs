@@ -39,6 +39,19 @@ impl<'a> Disaster<'a> {
         chosen.check(plan.id())?;
         Ok(plan)
     }
+
+    /// By now our file may have keys that the successor has brought in. The plan's hash covers the keys
+    /// of its own time, so it is safe to follow those from the founders'.
+    fn past_plan(&self, chosen: &Chosen) -> Result<Plan> {
+        let mut founders = self.cluster.clone();
+        for contact in &mut founders.operators {
+            contact.key = contact.first_key().clone();
+            contact.former.clear();
+        }
+        let plan = Plan::of(&founders, chosen.place.read_all("report")?, |_, _| {})?;
+        chosen.check(plan.id())?;
+        Ok(plan)
+    }
 }
 
 impl Procedure for Disaster<'_> {
@@ -68,8 +81,10 @@ impl Procedure for Disaster<'_> {
     }
 
     fn finish(&self, chosen: &Chosen, consents: &[Consent]) -> Result<String> {
-        self.site
-            .finish(&self.chosen_plan(chosen)?, consents, self.cold.as_ref())?;
+        let plan = self
+            .past_plan(chosen)
+            .or_else(|_| self.chosen_plan(chosen))?;
+        self.site.finish(&plan, consents, self.cold.as_ref())?;
         Ok(format!(
             "operator {}'s nodes can start",
             self.site.operator().0
