@@ -4,14 +4,19 @@
 
 use super::Node;
 use crate::{Error, message::Message};
-use bulkhead_primitives::{Certificate, OperatorId, Roster, Signed};
+use bulkhead_host::Task;
+use bulkhead_primitives::{Certificate, Instant, OperatorId, Roster, Signed, codec};
 use bulkhead_protocol::{
     genesis::Cluster,
     ledger::Entry,
-    roster::{Directory, KeyChange, RosterHistory},
+    roster::{Directory, HISTORY_BYTES_MAX, KeyChange, RosterHistory, RosterReply, RosterRequest},
     timing,
 };
-use std::collections::BTreeMap;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use std::{collections::BTreeMap, time::Duration};
+
+/// How often a node that is cut off asks whether the keys have changed.
+const ASK_EVERY: Duration = Duration::from_secs(20);
 
 pub(super) struct Rosters {
     /// Our links go by this. It may be ahead of the ledger, and is never behind.
@@ -20,14 +25,18 @@ pub(super) struct Rosters {
     followed: (usize, usize),
     /// Each operator's latest, checked.
     votes: BTreeMap<OperatorId, Signed<KeyChange>>,
+    asked_at: Instant,
+    asking: FuturesUnordered<Task<Option<RosterReply>>>,
 }
 
 impl Rosters {
-    pub fn new(cluster: &Cluster) -> Self {
+    pub fn new(cluster: &Cluster, now: Instant) -> Self {
         Self {
             directory: Directory::new(cluster.clone()),
             followed: (0, 0),
             votes: BTreeMap::new(),
+            asked_at: now,
+            asking: FuturesUnordered::new(),
         }
     }
 }
@@ -92,6 +101,33 @@ impl Node {
             self.endpoint
                 .follow(&self.context.config.cluster, self.context.peers());
         }
+    }
+
+    /// If our peers' keys have all changed while we were away, none has a link on which to tell us. So
+    /// while we hear no more of them than may cheat, we ask whoever is at their addresses: rule Y9.
+    pub(super) fn ask_for_roster(&mut self) {
+        while let Some(Some(reply)) = self.rosters.asking.next().now_or_never() {
+            if let Some(reply) = reply {
+                self.hear_roster(&reply.history);
+            }
+        }
+        let now = self.context.host.now();
+        let heard = self.standings.values();
+        let heard = heard.filter(|(at, _)| now.since(*at) < ASK_EVERY).count();
+        if heard > self.context.committee.faults() || now.since(self.rosters.asked_at) < ASK_EVERY {
+            return;
+        }
+        self.rosters.asked_at = now;
+        let ask = |peer: OperatorId| {
+            let host = self.context.host.clone();
+            let contact = self.context.config.cluster.operators[peer.index()].clone();
+            self.context.host.spawn(async move {
+                let question = codec::encode(&RosterRequest::History);
+                let asking = host.ask_about_roster(&contact.control, question, HISTORY_BYTES_MAX);
+                codec::decode_within::<RosterReply>(&asking.await?, 4 * HISTORY_BYTES_MAX).ok()
+            })
+        };
+        self.rosters.asking = self.context.peers().map(ask).collect();
     }
 
     pub(super) fn tell_roster(&self, peer: OperatorId) {

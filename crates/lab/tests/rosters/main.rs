@@ -241,3 +241,21 @@ fn an_operator_that_missed_two_changes_and_lost_its_disk_starts_from_a_snapshot(
     });
     assert!(staged.took("seeds-recovered") > 0);
 }
+
+#[test]
+fn an_operator_that_was_away_while_all_the_other_keys_changed_rejoins() {
+    let absent = OperatorId(6);
+    play(0, savings(32), async |cluster| {
+        for node in cluster.nodes_of(absent) {
+            cluster.machine(&Member::Node(node)).crash();
+        }
+        for operator in cluster.scenario.committee.peers(absent) {
+            change_key(cluster, operator, Procedure::Rotation).await;
+            start_nodes(cluster, operator, Procedure::Rotation);
+            until_rejoined(cluster, operator).await;
+        }
+        assert_eq!(cluster.files_of(absent).1.keys(), cluster.contacts.keys());
+        start_nodes(cluster, absent, Procedure::Rotation);
+        until_rejoined(cluster, absent).await;
+    });
+}
