@@ -24,6 +24,12 @@ If whoever drops a record paid for reading it again, a cheater could put an hone
 
 ## What it cost, and what is left
 Up to 2.4 KiB of memory for each auction, within the 8 KiB that the capacity prices one at. A page from an index costs whole pieces of 1 MiB.
-32 parties together, each asking about another stored record that is as long, can still take a bidder's index. A party's own sheets of a stored round (`MySheets`) are still cut from the whole record.
-The first of these is open, and `many_parties_together_cannot_take_a_bidders_index` in `worker` is expected to fail. It shows only that the index goes. That the debt then holds back a bid follows from the cause above, and was not run.
-No mend was tried: an index for every party would take more memory than the capacity prices.
+A party's own sheets of a stored round (`MySheets`) are still cut from the whole record.
+
+## The second mend
+32 parties together, each asking about another stored record that is as long, could still take a bidder's index. To refuse the newest index would have passed that test, and let the same 32 keep a latecomer out.
+An index in memory for every party takes more than the capacity prices. So an index that must make room now goes to a scratch file (`page_index::shelf`), once for each record.
+Its party then pays some 44 bytes for each auction to have it back, and not the record. The file is dropped after five minutes without use. Its room is not priced: like the records, it comes on top of `disk_mib`.
+
+`many_parties_together_cannot_take_a_bidders_index` asked only which index leaves memory, and was replaced. Now 64 other parties come before each piece of a long page. The bidder must get the true bytes, and pay under 2,000 bytes for its index.
+No whole cluster was run with 33 long records.

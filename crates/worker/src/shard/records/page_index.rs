@@ -3,6 +3,9 @@
 //! The `record_reader` keeps one record, and anybody's question about another window drops it. So
 //! a bidder that has had a long record read leaves an index: where each result lies, and their
 //! Merkle tree. Its pages then cost only the pieces that they lie in, whatever else is asked.
+//! An index that must make room for others goes to the `shelf`, and not away.
+
+mod shelf;
 
 use crate::{
     gateway::Account,
@@ -14,7 +17,7 @@ use crate::{
         },
     },
 };
-use bulkhead_host::DiskError;
+use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{AuctionId, Instant, Outcome, Party, Window, codec, merkle};
 use bulkhead_protocol::{
     bidder::{REPLY_LIST_BYTES_MAX, Reply},
@@ -24,6 +27,8 @@ use bulkhead_protocol::{
     results::{Attestation, AuctionResult, ProvedResults},
 };
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shelf::Shelf;
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 /// An index takes 76 bytes for each auction, of the 8 KiB that the capacity prices one at.
@@ -36,14 +41,15 @@ const USE_TIME: Duration = Duration::from_secs(300);
 pub struct PageIndexes {
     indexes: BTreeMap<Window, PageIndex>,
     users: Users,
+    shelf: Option<Shelf>,
 }
 
-/// When each party last asked about each window that has an index.
+/// When each party last asked about each window that has an index in memory.
 #[derive(Default)]
 struct Users(BTreeMap<Window, BTreeMap<Party, Instant>>);
 
 impl PageIndexes {
-    /// Notes that the party uses the window's index, if there is one.
+    /// Notes that the party uses the window's index, if there is one in memory.
     pub fn get(
         &mut self,
         window: Window,
@@ -59,20 +65,44 @@ impl PageIndexes {
         Some(index)
     }
 
-    pub fn insert(&mut self, index: PageIndex, party: Party, now: Instant) {
-        let window = index.attestation.cleared.shard.window;
-        self.indexes.insert(window, index);
-        self.users.note(window, party, now);
-        if self.indexes.len() > INDEXES_MAX {
-            let record_bytes = |window| self.indexes[&window].record_bytes;
-            if let Some(window) = self.users.remove_least_needed(record_bytes) {
-                self.indexes.remove(&window);
-            }
+    /// Brings the window's index back into memory, if it has left. Gives the bytes that were read.
+    pub async fn recall(
+        &mut self,
+        host: &Host,
+        window: Window,
+        party: Party,
+        rewrites: u64,
+    ) -> Result<usize, DiskError> {
+        if self.get(window, party, rewrites, host.now()).is_some() {
+            return Ok(0);
         }
+        let shelf = self.shelf.as_mut();
+        let Some(shelved) = shelf.and_then(|it| it.find(window, rewrites, host.now())) else {
+            return Ok(0);
+        };
+        let read_bytes = shelved.size_bytes();
+        let index = host.compute(move || shelved.read()).await?;
+        self.insert(host, index, party).await;
+        Ok(read_bytes)
+    }
+
+    pub async fn insert(&mut self, host: &Host, index: PageIndex, party: Party) {
+        let window = index.attestation.cleared.shard.window;
+        let record_bytes = |window| self.indexes[&window].record_bytes;
+        if self.indexes.len() >= INDEXES_MAX
+            && let Some(leaving) = self.users.remove_least_needed(record_bytes)
+            && let Some(index) = self.indexes.remove(&leaving)
+        {
+            let shelf = self.shelf.get_or_insert_with(|| Shelf::new(host));
+            shelf.put(host, leaving, index).await;
+        }
+        self.indexes.insert(window, index);
+        self.users.note(window, party, host.now());
     }
 
     /// Drops those that nobody uses, and those of records that may have been written again.
     pub fn prune(&mut self, rewrites: u64, now: Instant) {
+        self.shelf.take_if(|it| it.is_stale(rewrites, now));
         self.users.0.retain(|window, parties| {
             parties.retain(|_, asked| now.since(*asked) < USE_TIME);
             !parties.is_empty() && self.indexes[window].rewrites == rewrites
@@ -87,8 +117,8 @@ impl Users {
         self.0.entry(window).or_default().insert(party, now);
     }
 
-    /// Picks a window of the parties that use the most, and of those the shortest record. So to take
-    /// a party's only index needs [`INDEXES_MAX`] other parties, each with another record as long.
+    /// Picks a window of the parties that use the most, and of those the shortest record. So a
+    /// party's only index leaves memory only if other parties fill all of it with records as long.
     fn remove_least_needed(&mut self, record_bytes: impl Fn(Window) -> u64) -> Option<Window> {
         let mut windows_used = BTreeMap::<Party, usize>::new();
         for party in self.0.values().flat_map(BTreeMap::keys) {
@@ -119,6 +149,7 @@ pub struct PageIndex {
 
 /// A page of several pieces, which is the same for all parties. Nearly all of it is one result's
 /// outputs, which the record has in the same encoding.
+#[derive(Serialize, Deserialize)]
 struct LongPage {
     pieces: u64,
     before: Bytes,
@@ -368,6 +399,7 @@ mod tests {
         results::{Head, ShardResult, SignedHead},
         shuffle::Participation,
     };
+    use bulkhead_simulator::Simulation;
     use futures::FutureExt;
 
     struct InMemory {
@@ -506,21 +538,54 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "other parties have taken a bidder's only index")]
     fn many_parties_together_cannot_take_a_bidders_index() {
-        let window = |round| Window {
-            round,
-            ..Window::first(0)
+        let auctions = vec![result(0, 10, &[5]), result(4, 3 << 20, &[7, 8])];
+        let results = Results::new(auctions, Carry(Vec::new()), Participation(Vec::new()));
+        let record = codec::encode(&(&results.auctions, &results.carry, &results.participation));
+        let record_bytes = record.len() as u64;
+        let mut record = InMemory {
+            record,
+            read_bytes: 0,
         };
-        let mut users = Users::default();
-        // Party 0 is honest, and the others each ask about a record that is a little longer.
-        for number in 0..=INDEXES_MAX as u32 {
-            users.note(window(number.into()), party(number), Instant::default());
-        }
-        let removed = users.remove_least_needed(|window| window.round);
-        assert!(
-            removed != Some(window(0)),
-            "other parties have taken a bidder's only index"
-        );
+        Simulation::new(0).run(async move |world| {
+            let host = world.machine("worker").boot();
+            // Party 0 is honest, and the others each ask about a record that is a little longer.
+            let index_of = |round: u32| {
+                let mut attestation = attestation(record_bytes);
+                attestation.cleared.shard.window.round = round.into();
+                PageIndex::new(attestation, &results, record_bytes + u64::from(round), 0)
+            };
+            let window = Window::first(0);
+            let mut indexes = PageIndexes::default();
+            indexes.insert(&host, index_of(0), party(0)).await;
+            let mut others = 1..;
+            for number in 0..3 {
+                for other in others.by_ref().take(2 * INDEXES_MAX) {
+                    indexes.insert(&host, index_of(other), party(other)).await;
+                    assert!(indexes.indexes.len() <= INDEXES_MAX);
+                }
+                indexes.prune(0, host.now());
+                let paid_bytes = indexes.recall(&host, window, party(0), 0).await.unwrap();
+                let index = indexes.get(window, party(0), 0, host.now());
+                let index = index.expect("other parties have taken a bidder's only index");
+                assert!((1..2_000).contains(&paid_bytes), "{paid_bytes}");
+                let name = PieceName {
+                    shard: window.shard(0),
+                    auctions: vec![4],
+                    number,
+                };
+                let expected = results.piece(&attestation(record_bytes), party(0), &name);
+                assert!(expected.is_some());
+                assert!(index.piece(&mut record, party(0), &name).await == expected);
+            }
+            assert!(record.read_bytes < 2 * record_bytes);
+
+            // Once the record may have been written again, the shelf's copy is void too.
+            indexes.indexes.remove(&window);
+            indexes.users.0.remove(&window);
+            assert_eq!(indexes.recall(&host, window, party(0), 1).await.unwrap(), 0);
+            indexes.prune(0, host.now() + USE_TIME);
+            assert!(indexes.shelf.is_none());
+        });
     }
 }

@@ -307,8 +307,8 @@ impl Reader {
             let results = &loaded.announcement.result_index.results;
             PageIndex::new(attestation, results, record_bytes, loaded.rewrites)
         };
-        self.indexes
-            .insert(host.compute(index).await, party, host.now());
+        let index = host.compute(index).await;
+        self.indexes.insert(host, index, party).await;
     }
 
     fn has_read(&self, window: Window) -> bool {
@@ -334,6 +334,8 @@ impl Reader {
         let rewrites = server.archive.rewrites();
         let mut indexless_party = None;
         if let Query::Watch(account, ..) | Query::Page(account, _) = &query {
+            let recalling = self.indexes.recall(host, window, account.party, rewrites);
+            account.charge(recalling.await?);
             let index = self
                 .indexes
                 .get(window, account.party, rewrites, host.now());
