@@ -19,8 +19,8 @@ The round that is forecast has the largest auctions that the slots allow, and no
 **Tests.** In `cli`: `no_round_within_the_default_quotas_overruns_its_window`, which failed before, `quotas_that_could_overrun_the_window_are_refused`, `so_are_a_period_and_a_network_with_which_they_would`
 and `and_the_defaults_that_are_cut_for_ten_minutes_among_distant_operators`.
 
-**Still open.** Two tests in `cli` are expected to fail. Both go by the forecast, and no such round was timed.
-- `the_default_quotas_allow_for_a_forecast_that_is_as_low_as_any_has_been`. The wider margin was tried, as said above, and refuses a burst that is promised.
-- `changes_that_are_enacted_side_by_side_keep_a_round_within_its_window`. No mend was tried. Each motion would have to name the state of the ledger for which it was checked.
+**Later.** The margin [now covers a forecast that is 40% low](1130-one-account-of-time.md), and the burst still fits.
+
+**Still open.** This test in `cli` is expected to fail: `changes_that_are_enacted_side_by_side_keep_a_round_within_its_window`. No mend was tried. Each motion would have to name the state of the ledger for which it was checked.
 
 It was found by a developer, while going through the exceptions in the limits.

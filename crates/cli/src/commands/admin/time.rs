@@ -24,8 +24,6 @@ const CUT: f64 = 0.9;
 const CUTS_MAX: i32 = 256;
 /// In auctions of this size a bid takes more bytes than in the largest.
 const SMALL_AUCTION_BIDS: u64 = 128;
-/// No forecast has been a smaller part of the true wait.
-const FORECAST_PART_MIN: f64 = 0.6;
 
 /// A deployment's windows, under some period and circuits.
 pub(super) struct Windows<'a> {
@@ -38,18 +36,24 @@ pub(super) struct Windows<'a> {
     forecasts: RefCell<BTreeMap<(u64, Vec<usize>), Forecast>>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Forecast {
     wait_s: f64,
     /// How long the line takes for all that an operator sends, before the close too.
     line_s: f64,
 }
 
+impl Forecast {
+    fn seconds_max(self) -> f64 {
+        self.line_s.max(self.wait_s * (1.0 + cost::FORECAST_ERROR))
+    }
+}
+
 #[derive(Default)]
 struct LargestRound {
     auctions: u64,
     bids: u64,
-    forecast: Forecast,
+    /// The longest of one auction, the wait with the forecast's margin, and the line.
     seconds_max: f64,
 }
 
@@ -178,7 +182,7 @@ impl<'a> Windows<'a> {
             let thinned = |bids: u64| bids.saturating_mul(auctions).div_ceil(posted);
             let each = bids_per_input.iter().map(|it| thinned(*it as u64) as usize);
             let spread = forecast(posted, &Vec::from_iter(each));
-            if spread.wait_s > longest.wait_s {
+            if spread.seconds_max() > longest.seconds_max() {
                 bids = thinned(bids);
                 auctions = posted;
                 longest = spread;
@@ -189,8 +193,7 @@ impl<'a> Windows<'a> {
         LargestRound {
             auctions,
             bids,
-            forecast: longest,
-            seconds_max: auction_s.max(longest.wait_s * (1.0 + cost::FORECAST_ERROR)),
+            seconds_max: auction_s.max(longest.seconds_max()),
         }
     }
 
@@ -264,16 +267,7 @@ impl<'a> Windows<'a> {
                 ..uncut
             }
         };
-        // A few parties can borrow much of it, so it must fit even by the worst reckoning.
-        let part_of = |load| {
-            let round = self.largest_round(load);
-            let Forecast { wait_s, line_s } = round.forecast;
-            let seconds = round
-                .seconds_max
-                .max(wait_s / FORECAST_PART_MIN)
-                .max(line_s);
-            seconds / self.length().as_secs_f64()
-        };
+        let part_of = |load| self.part_taken(&self.largest_round(load));
         let part_with = |pool| {
             let load = self.load_with(pool, changes);
             let largest_auction = load.largest_auction.min(SMALL_AUCTION_BIDS);
@@ -296,16 +290,16 @@ impl<'a> Windows<'a> {
         };
         let capacity = self.deployment.capacity();
         let uncut = sizing::default_quotas(&program, capacity, parties.iter().copied());
-        // The roles that have the most bids in all are cut first. Time is short, so none is kept for
-        // members that have not come.
+        // Time is short, so none is kept for members that have not come. A quota must serve a role's
+        // busiest member, whose need falls far more slowly than the role grows. So it falls only
+        // with the cube root of the role's size.
         let after_cuts = |of_bids: i32, of_postings: i32| {
-            let role_bids = (capacity.bids as f64 * CUT.powi(of_bids)) as u64;
+            let lone_members_bids = (capacity.bids as f64 * CUT.powi(of_bids)) as u64;
             let mut defaults = uncut.clone();
             for (role, quota) in &mut defaults {
                 let members = parties.iter().filter(|party| party.role == *role).count();
-                quota.bids = quota
-                    .bids
-                    .min(role_bids.div_ceil(sizing::round_up(members as u64)).max(1));
+                let divisor = cube_root(sizing::round_up(members as u64));
+                quota.bids = quota.bids.min(lone_members_bids.div_ceil(divisor).max(1));
                 quota.postings = (quota.postings as f64 * CUT.powi(of_postings)).ceil() as u64;
             }
             defaults
@@ -324,6 +318,12 @@ impl<'a> Windows<'a> {
         let of_bids = fewest_cuts(|cuts| fits(cuts, CUTS_MAX));
         after_cuts(of_bids, fewest_cuts(|cuts| fits(of_bids, cuts)))
     }
+}
+
+/// Rounded down, and at least 1. It is exact, since administrators must arrive at one motion.
+fn cube_root(number: u64) -> u64 {
+    let roots = (1..).take_while(|root: &u64| root.pow(3) <= number);
+    roots.last().unwrap_or(1)
 }
 
 /// [`CUTS_MAX`] must be enough.

@@ -425,12 +425,24 @@ fn cost_of_divisions(cheap_inputs: usize) -> bulkhead_compiler::explain::Cost {
 }
 
 #[test]
-#[should_panic(expected = "the default quotas admit a round that the line cannot carry")]
 fn the_line_carries_all_of_the_largest_round_within_a_window() {
     let seconds = cost_of_divisions(0).sent_bytes / (20 * 125_000);
     assert!(
         seconds <= 60,
         "the default quotas admit a round that the line cannot carry: {seconds} s"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the line cannot carry the default quotas in small auctions")]
+fn the_line_carries_the_default_quotas_in_small_auctions_too() {
+    let (mut ledger, rule) = deployed_far(&source_of("market"), 600);
+    admit(&mut ledger, &tidewaters_parties(), QuotaOptions::default());
+    let auctions = ledger.deployments()[1].load(0, &[]).bids as usize / 256;
+    let seconds = of_round(&rule.engine, auctions, &[128, 128]).sent_bytes / (1000 * 125_000);
+    assert!(
+        seconds <= 600,
+        "the line cannot carry the default quotas in small auctions: {seconds} s"
     );
 }
 
@@ -587,7 +599,6 @@ fn changes_that_are_enacted_side_by_side_keep_a_round_within_its_window() {
 
 /// `docs/limits.md` says how low a forecast can be.
 #[test]
-#[should_panic(expected = "a round whose forecast is 40% low overruns its window")]
 fn the_default_quotas_allow_for_a_forecast_that_is_as_low_as_any_has_been() {
     let (mut ledger, rule) = deployed_far(&source_of("market"), 600);
     let workload = Tidewater::default().generate(rule.interface()).unwrap();
