@@ -148,8 +148,8 @@ SCHEDULES = [
     Schedule("far-state", "budget", 4, "lie:4 wipe:6@0.8+1 kill:6@16.5+1 wipe:6@31+1", f"{FAR} --workers 2"),
     Schedule("far-stock", "lane", 6, "lie:6 kill:1@result0+1 kill:2@15.8+1 wipe:3@result2+1 kill:all@result3+1 rollback:4@60.8+1",
              FAR, many_faulty=True, must_inherit="1,2,3,5"),
-    # Seven rounds see every kind of flood. With two flooding, each of the other five is needed.
-    Schedule("far-overload", "lane", 7, "overload:2 overload:5", FAR),
+    # Thirteen rounds see every kind of flood. With two flooding, each of the other five is needed.
+    Schedule("far-overload", "lane", 13, "overload:2 overload:5", FAR),
     # The last successor is back only after the third close, and needs a fourth round in which to give receipts.
     Schedule("far-two-faced-and-replaced", "lane", 4, "two-faced:4 wipe:2@-13+1 revive:2@-1+4 wipe:2.0@15.4+1 revive:2.0@29+4", FAR),
     Schedule("far-false-outages-and-pause", "lane", 2, "false-outage:1 false-outage:4 pause:0.1@-4+6", f"{FAR} --workers 2",

@@ -4,7 +4,7 @@
 use crate::{A_WHILE, exchange::*, extracts::wait_for_close, test_with, test_with_four_shards_too};
 use bulkhead_client::{Client, Ending, Fate, Focus, Order};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::bidder::Reply;
+use bulkhead_protocol::bidder::{Answer, Reply};
 use futures::future::join_all;
 use serde_json::{Value as Json, json};
 use std::{sync::Arc, time::Duration};
@@ -257,9 +257,19 @@ fn readers_of_one_old_window_at_once_have_the_same_auctions() {
     });
 }
 
-/// For a while every operator's workers for all shards but the first are silent.
 #[test]
 fn an_answer_says_nothing_of_the_shards_that_it_names_as_absent() {
+    read_with_absent_shards(by_proofs);
+    read_with_absent_shards(|lie| lie);
+}
+
+fn keep_first_shard<T>(answer: &mut Answer<T>) {
+    answer.absent = vec![1, 2];
+    answer.parts.retain(|(index, _)| *index == 0);
+}
+
+/// For a while every operator's workers for all shards but the first are silent.
+fn read_with_absent_shards(path: fn(Lie) -> Lie) {
     let setup = Setup {
         shards: 3,
         ..Setup::default()
@@ -268,16 +278,15 @@ fn an_answer_says_nothing_of_the_shards_that_it_names_as_absent() {
         let clock = exchange.world.clone();
         let until = clock.now() + A_WHILE;
         let first_shard_only: Lie = Arc::new(move |_, mut reply| {
-            if let Reply::Results(answer) = &mut reply
-                && clock.now() < until
-            {
-                answer.absent = vec![1, 2];
-                answer.parts.retain(|(index, _)| *index == 0);
+            match &mut reply {
+                Reply::Results(answer) if clock.now() < until => keep_first_shard(answer),
+                Reply::Extracts(answer) if clock.now() < until => keep_first_shard(answer),
+                _ => {}
             }
             Some(reply)
         });
         let shipper = exchange
-            .client_hearing(SHIPPER, by_proofs(first_shard_only))
+            .client_hearing(SHIPPER, path(first_shard_only))
             .await;
         assert_eq!(exchange.results(&shipper).await.len(), AUCTIONS);
         assert!(exchange.world.now() >= until);

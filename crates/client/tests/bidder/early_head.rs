@@ -103,6 +103,17 @@ fn four_signatures_open_nothing_and_the_bidder_goes_on_asking_their_signers() {
 
 #[test]
 fn a_bidder_that_hears_only_three_operators_is_sent_the_certificate_unasked() {
+    hear_only_three(by_proofs);
+}
+
+/// It cannot tell the four that are silent from slow ones, and proofs are dear.
+#[test]
+#[should_panic(expected = "it waited for a timer")]
+fn nor_does_it_wait_for_a_timer_if_it_has_asked_for_extracts() {
+    hear_only_three(|lie| lie);
+}
+
+fn hear_only_three(path: fn(Lie) -> Lie) {
     test(|exchange| async move {
         let world = exchange.world.clone();
         let first_answer = Arc::new(OnceLock::<Time>::new());
@@ -117,11 +128,14 @@ fn a_bidder_that_hears_only_three_operators_is_sent_the_certificate_unasked() {
             Some(reply)
         });
         slow_control_nodes(&exchange);
-        let carrier = winner(&exchange, by_proofs(lie)).await;
+        let carrier = winner(&exchange, path(lie)).await;
         watch_and_close(&exchange, &carrier).await;
         // Asking again would take at least 187 ms.
         let waited = exchange.world.now().since(*first_answer.get().unwrap());
-        assert!(waited < Duration::from_millis(100), "{waited:?}");
+        assert!(
+            waited < Duration::from_millis(100),
+            "it waited for a timer: {waited:?}"
+        );
     });
 }
 

@@ -1,9 +1,12 @@
 //! A bidder keeps answers unchecked until their head is certified. A cheater's may be very long.
 
-use crate::{A_WHILE, exchange::*, test_with};
+use crate::{A_WHILE, exchange::*, extracts::wait_for_close, test_with};
 use bulkhead_client::Focus;
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::bidder::{Answer, Part, Reply};
+use bulkhead_protocol::{
+    bidder::{Answer, Part, Reply},
+    extract::Extract,
+};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -106,5 +109,57 @@ fn nor_by_sending_them_faster_than_they_are_read() {
     assert!(
         with < without + 256,
         "the simulation held {without} MiB, and {with} MiB with the long answers"
+    );
+}
+
+/// The same for a bidder that waits for extracts. The cheater gives one of this length for each
+/// shard in turn, while the others are not heard.
+fn peak_mib_with_extracts(extract_bytes: usize) -> u64 {
+    let setup = Setup {
+        shards: SHARDS,
+        ..Setup::default()
+    };
+    let run = || {
+        test_with(setup, |exchange| async move {
+            let has_lied = Arc::new(AtomicBool::new(false));
+            let noted = has_lied.clone();
+            let world = exchange.world.clone();
+            let deaf_until = world.now() + 3 * A_WHILE;
+            let spread: Flood = Arc::new(move |operator, reply| match &reply {
+                Reply::Extracts(answer) if operator == CHEATER && !noted.swap(true, Relaxed) => {
+                    let spaced = |shard| {
+                        let answer = Answer {
+                            absent: (0..SHARDS).filter(|other| *other != shard).collect(),
+                            parts: vec![(shard, Extract::TooLong)],
+                            ..(**answer).clone()
+                        };
+                        [Reply::Extracts(answer.into()), Reply::Links(1)]
+                    };
+                    (0..SHARDS).flat_map(spaced).collect()
+                }
+                Reply::Extracts(_) if operator == CHEATER || world.now() < deaf_until => Vec::new(),
+                _ => vec![reply],
+            });
+            let lengthen: Flood = Arc::new(move |operator, mut reply| {
+                if let (CHEATER, Reply::Extracts(answer)) = (operator, &mut reply) {
+                    answer.parts[0].1 = Extract::Whole(vec![0; extract_bytes].into());
+                }
+                vec![reply]
+            });
+            let machine = exchange.machine(CARRIER);
+            let carrier = exchange.client_through(&machine, CARRIER, vec![spread, lengthen]);
+            wait_for_close(&exchange, &carrier.await, WINDOW).await;
+            assert!(has_lied.load(Relaxed));
+        });
+    };
+    allocation_counter::measure(run).bytes_max >> 20
+}
+
+#[test]
+fn nor_a_long_extract_for_every_shard() {
+    let [without, with] = [0, 16 << 20].map(peak_mib_with_extracts);
+    assert!(
+        with < without + 256,
+        "the simulation held {without} MiB, and {with} MiB with the long extracts"
     );
 }

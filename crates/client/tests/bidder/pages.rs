@@ -122,7 +122,10 @@ fn one_huge_auction_comes_in_pieces_though_two_operators_spoil_theirs() {
 
 /// The time from the first answer to the last result, and how many pages came. Two of the shipper's
 /// three senders sign and answer first, but send no results. The third answers last.
-async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
+async fn delivery_despite_two_liars(
+    exchange: &Exchange,
+    path: fn(Lie) -> Lie,
+) -> (Duration, usize) {
     let is_sender = |operator: &OperatorId| {
         page::is_sender(*operator, SHIPPER, WINDOW.shard(0), Committee::Seven)
     };
@@ -151,7 +154,8 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
     let noted = seen.clone();
     let lie: Lie = Arc::new(move |operator, reply| {
         let (first_answer, pages) = &*noted;
-        if matches!(reply, Reply::Results(_)) {
+        // Under `by_proofs` no extracts get here, so the time is that of the proofs alone.
+        if matches!(reply, Reply::Results(_) | Reply::Extracts(_)) {
             first_answer.get_or_init(|| world.now());
         }
         match reply {
@@ -161,6 +165,7 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
                 }
                 Some(Reply::Results(answer))
             }
+            Reply::Extracts(_) if liars.contains(&operator) => Some(without_extracts(reply)),
             Reply::Page { .. } if liars.contains(&operator) => None,
             Reply::Page { .. } => {
                 pages.fetch_add(1, Relaxed);
@@ -169,7 +174,7 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
             reply => Some(reply),
         }
     });
-    let shipper = exchange.client_hearing(SHIPPER, by_proofs(lie)).await;
+    let shipper = exchange.client_hearing(SHIPPER, path(lie)).await;
     let reading = async {
         shipper.results(WINDOW, &Focus::OWN).await.unwrap();
         exchange.world.now()
@@ -184,9 +189,18 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
 
 #[test]
 fn two_liars_cost_an_excerpt_of_two_megabytes_no_round_trip() {
+    two_liars_cost_no_round_trip(by_proofs);
+}
+
+#[test]
+fn nor_an_extract_of_that_size() {
+    two_liars_cost_no_round_trip(|lie| lie);
+}
+
+fn two_liars_cost_no_round_trip(path: fn(Lie) -> Lie) {
     test_with(notice_board(), |exchange| async move {
         pin_up(&exchange.client(CARRIER).await, 1, 256).await;
-        let (waited, pages) = delivery_despite_two_liars(&exchange).await;
+        let (waited, pages) = delivery_despite_two_liars(&exchange, path).await;
         assert!(
             waited < Duration::from_millis(100) && pages == 0,
             "{waited:?}, {pages} pages"
@@ -219,12 +233,21 @@ fn an_answer_that_is_close_behind_does_not_push_out_the_one_with_the_excerpt() {
 
 #[test]
 fn two_liars_make_nobody_wait_for_a_timer_for_its_pages() {
+    two_liars_cost_no_timer(by_proofs);
+}
+
+#[test]
+fn nor_if_it_has_asked_for_extracts_first() {
+    two_liars_cost_no_timer(|lie| lie);
+}
+
+fn two_liars_cost_no_timer(path: fn(Lie) -> Lie) {
     test_with(notice_board(), |exchange| async move {
         let rival = exchange.client(CARRIER).await;
         for auction in 0..7 {
             pin_up(&rival, auction, 65).await;
         }
-        let (waited, pages) = delivery_despite_two_liars(&exchange).await;
+        let (waited, pages) = delivery_despite_two_liars(&exchange, path).await;
         assert!(
             waited < Duration::from_millis(100) && pages >= 7,
             "{waited:?}, {pages} pages"

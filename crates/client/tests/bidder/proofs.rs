@@ -285,6 +285,18 @@ fn only_a_saved_bid_can_be_proved() {
         let as_the_shipper = |proof: &mut Proof| proof.subject.party = SHIPPER;
         assert_eq!(refusal(&as_the_shipper), Unproven::Sheet);
 
+        // Loading this code would fail with another refusal.
+        let own_code = |proof: &mut Proof| {
+            proof.subject.program.compiled = Some(vec![0xff; 9].into());
+            proof.subject.program.hash = Digest([1; 32]);
+        };
+        assert_eq!(refusal(&own_code), Unproven::Rule);
+        let in_the_sheet_too = |proof: &mut Proof| {
+            own_code(proof);
+            first_sheet(proof).0.header.program = Digest([1; 32]);
+        };
+        assert_eq!(refusal(&in_the_sheet_too), Unproven::Receipts);
+
         // No voucher covers the rule's text yet, so only what its hash covers may be shown.
         assert!(proved["rule"]["name"].is_null() && proved["rule"]["source"].is_null());
         assert!(proved["limits"].as_str().unwrap().contains("later"));

@@ -237,12 +237,13 @@ impl Cluster {
         };
         let may_stop =
             matches!(member, Member::Node(node) if self.scenario.may_stop == Some(node.operator));
+        let retires_keys = self.scenario.retires_keys;
         let replacements = self.replacements.clone();
         host.spawn(async move {
             if let Err(error) = process.await {
                 let is_replaced = replacements.lock().is_replaced(&machine);
-                let is_retired =
-                    error.to_string() == bulkhead_folder::Error::KeyRetired.to_string();
+                let is_retired = retires_keys
+                    && error.to_string() == bulkhead_folder::Error::KeyRetired.to_string();
                 if !may_stop && !is_retired && !is_replaced && !machine.has_refused_a_write() {
                     history.accuse(format!("{} stopped: {error:#}", machine.name()));
                 }

@@ -27,6 +27,8 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 const CHARGING_FIRST_SEED: u64 = 3_000_000;
 /// From this seed on, an operator with several workers keeps one as a spare.
 const SPARES_FIRST_SEED: u64 = 9_700_000;
+/// These have no spares and no change of the shards, so that tests which name them keep their runs.
+const FIXED_SHARDS_SEEDS: std::ops::Range<u64> = 30_000_000..46_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Size {
@@ -56,6 +58,8 @@ pub struct Scenario {
     pub meddlers: Vec<Box<dyn Fn() -> Box<dyn Meddler>>>,
     /// An operator whose processes may end with an error, since a test damages their disks.
     pub may_stop: Option<OperatorId>,
+    /// Whether a test retires keys. Only then may a node stop for that reason.
+    pub retires_keys: bool,
     pub weather: LinkConditions,
     pub flush_time_max: Duration,
     /// Whether honest nodes' work takes virtual time. Cheaters' never does: they may have any
@@ -101,7 +105,7 @@ impl Scenario {
                 epoch_s: pick(&[4, 10, 86_400], random),
                 // It follows from the seed without a draw, for the same reason.
                 checkpoint_rounds: [1, 1, 2, 32][(seed % 4) as usize].try_into()?,
-                spares: (seed >= SPARES_FIRST_SEED).into(),
+                spares: (seed >= SPARES_FIRST_SEED && !FIXED_SHARDS_SEEDS.contains(&seed)).into(),
                 ..Policy::default()
             },
             cheats: draw_cheats(committee, seed, random),
@@ -113,6 +117,7 @@ impl Scenario {
             flush_time_max: Duration::from_millis(pick(&[1, 5, 50], random)),
             faults: Fault::ALL
                 .into_iter()
+                .filter(|fault| *fault != Fault::Resharding || !FIXED_SHARDS_SEEDS.contains(&seed))
                 .filter(|fault| seed >= fault.first_seed() && random.random())
                 .collect(),
             fault_gap: Duration::from_millis(pick(&[300, 1_000, 3_000], random)),
@@ -124,6 +129,7 @@ impl Scenario {
             charges_for_work: false,
             meddlers: Vec::new(),
             may_stop: None,
+            retires_keys: false,
             has_administrators: false,
             has_cold_stores: seed % 2 == 1,
         };

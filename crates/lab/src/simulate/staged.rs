@@ -33,6 +33,7 @@ impl Scenario {
             sets_clocks: false,
             meddlers: Vec::new(),
             may_stop: None,
+            retires_keys: false,
             has_administrators: false,
             has_cold_stores: false,
             weather: LinkConditions::CALM,

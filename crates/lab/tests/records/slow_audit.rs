@@ -100,7 +100,9 @@ fn fetch_thirty_times(cheats: bool) {
         switch.store(false, Relaxed);
         tracing::info!(path = "script-ended");
     };
-    assert_eq!(stage(0, scenario, script).unwrap().took("script-ended"), 1);
+    let staged = stage(0, scenario, script).unwrap();
+    assert_eq!(staged.took("script-ended"), 1);
+    assert_eq!(staged.took("false-piece") > 0, cheats);
 }
 
 #[test]

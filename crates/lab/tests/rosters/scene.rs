@@ -64,7 +64,8 @@ pub fn savings(rounds: u64) -> Scenario {
 }
 
 /// The script begins once a round is published, and must end before the last one is.
-pub fn play(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+pub fn play(seed: u64, mut scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+    scenario.retires_keys = true;
     let staged = stage(seed, scenario, async |cluster| {
         until_published(cluster, 0).await;
         script(cluster).await;
