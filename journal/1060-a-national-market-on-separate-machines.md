@@ -11,7 +11,7 @@ Nation is ten times that, and its 700,000 links alone do not fit.
    machines at this size nor the lines' limits. It takes as many cores as the second question.
 
 ## The method
-`benchmarks/large.py`, with one worker to a VM. Everyone is 60 ms apart, an operator's own machines 2 ms. Two operators are dead and silent, so **every result waits for the slowest of all the other machines**.
+`benchmarks/large.py`, with one worker to a VM. Everyone is 60 ms apart, an operator's own machines 2 ms. Two operators are dead (and in runs 1 to 4 silent), so **every result waits for the slowest of all the other machines**.
 Each of 40 more VMs of four cores plays 2,500 parties, whose disks are in memory. Clients choose their versions, and shippers post every round. A round lasts 120 s: `shorten.py` keeps the pace of its last 30 s, and
 presses the rest sevenfold. The players admit everybody without quotas.
 

@@ -22,4 +22,4 @@ Nation's receipts took 0.64 s (p99) and at most about 0.85, with 8 workers or 14
 QUIC's task hands the reader one stretch, and has the next ready only once that is taken. The door looks once on each beat. So it got the start of a broker's sheet on one beat, gave the link back, and the sheet then
 waited for the next. A longer queue would have needed more memory for each link. But the door exists to save wake-ups, and QUIC's task wakes anyway. So such a link now stays with its own task.
 
-On separate machines, with one broker of 300,000 bids, the p99 went from 530 to 391 ms, and the longest wait from 780 to 480. Side by side on a busy machine it went from 706 to 510. In both pairs the later build had other changes too, none to the beat.
+On separate machines, with one broker of 300,000 bids, the p99 went from 530 to 391 ms, and the longest wait from 780 to 480. Side by side on a busy machine it went from 706 to 510. In both pairs the later build had other changes too.
