@@ -201,6 +201,9 @@ SCHEDULES = [
              "--workers 3 --shards 1 --reshard 3,2,1,3", many_faulty=True),
     Schedule("resharded-fleet", "fleet", 4, "omit:5 lie:6 kill:0.0@14.7 pause:1,2,3@result2+4",
              "--workers 3 --spares 1 --shards 1 --reshard 3,2", many_faulty=True),
+    # Two shards end with the second round. Their workers die before they have stored it, and the third round needs their state.
+    Schedule("ended-shards-lost", "budget", 4, "lie:6 " + each("kill", [f"{n}.{w}" for n in range(5) for w in (1, 2)], "@result1+18")
+             + " wipe:5@result1+1 blackout:all@result2+2", f"{FAR} --workers 3 --reshard 1,2", many_faulty=True),
     # Only four honest operators are whole, so bidders must turn to proofs, and some through a sibling.
     Schedule("extracts-and-dead-homes", "lane", 3, "false-extracts:5 false-extracts:6 kill:0.0@0.05+8 pause:1.1@0.1+5 kill:2.2@result1+4",
              "--workers 3", many_faulty=True),
@@ -208,7 +211,7 @@ SCHEDULES = [
 # What `--best` plays: each mechanism under its worst faults, in a few minutes with `--small --jobs 3`.
 BEST = """full-speed all-killed-in-the-rush leaders rolling-wipes single-workers shards-partitioned state-and-wipes
 killed-after-results far-blackout quic-far-storing five-shards five-shards-killed five-shards-paused five-shards-wiped
-fleet-wipes fleet-cut-off posted-kills posted-blackouts""".split()
+fleet-wipes fleet-cut-off posted-kills posted-blackouts only-mirrors-left resharded-state""".split()
 
 
 def call(command, log):
