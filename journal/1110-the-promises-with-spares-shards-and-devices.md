@@ -34,7 +34,7 @@ The rows that a request really needs cannot shrink, so two large uploads that co
 
 ## Every run
 
-Build A is an unnamed one from shortly before B, which is `7e53386b`. C is `b6f26504`. Schedules had 1,200 bids a round and `--crowded`, unless a row says otherwise.
+Build A is an unnamed one from shortly before B, which is `7e53386b`. C is `b6f26504`, and D is `930254b2`, which has the mend. Schedules had 1,200 bids a round and `--crowded`, unless a row says otherwise.
 
 | build | run | outcome |
 | --- | --- | --- |
@@ -52,9 +52,10 @@ Build A is an unnamed one from shortly before B, which is `7e53386b`. C is `b6f2
 | C | `resharded-state`, 400,000 bids a round | passed, with 4,775 of 125,281 sheets late |
 | C | `only-mirrors-left`, 400,000 bids a round | Passed, but no close moved, and 9,450 sheets were late. Without `--crowded` it passed with none late, and results after 13 s |
 | C | its first round alone, without `--crowded`, with kills 0.05 to 2 s before the close, which must move | Eight small runs of eight passed, with results after 10 to 12 s. At full size two passed, and **one moved no close**, with 5,666 sheets late |
-LATER
+| D | `changes.py`, seeds 3, 4, 8 and 9 (`--aged`), each of which had shown the bug. Seed 4 had one other cheater | passed, with no refusal for a quota |
+| D | `only-mirrors-left`, `all-owners-wake`, `all-mirrors-stale`, `spare-dies-too`, `extracts-and-dead-homes` and the three `resharded-` schedules | passed |
 
-In that last failure the lab dealt its five kills 0.14 to 0.27 s apart, and the third struck 40 ms after the close. So five operators were up until the close, and there was no outage to move it.
+Where no close moved, the lab dealt its five kills 0.14 to 0.27 s apart, and the third struck 40 ms after the close. So five operators were up until the close, and there was no outage to move it.
 The late sheets broke the rule that nine in ten are in time, and no rule of safety. The earlier run with 9,450 late has the same wait of 5.3 s, but its folder was not kept.
 
 In `changes.py` two operators always cheated, by `omit`, `lie`, `two-faced`, `silent`, `forge`, `stingy` or `false-extracts`. A run had 28 to 47 faults, and 5 to 20 shards went on from a mirror.
@@ -66,4 +67,4 @@ A copy of a removed device said that too few operators answer, in a healthy clus
 ## Not tried
 
 No wiretap, so nothing is shown of P128 beyond a stolen folder's failing to read a result. No bug was planted in the product to try the new schedules. One party borrowed, and nobody emptied the pool.
-Rosters, disasters and the scrub were left to another check.
+No run here tried rosters, disasters or the scrub.
