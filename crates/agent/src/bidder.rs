@@ -5,6 +5,7 @@ use crate::{
     archive::Archive,
     arrivals::Arrivals,
     awards::{AWARDS_FOLDER, Awards},
+    events::{Events, Webhook},
     files,
     following::Following,
     page,
@@ -66,6 +67,8 @@ pub struct AgentContext {
     /// Under the latest version of the rule that the owner has accepted.
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,
     pub awards: Arc<Awards>,
+    pub events: Arc<Events>,
+    pub webhook: Webhook,
     pub tokens: Tokens,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
@@ -121,6 +124,8 @@ impl AgentContext {
             .to_string();
         let party_folder = home.join(format!("party-{}", &key[..16]));
         files::list_private_folder(&party_folder)?;
+        let awards = Arc::new(Awards::open(party_folder.join(AWARDS_FOLDER))?);
+        let events = Arc::new(Events::open(&party_folder, awards.clone())?);
         Ok(Self {
             host,
             home: home.into(),
@@ -130,7 +135,9 @@ impl AgentContext {
             bids_revision: Arc::default(),
             arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
-            awards: Arc::new(Awards::open(party_folder.join(AWARDS_FOLDER))?),
+            awards,
+            events,
+            webhook: Webhook::open(&party_folder)?,
             tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
             party_folder,
             site: OnceLock::new(),
@@ -251,6 +258,7 @@ impl AgentContext {
             never = bidder.recall_references() => match never {},
             name = bidder.offer_successor(config) => Ok(name),
             Err(error) = bidder.place_standing_bids() => Err(error),
+            Err(error) = self.events.announce_awards(&bidder.description.party) => Err(error),
         }
     }
 

@@ -13,6 +13,7 @@ use std::{
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
+use tokio::sync::OwnedMutexGuard;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -63,6 +64,21 @@ pub async fn write_checked(path: PathBuf, value: &impl Serialize) -> Result<()> 
     let content = &*serde_json::value::to_raw_value(value)?;
     let checksum = checksum(&path, content);
     write_privately(path, serde_json::to_vec(&Checked { checksum, content })?).await
+}
+
+/// Replaces a checked file, and then its copy in memory. It goes on if the caller hangs up. Otherwise the
+/// disk could hold something that no list shows, and that takes effect after a restart.
+pub async fn replace_checked<T: Serialize + Send + Sync + 'static>(
+    path: PathBuf,
+    mut held: OwnedMutexGuard<T>,
+    next: T,
+) -> Result<OwnedMutexGuard<T>> {
+    let commit = tokio::spawn(async move {
+        write_checked(path, &next).await?;
+        *held = next;
+        Ok(held)
+    });
+    commit.await?
 }
 
 /// `None` if there is no such file. It blocks, so it is for a small file at the start.

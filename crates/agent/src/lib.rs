@@ -11,12 +11,14 @@
 mod archive;
 mod arrivals;
 mod awards;
+mod batches;
 mod bidder;
 mod bids;
 mod channel;
 mod colleagues;
 mod connections;
 mod digits;
+mod events;
 mod files;
 mod following;
 mod guard;
@@ -183,6 +185,7 @@ impl Agent {
         tokio::select! {
             biased;
             outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,
+            outcome = self.context.webhook.deliver(&self.context.events) => outcome,
             outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
         }
     }

@@ -128,6 +128,7 @@ fn api(context: Arc<AgentContext>) -> Router {
         .merge(preferences::routes())
         .merge(crate::profiles::routes())
         .merge(awards::routes())
+        .merge(crate::events::routes())
         .merge(successor::routes())
         .merge(tokens::routes())
         .route_layer(from_fn_with_state(

@@ -36,6 +36,8 @@ pub struct Status {
     following_revision: u64,
     /// The id of the latest award, or 0.
     latest_award: u64,
+    /// The id of the latest event, or 0.
+    latest_event: u64,
     /// The version of the rule under which the agent bids. Null until the operators have answered.
     deployment: Option<String>,
     /// A new version that waits for the owner's acceptance.
@@ -112,6 +114,7 @@ impl AgentContext {
             bids_revision: self.bids_revision.load(Relaxed),
             following_revision: bidder.map_or(0, |bidder| bidder.following.revision()),
             latest_award: self.awards.latest(),
+            latest_event: self.events.latest(),
             deployment: bidder.map(|bidder| bidder.description.deployment.clone()),
             successor: bidder
                 .and_then(|bidder| bidder.upgrade.offer())

@@ -1,9 +1,8 @@
 //! One dated list of all that a party has been awarded, under every version of the rule.
 //!
-//! The list is a folder with a file for each window that brought an award. A window's file is
-//! written before its results are archived, and only once, so a crash neither loses an award nor
-//! gives it a second number. Only the files' names are held in memory. A file that is damaged is
-//! made again from its window's results.
+//! Each window that brought an award is one [batch](crate::batches). It is written before the
+//! window's results are archived, so a crash loses no award. A file that is damaged is made again
+//! from its window's results.
 
 mod api;
 mod export;
@@ -14,6 +13,7 @@ mod tests;
 pub use api::routes;
 
 use crate::{
+    batches::{Batch, Batches, Numbered},
     bidder::{Bidder, ListSource, TIMEOUT},
     files,
     profiles::Profile,
@@ -28,7 +28,6 @@ use std::{
     path::PathBuf,
     sync::{Arc, Weak},
 };
-use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 
 /// In the [party's folder](crate::bidder::AgentContext::party_folder).
@@ -46,7 +45,7 @@ pub struct Award {
     deployment: String,
     round: u64,
     stage: u8,
-    auction: u32,
+    pub auction: u32,
     /// If this party has posted the auction: under what reference.
     reference: Option<u64>,
     /// Of that version's types, as are the outputs.
@@ -66,51 +65,23 @@ pub struct Award {
     profiles: BTreeMap<String, Profile>,
 }
 
-/// One window's awards, as its file's name describes them.
-#[derive(Clone)]
-struct Batch {
-    first: u64,
-    last: u64,
-    /// Names the window, among those of all clusters and deployments.
-    window: String,
-}
-
 pub struct Awards {
-    folder: PathBuf,
-    /// By rising ids.
-    batches: watch::Sender<Vec<Batch>>,
-    /// Two versions of the rule may have results at once.
-    numbering: Arc<Mutex<()>>,
+    /// Each source names a window, among those of all clusters and deployments.
+    pub batches: Batches,
     /// Every version of the rule that the agent attends.
     versions: parking_lot::Mutex<Vec<Weak<Bidder>>>,
 }
 
-impl Batch {
-    fn file_name(&self) -> String {
-        format!("{}-{}-{}.json", self.first, self.last, self.window)
-    }
-
-    fn of_file(name: &str) -> Option<Self> {
-        let mut parts = name.strip_suffix(".json")?.splitn(3, '-');
-        Some(Self {
-            first: parts.next()?.parse().ok()?,
-            last: parts.next()?.parse().ok()?,
-            window: parts.next()?.into(),
-        })
+impl Numbered for Award {
+    fn set_id(&mut self, id: u64) {
+        self.id = id;
     }
 }
 
 impl Awards {
     pub fn open(folder: PathBuf) -> Result<Self> {
-        let mut batches = Vec::new();
-        for file in files::list_private_folder(&folder)? {
-            batches.extend(file.file_name().to_str().and_then(Batch::of_file));
-        }
-        batches.sort_by_key(|batch| batch.first);
         Ok(Self {
-            folder,
-            batches: watch::Sender::new(batches),
-            numbering: Arc::default(),
+            batches: Batches::open(folder)?,
             versions: Default::default(),
         })
     }
@@ -124,7 +95,7 @@ impl Awards {
         self.find_version(name, |bidder, window| bidder.batch_name(window) == name)
     }
 
-    fn is_void(&self, name: &str) -> bool {
+    pub fn is_void(&self, name: &str) -> bool {
         let version = self.find_version(name, |bidder, window| bidder.is_void_batch(name, window));
         version.is_some()
     }
@@ -149,40 +120,13 @@ impl Awards {
 
     /// Zero if there is none.
     pub fn latest(&self) -> u64 {
-        self.batches.borrow().last().map_or(0, |batch| batch.last)
+        self.batches.latest()
     }
 
-    /// Numbers a window's awards and makes them durable, unless that was done before.
-    async fn add(&self, window: String, mut awards: Vec<Award>) -> Result<()> {
-        let numbering = self.numbering.clone().lock_owned().await;
-        if awards.is_empty() || self.batches.borrow().iter().any(|it| it.window == window) {
-            return Ok(());
-        }
-        let first = self.latest() + 1;
-        for (id, award) in (first..).zip(&mut awards) {
-            award.id = id;
-        }
-        let batch = Batch {
-            first,
-            last: first + awards.len() as u64 - 1,
-            window,
-        };
-        let file = self.folder.join(batch.file_name());
-        let batches = self.batches.clone();
-        // It goes on if the caller hangs up, or else the next window would get the same numbers.
-        let commit = tokio::spawn(async move {
-            files::write_checked(file, &awards).await?;
-            batches.send_modify(|batches| batches.push(batch));
-            drop(numbering);
-            Ok(())
-        });
-        commit.await?
-    }
-
-    async fn read(&self, batch: &Batch) -> Result<Vec<Award>> {
-        let file = self.folder.join(batch.file_name());
+    pub async fn read(&self, batch: &Batch) -> Result<Vec<Award>> {
+        let file = self.batches.file_of(batch);
         if let Ok(Some(mut awards)) = files::read_checked::<Vec<Award>>(&file).await {
-            if self.is_void(&batch.window) {
+            if self.is_void(&batch.source) {
                 awards.iter_mut().for_each(|award| award.void = true);
             }
             return Ok(awards);
@@ -193,7 +137,7 @@ impl Awards {
                 file.display()
             )
         };
-        let (bidder, window) = self.origin_of(&batch.window).with_context(failure)?;
+        let (bidder, window) = self.origin_of(&batch.source).with_context(failure)?;
         let making = async {
             bidder
                 .awards_in(window, &bidder.results(window).await?)
@@ -208,9 +152,7 @@ impl Awards {
             awards.len() as u64 == batch.last + 1 - batch.first,
             failure()
         );
-        for (id, award) in (batch.first..).zip(&mut awards) {
-            award.id = id;
-        }
+        batch.number(&mut awards);
         files::write_checked(file, &awards).await?;
         Ok(awards)
     }
@@ -218,23 +160,16 @@ impl Awards {
     /// With the name of its window.
     async fn get(&self, id: u64) -> Result<Option<(Award, String)>> {
         let has_it = |batch: &&Batch| (batch.first..=batch.last).contains(&id);
-        let Some(batch) = self.batches.borrow().iter().find(has_it).cloned() else {
+        let Some(batch) = self.batches.all().iter().find(has_it).cloned() else {
             return Ok(None);
         };
         let award = self.read(&batch).await?.into_iter().find(|it| it.id == id);
-        Ok(award.map(|award| (award, batch.window)))
+        Ok(award.map(|award| (award, batch.source)))
     }
 
     /// Waits until there are awards after this id, and gives the earliest of them.
     async fn after(&self, id: u64) -> Result<Vec<Award>> {
-        let mut changes = self.batches.subscribe();
-        let is_seen = |batch: &Batch| batch.last <= id;
-        let batch = {
-            let batches = changes
-                .wait_for(|all| all.last().is_some_and(|it| !is_seen(it)))
-                .await?;
-            batches[batches.partition_point(is_seen)].clone()
-        };
+        let batch = self.batches.after(id).await?;
         let mut awards = self.read(&batch).await?;
         awards.retain(|award| award.id > id);
         Ok(awards)
@@ -248,12 +183,9 @@ impl Awards {
         is_wanted: impl Fn(&Award) -> bool,
     ) -> Result<Vec<Award>> {
         let mut found = Vec::new();
-        let earlier = self
-            .batches
-            .borrow()
-            .partition_point(|it| it.first < before);
+        let earlier = self.batches.all().partition_point(|it| it.first < before);
         for index in (0..earlier).rev() {
-            let batch = self.batches.borrow()[index].clone();
+            let batch = self.batches.all()[index].clone();
             for award in self.read(&batch).await?.into_iter().rev() {
                 if award.id < before && !award.void && is_wanted(&award) {
                     found.push(award);
@@ -279,7 +211,10 @@ fn batch_name_in(cluster: &Digest, window: Window) -> String {
 impl Bidder {
     pub async fn keep_awards(&self, window: Window, results: &Results) -> Result<()> {
         let awards = self.awards_in(window, results).await?;
-        self.awards.add(self.batch_name(window), awards).await
+        self.awards
+            .batches
+            .add(self.batch_name(window), awards)
+            .await
     }
 
     /// They have no ids yet.

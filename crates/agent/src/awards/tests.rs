@@ -22,7 +22,11 @@ async fn a_window_that_is_fetched_again_after_a_crash_is_listed_once() {
     for round in 0..10 {
         for _ in 0..2 {
             let two = vec![award("Reno"), award("Boise")];
-            open().add(format!("c-d0-{round}-0"), two).await.unwrap();
+            open()
+                .batches
+                .add(format!("c-d0-{round}-0"), two)
+                .await
+                .unwrap();
         }
     }
     let awards = open();

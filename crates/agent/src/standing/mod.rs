@@ -75,16 +75,8 @@ impl StandingBids {
     }
 
     /// The disk comes first, so that nothing is bid on terms that a restart would forget.
-    async fn replace(&self, mut all: Locked, next: Vec<StandingBid>) -> Result<Locked> {
-        let file = self.file.clone();
-        // It goes on if the caller hangs up. Otherwise the disk could hold a standing bid that no
-        // list shows, and that starts to bid after a restart.
-        let commit = tokio::spawn(async move {
-            files::write_checked(file, &next).await?;
-            *all = next;
-            Ok(all)
-        });
-        commit.await?
+    async fn replace(&self, all: Locked, next: Vec<StandingBid>) -> Result<Locked> {
+        files::replace_checked(self.file.clone(), all, next).await
     }
 }
 

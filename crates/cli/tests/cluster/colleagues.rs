@@ -115,6 +115,10 @@ fn a_token_gives_only_what_it_was_made_for() {
     assert_eq!(statuses("GET /v1/status"), [401, 200, 200]);
     assert_eq!(statuses("PUT /v1/preferences"), [401, 403, 200]);
     assert_eq!(statuses("GET /v1/tokens"), [401, 403, 403]);
+    assert_eq!(statuses("GET /v1/events"), [401, 200, 200]);
+    for method in ["GET", "PUT", "DELETE"] {
+        assert_eq!(statuses(&format!("{method} /v1/webhook")), [401, 403, 403]);
+    }
     let from_elsewhere = writer.curl("GET /v1/status", &["-H", "Origin: https://other.example"]);
     assert_eq!(finish(from_elsewhere, b"").0, 403);
 

@@ -386,6 +386,12 @@ fn a_result_that_the_survivors_hide_is_void_and_no_bidder_goes_back_for_it() {
     exchange.close(1);
     exchange.assert_bought(1, 20, 880);
     agent.until("/v1/awards", |it| it[0]["outputs"]["price"] == 20);
+    let events = agent.until("/v1/events", |it| it[2].is_object());
+    let told = [("award.made", 10), ("award.voided", 10), ("award.made", 20)];
+    for (place, (kind, price)) in told.into_iter().enumerate() {
+        assert_eq!(events[place]["type"], kind);
+        assert_eq!(events[place]["data"]["outputs"]["price"], price);
+    }
 
     // All of the old cluster comes back, at the same addresses.
     exchange.nodes.clear();

@@ -1,0 +1,159 @@
+//! One durable, ordered feed of what happens to a party, for other systems to follow.
+//!
+//! Whatever an event tells of is on disk first. Its events are then added as a [batch](crate::batches),
+//! and added again at each start, so a crash in between neither loses nor repeats one.
+
+mod delivery;
+mod routes;
+#[cfg(test)]
+mod tests;
+mod webhook;
+
+pub use routes::routes;
+pub use webhook::Webhook;
+
+use crate::{
+    awards::{Award, Awards},
+    batches::{Batch, Batches, Numbered},
+    files,
+};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::{
+    convert::Infallible,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
+use utoipa::ToSchema;
+
+/// Before the name of a batch of awards, this makes the name of the events that declare them void.
+const VOIDED: &str = "voided-";
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// Counts from 1 in this party's folder, without gaps.
+    id: u64,
+    /// Names what has happened. Unlike the id, it is the same from a restored folder, and differs between parties.
+    key: String,
+    #[serde(flatten)]
+    news: News,
+}
+
+/// Later releases may have more types.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", content = "data")]
+pub enum News {
+    #[serde(rename = "award.made")]
+    AwardMade(Award),
+    /// The operators have lost disks, and declared the round of an earlier award void.
+    #[serde(rename = "award.voided")]
+    AwardVoided(Award),
+}
+
+pub struct Events {
+    batches: Batches,
+    awards: Arc<Awards>,
+    /// Set once the operators have said who the party is.
+    party: OnceLock<String>,
+}
+
+impl Event {
+    /// `subject` tells it from every other event of the party. It has no id yet.
+    pub fn new(party: &str, subject: &str, news: News) -> Self {
+        let hash = blake3::hash(format!("{party}/{subject}").as_bytes());
+        let key = format!("evt_{:.32}", hash.to_string());
+        Self { id: 0, key, news }
+    }
+}
+
+impl Numbered for Event {
+    fn set_id(&mut self, id: u64) {
+        self.id = id;
+    }
+}
+
+impl Events {
+    pub fn open(party_folder: &Path, awards: Arc<Awards>) -> Result<Self> {
+        Ok(Self {
+            batches: Batches::open(party_folder.join("events"))?,
+            awards,
+            party: OnceLock::new(),
+        })
+    }
+
+    /// Zero if there is none.
+    pub fn latest(&self) -> u64 {
+        self.batches.latest()
+    }
+
+    /// Waits until there are events after this id, and gives the earliest of them.
+    async fn after(&self, id: u64) -> Result<Vec<Event>> {
+        let batch = self.batches.after(id).await?;
+        let file = self.batches.file_of(&batch);
+        let mut events = match files::read_checked(&file).await {
+            Ok(Some(events)) => events,
+            _ => self.remake(&batch).await.with_context(|| {
+                let file = file.display();
+                format!(
+                    "{file} is damaged or gone; to skip it, go on after {}",
+                    batch.last
+                )
+            })?,
+        };
+        events.retain(|event| event.id > id);
+        Ok(events)
+    }
+
+    async fn remake(&self, batch: &Batch) -> Result<Vec<Event>> {
+        let party = self.party.get().context("no operator has answered yet")?;
+        let mut events = self.of_awards(party, &batch.source).await?;
+        let is_whole = events.len() as u64 == batch.last + 1 - batch.first;
+        ensure!(is_whole, "its awards have changed");
+        batch.number(&mut events);
+        files::write_checked(self.batches.file_of(batch), &events).await?;
+        Ok(events)
+    }
+
+    /// Adds an event for every award, past and future. Ends only if the disk fails.
+    pub async fn announce_awards(&self, party: &str) -> Result<Infallible> {
+        self.party.get_or_init(|| party.into());
+        let mut seen = 0;
+        loop {
+            let Batch { last, source, .. } = self.awards.batches.after(seen).await?;
+            // A refounding starts this anew, so an award is declared void before its round gives another.
+            let is_void = self.awards.is_void(&source);
+            let voided = is_void.then(|| format!("{VOIDED}{source}"));
+            for source in [source].into_iter().chain(voided) {
+                if self.batches.of_source(&source).is_some() {
+                    continue;
+                }
+                match self.of_awards(party, &source).await {
+                    Ok(events) => self.batches.add(source, events).await?,
+                    // An old, damaged file must not stop the agent. The next start tries again.
+                    Err(error) => tracing::warn!(%error, "some awards have no events yet"),
+                }
+            }
+            seen = last;
+        }
+    }
+
+    async fn of_awards(&self, party: &str, source: &str) -> Result<Vec<Event>> {
+        let (window, news): (_, fn(Award) -> News) = match source.strip_prefix(VOIDED) {
+            Some(window) => (window, News::AwardVoided),
+            None => (source, News::AwardMade),
+        };
+        let batch = self.awards.batches.of_source(window);
+        let batch = batch.context("nothing else has what it held")?;
+        let event = |award: Award| {
+            let subject = format!("{source}/{}", award.auction);
+            Event::new(party, &subject, news(award))
+        };
+        Ok(self
+            .awards
+            .read(&batch)
+            .await?
+            .into_iter()
+            .map(event)
+            .collect())
+    }
+}
