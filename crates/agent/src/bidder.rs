@@ -9,7 +9,7 @@ use crate::{
     files,
     following::Following,
     page,
-    postings::PostingCache,
+    postings::{PostingCache, loads::Loads},
     problem::Problem,
     profiles::ListedProfiles,
     program::Description,
@@ -69,6 +69,7 @@ pub struct AgentContext {
     pub awards: Arc<Awards>,
     pub events: Arc<Events>,
     pub webhook: Webhook,
+    pub loads: Arc<Loads>,
     pub tokens: Tokens,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
@@ -79,6 +80,7 @@ pub struct Bidder {
     pub host: Host,
     pub client: Client,
     pub awards: Arc<Awards>,
+    pub loads: Arc<Loads>,
     pub upgrade: Upgrade,
     pub description: Description,
     pub archive: Archive,
@@ -136,6 +138,7 @@ impl AgentContext {
             arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
             awards,
+            loads: Arc::new(Loads::open(&party_folder, events.clone())?),
             events,
             webhook: Webhook::open(&party_folder)?,
             tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
@@ -204,6 +207,7 @@ impl AgentContext {
             host,
             client,
             awards: self.awards.clone(),
+            loads: self.loads.clone(),
             upgrade: Upgrade::default(),
             description,
             archive,
@@ -227,6 +231,7 @@ impl AgentContext {
             }
             outcome = self.serve_and_move_on(&bidder, config, home, focus) => outcome,
             outcome = bidder.follow_results(start.unread) => outcome,
+            outcome = bidder.run_loads() => outcome,
         }
     }
 
