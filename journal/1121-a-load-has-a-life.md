@@ -20,7 +20,8 @@ No node changes.
 - **A withdrawal may lose** to the posting before it. So a load is `cancelled` only once a listing lacks it and nothing is signed for the next round.
 - **A refounding opens rounds again** that the cursor has passed. The cursor then goes back to the load's first round. No test on real processes covers that.
 - **A posting by hand** under the same reference could run in the rounds between. The agent refuses it.
-- **The client does not tell the quota,** and signs all of a request or none. Requests double from one until one is refused, and then halve.
+- **The client does not tell the quota,** and signs all of a request or none. Requests double from one, so at least half of the quota is used. The first version waited only for the client to refuse one. But the client does that only under a rule with groups:
+  otherwise it signs, and the operators object. So each request now waits for its receipts, and an objection ends the round's postings.
 
 `loads/tests.rs` searches every order of closes, late results, lost sheets, cancellations, backups, restores and forgotten listings over seven rounds, with the product's own `Life`.
 It fails if the agent skips a late result, ignores the listing, or ignores a lookalike.

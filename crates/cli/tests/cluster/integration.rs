@@ -44,7 +44,10 @@ fn the_integration_bids_once_and_stores_every_award_whoever_is_killed() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
     let cluster = folder.path().join("cluster");
-    let _operators = Running::up(bulkhead("up {} {}", &[&cluster, &example("freight")]));
+    let _operators = Running::up(bulkhead(
+        "up {} {} --members 1",
+        &[&cluster, &example("freight")],
+    ));
     let [shipper, carrier] =
         ["shipper-0", "carrier-0"].map(|it| Agent::at(cluster.join("bidders").join(it)));
     let _shipping = shipper.start();
@@ -57,8 +60,18 @@ fn the_integration_bids_once_and_stores_every_award_whoever_is_killed() {
     };
     let (.., script) = blocks(GUIDE).find(|it| it.0 == "python").unwrap();
 
+    // Quotas hold from the first round that is not open. The carrier's has no room for a second bid.
+    for quota in [
+        "shipper-0 --bids 1100 --postings 1100",
+        "carrier-0 --bids 1000",
+    ] {
+        let words = format!("admin --cluster {{}} limit freight {quota}");
+        bulkhead(&words, &[&cluster.join("cluster.toml")]).succeeds();
+    }
+    close(&cluster, "freight");
+    close(&cluster, "freight");
     let loads: Json = (0..FOLLOWED / 10 * 11).map(load).collect();
-    let (status, answer) = shipper.ask("POST /v1/rounds/1/postings", &loads.to_string());
+    let (status, answer) = shipper.ask("POST /v1/rounds/3/postings", &loads.to_string());
     assert_eq!(status, 200, "{answer}");
     close(&cluster, "freight");
 
@@ -66,7 +79,7 @@ fn the_integration_bids_once_and_stores_every_award_whoever_is_killed() {
     assert_eq!(killed.unwrap().code(), None);
     let versions = || -> Vec<Json> {
         let is_saved = |it: &Json| it["status"] == "saved";
-        let bids = carrier.until("/v1/rounds/1/bids", |it| {
+        let bids = carrier.until("/v1/rounds/3/bids", |it| {
             it.as_array().unwrap().iter().all(is_saved)
         });
         let bids = bids.as_array().unwrap().iter();

@@ -42,15 +42,17 @@ impl Market {
             .upload(&format!("POST /v1/loads?{span}"), &file)
     }
 
-    /// Closes the round before, once just these postings stand.
+    /// Closes the round before, once just these postings stand and any others are beyond the quota.
     fn list(&self, round: u64, references: &[u64]) {
+        let is_ready = |all: &Json| {
+            let all = all.as_array().unwrap().iter();
+            let mut within_quota = all.filter(|it| !it["reason"].to_string().contains("quota"));
+            let standing = within_quota.clone().filter(|it| it["withdrawn"] == false);
+            within_quota.all(|it| it["status"] == "saved")
+                && standing.map(|it| &it["reference"]).eq(references)
+        };
         self.shipper
-            .until(&format!("/v1/rounds/{round}/postings"), |all| {
-                let all = all.as_array().unwrap();
-                let standing = all.iter().filter(|it| it["withdrawn"] == false);
-                all.iter().all(|it| it["status"] == "saved")
-                    && standing.map(|it| &it["reference"]).eq(references)
-            });
+            .until(&format!("/v1/rounds/{round}/postings"), is_ready);
         close(&self.cluster, "lane");
     }
 
@@ -197,4 +199,24 @@ fn a_restored_folder_does_not_post_a_load_that_was_awarded_since() {
     let _running = restore();
     market.await_states(&["unknown", "waiting"]);
     market.list(13, &[2]);
+}
+
+#[test]
+fn loads_beyond_the_quota_take_turns() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let words = "admin --cluster {} limit lane shipper-0 --postings 3";
+    bulkhead(words, &[&market.cluster.join("cluster.toml")]).succeeds();
+    let _running = market.shipper.start();
+    for reference in 1..=7 {
+        assert_eq!(market.add(reference, "first_round=3&last_round=99").0, 200);
+    }
+    market.list(1, &[]);
+    market.list(2, &[]);
+    market.shipper.until("/v1/loads", |it| {
+        it["hindrance"].to_string().contains("quota of 3")
+    });
+    market.list(3, &[1, 2, 3]);
+    market.list(4, &[4, 5, 6]);
+    market.list(5, &[1, 2, 7]);
 }

@@ -10,9 +10,11 @@ use crate::{
     problem::Problem,
 };
 use anyhow::{Context, Result, anyhow};
-use bulkhead_client::{Error, account::is_something};
+use bulkhead_client::{Error, Ticket, account::is_something};
 use bulkhead_language::table;
 use bulkhead_primitives::{Time, Window};
+use bulkhead_protocol::sheet::Refusal;
+use futures::future::try_join_all;
 use serde_json::Map;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +31,8 @@ struct Board {
     listed: BTreeMap<u64, u32>,
     /// For the round after.
     signed: BTreeMap<u64, Signed>,
+    /// Against a sheet of those postings, or of their inputs. Any more would fare no better.
+    objection: Option<Refusal>,
 }
 
 impl Entry {
@@ -210,7 +214,13 @@ impl Bidder {
             };
             signed.insert(posting.reference, step);
         }
+        let sheets = self.client.sheets(round).await.ok()?;
+        let pending = sheets.iter().filter(|it| it.fate.is_none());
+        let of_postings = pending.filter(|it| !it.sheet.sheet.header.postings.is_empty());
+        let mut objections: Vec<_> = of_postings.filter_map(|it| it.objection).collect();
+        objections.extend(self.client.objection_to_terms(round + 1).await);
         Some(Board {
+            objection: objections.into_iter().find(|it| it.is_objection()),
             listed: listed
                 .iter()
                 .map(|(auction, it)| (it.reference, *auction))
@@ -255,9 +265,11 @@ impl Bidder {
         let mut due = deciding.await?;
         // The quota may not do for all. Withdrawals go first, and then those that have waited longest.
         due.sort_by_key(|(rank, _)| *rank);
+        due.retain(|((is_posting, _), _)| !is_posting || board.objection.is_none());
         let due = due.into_iter().map(|(_, posting)| posting).collect();
         let failure = self.sign_for_loads(self.window(round, 0), due).await.err();
-        *self.loads.hindrance.lock() = failure.as_ref().map(|it| format!("{it:#}"));
+        let hindrance = failure.as_ref().map(|it| format!("{it:#}"));
+        *self.loads.hindrance.lock() = hindrance.or(board.objection.map(|it| it.to_string()));
         // To repeat what the client has refused would only spend more of the quota on inputs.
         Ok(failure.is_none_or(|it| matches!(it.downcast_ref(), Some(Error::Orders(_)))))
     }
@@ -276,7 +288,7 @@ impl Bidder {
             .await
             .map_err(Problem::into_error)?;
         // The client signs all of a request or none, and does not tell the quota. So requests double
-        // until one is refused, and then halve.
+        // until one is not saved. If it was not even signed, they then halve.
         let mut rest = &posts[..];
         let mut size = 1;
         let mut is_growing = true;
@@ -289,7 +301,12 @@ impl Bidder {
                 .await
                 .context("the operators have not saved their inputs")?
             {
-                Ok(_) => rest = later,
+                Ok(tickets) => {
+                    let verdicts = try_join_all(tickets.into_iter().map(Ticket::verdict));
+                    let verdicts = self.host.timeout(TRY_AGAIN, verdicts).await;
+                    verdicts.context("the operators have not saved them yet")??;
+                    rest = later;
+                }
                 Err(Error::Orders(_)) if some.len() > 1 => is_growing = false,
                 Err(error) => return Err(error).context(format!("at load {}", some[0].reference)),
             }
