@@ -26,3 +26,5 @@ An event's id counts in one folder, so a restored folder could use an id for som
 ## The integration
 Naming each request for its round is not enough: the listing may be longer after a kill, and a name that is used with other auctions gets 422. So the program stores each request with its name before it sends it.
 The test kills it at the worst moment, between the agent's answer and its own note, and checks that all 1,000 bids keep their versions.
+
+No test has an https receiver. Tried by hand, one with an unknown certificate got nothing. With `SSL_CERT_FILE` it got the event, and the standard's own Python library accepted the signature.

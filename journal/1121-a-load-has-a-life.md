@@ -29,3 +29,12 @@ It fails if the agent skips a late result, ignores the listing, or ignores a loo
 ## What it costs
 Loads never change, so requests need no order and a repeat needs no name. To raise a reserve for later rounds takes a new load.
 All are in one file, which is written about twice a round. That is simple, and sets the limit of 100,000.
+
+Seconds through the API, from one run of a development build on a machine that had eight runnable threads to a core, with the folder in memory:
+
+| loads | add them | list them | cancel one | first 1,000 events |
+| --- | --- | --- | --- | --- |
+| 50 | 0.05 | 0.002 | 0.003 | 0.01 |
+| 50,000 | 6.9 | 3.4 | 5.4 | 2.2 |
+
+Cancelling one of 50,000 copies and writes them all. If one shipper ever has that many, a log of changes and a paged list come first.
