@@ -18,7 +18,7 @@ An event's id counts in one folder, so a restored folder could use an id for som
 
 ## The webhook
 - **Standard Webhooks**, since receivers have libraries for it. The signature is one HMAC from aws-lc-rs, tested against the standard's own example.
-- **hyper and rustls**, which the cold store links already. They follow no redirect and no proxy, which is what we want. reqwest would have added a dozen crates to switch those off again.
+- **hyper and rustls**, which the cold store links already. They follow no redirect and no proxy, which is what we want. With reqwest, both would have to be switched off.
 - **One event to a request, and the cursor on disk after each.** Writing it after every hundred would save two syncs an event, but a kill would then send 1 to 99 again after 99. A receiver that only ever sees the last one twice is much simpler.
   The price is that a backlog moves at one round trip and two syncs an event. `GET /v1/events` gives 1,000 at a time to whoever needs more.
 - **No event is given up.** Dead-lettering would break the order silently. The owner sees the failure, and can skip with `after`.

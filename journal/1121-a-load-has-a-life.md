@@ -12,7 +12,7 @@ No node changes.
 | Write "running in round R" to disk, post, and settle that round | The first design. It survives kills, but not a restored folder: that settles R, knows nothing of the award in R + 2, and posts again |
 | **Read every round since the load was made** | Both facts are the operators' word. The folder's memory is only a cursor, and an old one is merely slower |
 | Post for every round without terms, and give them after the last result | It would run every round and not every second. But only some rules award nothing without terms, and carriers would bid on loads that are gone |
-| A key of lasting state, by which the rule refuses a second award | It holds against a shipper's own slips too. But every rule must be rewritten, and a party may bring in only 16 keys for each posting of its quota, for good |
+| A key of persistent state, by which the rule refuses a second award | It holds against a shipper's own slips too. But every rule must be rewritten, and a party may bring in only 16 keys for each posting of its quota, for good |
 
 ## Traps
 - **The operators forget references** about four rounds after a listing, while results stay. An agent that was away sees an award and cannot say whose it is. If its parameters are the load's, the load ends as `unknown`. If no award has them, it runs on.

@@ -9,7 +9,7 @@ Make the answer a second stage of the rule. **It needs no node code**, now that 
 
 1. Stage one is today's auction. It names a public `offered` carrier, and tells that one the price.
 2. Stage two takes `accept: bool` from that carrier, and `stand_by: bool` from any bidder. Silence is a drop, since a shipper cannot plan on a truck that may not know.
-3. Its public `winner` is the offered carrier if that accepts, or else the backup if that stands by, at the price that it offered. A public `dropped` names who declined, and a table in lasting state can count those.
+3. Its public `winner` is the offered carrier if that accepts, or else the backup if that stands by, at the price that it offered. A public `dropped` names who declined, and a table in persistent state can count those.
    Any bidder may stand by, so that nobody learns who was second unless it wins. Trucks are counted again across the group.
 
 A load with `won_by=winner` then needs nothing new: without a winner it goes back to the board, and journal 1121's rule still allows one final award.
