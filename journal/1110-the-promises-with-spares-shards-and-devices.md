@@ -64,6 +64,13 @@ In `changes.py` two operators always cheated, by `omit`, `lie`, `two-faced`, `si
 
 A copy of a removed device said that too few operators answer, in a healthy cluster. The check gave it `--patience 3`, and the true message takes 3.1 s. It now gives more.
 
+## Seen, and not mended
+
+Twice an agent said that the round had no auction 0, while another agent already had the listing. Nothing was sent. By reading, a bidder believes the third highest count of five, so two cheaters and one
+operator that is a block behind can make it short for a moment. That was not reproduced.
+
+When `admin shards` is refused for disk, its advice names `--disk`, which is an option of `admin limit`.
+
 ## Not tried
 
 No wiretap, so nothing is shown of P128 beyond a stolen folder's failing to read a result. No bug was planted in the product to try the new schedules. One party borrowed, and nobody emptied the pool.
