@@ -28,3 +28,5 @@ Extracts, spans, the pool, rosters and changing shards altered many tests. Someb
 - **`every_sheet_is_settled`** excuses only a sheet that was held, never released, and named by no operator. Each condition has a planted breach.
 - **`only_a_saved_bid_can_be_proved`** forges both source and code. **`a_worker_whose_compiler_…`** keeps its assertions, one of which shows that the fault struck.
 - **`verify_bids`** makes the same checks, and loads code later. Nothing tested that order, or its refusal of another rule. `only_a_saved_bid_can_be_proved` now does both.
+
+A second reader checked the new form of `many_parties_together_cannot_take_a_bidders_index`. It has twice the rivals, and demands the right piece for under 2 KB, so it is as strict.
