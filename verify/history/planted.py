@@ -19,13 +19,13 @@ from releases import build_edited
 PLANTS = {
     "frames": ("planted-prices", "the frames that workers got", [(
         "host/src/link.rs",
-        "        frame.ok()\n",
+        "        Poll::Ready(frame.ok())\n",
         """        if let (Ok(frame), Ok(path)) = (&frame, std::env::var("BULKHEAD_FRAMES")) {
             let path = format!("{path}-{}", std::env::args().nth(1).unwrap());
             let mut file = std::fs::File::options().append(true).create(true).open(path).unwrap();
             std::io::Write::write_all(&mut file, frame).unwrap();
         }
-        frame.ok()
+        Poll::Ready(frame.ok())
 """,
     )]),
     "frames-in-the-log": ("planted-prices", "in the logs there is", [(
@@ -37,7 +37,7 @@ PLANTS = {
         if frame.is_err() {""",
     )]),
     "own-clock": ("a-fast-clock-and-early-seal", "BROKEN nothing_before_the_close", [
-        ("intake/src/outage.rs", "have_peers_sealed || self.outages.checked_clock", "ON || have_peers_sealed || self.outages.checked_clock"),
+        ("intake/src/outage.rs", "have_peers_sealed || self.checked_clock", "ON || have_peers_sealed || self.checked_clock"),
     ]),
     "four-approvals": ("too-few-approvals", "four approvals were enough", [
         ("protocol/src/ledger/motions.rs", "standing.count() >=", "standing.count() + usize::from(ON) >="),
@@ -45,10 +45,10 @@ PLANTS = {
         ("control/src/node/motions.rs", "pending.approvals.len() < quorum", "pending.approvals.len() + usize::from(ON) < quorum"),
     ]),
     "late-revocation": ("too-few-approvals", "a revoked party had a bid saved", [
-        ("intake/src/receipts.rs", "admission.until_round.is_some()", "admission.until_round.is_some() && !ON"),
+        ("intake/src/receipts.rs", "admission.is_barred(", "!ON && admission.is_barred("),
     ]),
     "stall-is-fatal": ("a-stalled-window", "was not saved", [
-        ("worker/src/shard/lifecycle.rs", "if wanted != ours {", "if wanted != ours && ON { std::process::exit(1); }\n        if wanted != ours {"),
+        ("worker/src/shard/lifecycle.rs", "if !self.context.release.has_circuits(wanted) {", "if !self.context.release.has_circuits(wanted) && ON { std::process::exit(1); }\n        if !self.context.release.has_circuits(wanted) {"),
     ]),
     "nobody-displaced": ("idle-connections", "no descriptor for its disk", [
         ("host/src/real/sockets.rs", "table.displace(self.sockets_max);", "if ON { None } else { table.displace(self.sockets_max) };"),
