@@ -30,3 +30,4 @@ Extracts, spans, the pool, rosters and changing shards altered many tests. Someb
 - **`verify_bids`** makes the same checks, and loads code later. Nothing tested that order, or its refusal of another rule. `only_a_saved_bid_can_be_proved` now does both.
 
 A second reader checked the new form of `many_parties_together_cannot_take_a_bidders_index`. It has twice the rivals, and demands the right piece for under 2 KB, so it is as strict.
+So is `stuffed` with the cheat `true-entries`: its seed and its bounds are the same, and its cheaters get more entries in.
