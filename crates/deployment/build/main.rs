@@ -13,6 +13,7 @@ use tokens::{Version, tokens};
 /// These modules are hashed, with all that they declare. Paths are from `crates`.
 const MODULES: &[&str] = &[
     "circuit/src/lib",
+    "deployment/src/tuning",
     "engine/src/lib",
     "language/src/interface",
     "language/src/ir",
@@ -21,6 +22,7 @@ const MODULES: &[&str] = &[
     "mpc-net/src/lib",
     "protocol/src/input_schema",
     "protocol/src/shards",
+    "protocol/src/shuffle",
     "protocol/src/standing",
     "protocol/src/stock",
     "worker/src/shard/clearing",
@@ -40,7 +42,6 @@ const EXEMPT: &[&str] = &[
     "worker/src/shard/clearing/carry_transfer",
     "worker/src/shard/clearing/failure",
     "worker/src/shard/clearing/pool",
-    "worker/src/shard/clearing/shuffle",
 ];
 
 fn main() -> Result<()> {

@@ -41,14 +41,6 @@ pub fn release() -> String {
     this_release().title()
 }
 
-pub(crate) fn version_of(hash: Digest) -> Version {
-    if this_release().previous_circuits == Some(hash) {
-        Version::Previous
-    } else {
-        Version::Newest
-    }
-}
-
 fn circuits_hash(tokens: &[u8], version: Version) -> Digest {
     // A build that cannot run the samples shares no hash with one that can.
     Digest::of("circuits", &(tokens, transcripts(version)))
