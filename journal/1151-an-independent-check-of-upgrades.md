@@ -52,3 +52,7 @@ Runs 1 and 2 had more than two faults at once, and their closes moved by 4.6 s a
 
 ## Not run
 `rolling.py`'s own trials, a roll to `outside` (it builds, and has the stock hash), and an old node after a raise (P119).
+
+## The mends
+`tuned` and `version_of` are now the module `tuning`, which is hashed. So are both modules named `shuffle`. The ledger's functions in the list above still count as the protocol.
+A leaver's release is dropped when the newcomer's key takes its place (`a_leavers_release_raises_no_protocol`).

@@ -35,6 +35,11 @@ impl Releases {
         Arc::make_mut(&mut self.logged).insert(new.signer, new.statement.clone());
     }
 
+    /// A leaver's word must raise no version that the newcomer may lack.
+    pub fn forget(&mut self, leaver: OperatorId) {
+        Arc::make_mut(&mut self.logged).remove(&leaver);
+    }
+
     pub fn raise_protocol(&mut self, version: ProtocolVersion) {
         self.protocol = version;
     }

@@ -292,6 +292,7 @@ impl Ledger {
             rosters.leavers_epoch = Some(epoch);
             state.blamed.remove(&change.operator);
             state.worker_seats.remove(&change.operator);
+            state.releases.forget(change.operator);
         }
     }
 

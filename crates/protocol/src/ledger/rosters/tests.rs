@@ -4,11 +4,12 @@ use crate::{
     genesis::{Cluster, Contact, NewEpoch},
     ledger::{Entry, EpochBoundary},
     motion::Change,
+    release::{Protocols, Release},
     roster::Directory,
     sighting::{CheckedSighting, are_all_sighted},
     snapshot::Checkpoint,
 };
-use bulkhead_primitives::{Digest, SecretKey, Statement, Window, codec, golden::sample};
+use bulkhead_primitives::{Digest, SecretKey, Signed, Statement, Window, codec, golden::sample};
 use rand::{SeedableRng, rngs::StdRng};
 
 /// The fixtures' motions and seals are signed by the first five.
@@ -120,6 +121,35 @@ fn founders_file(ledger: &Ledger) -> Directory {
     Directory::new(Cluster {
         operators: ledger.genesis().keys.iter().map(contact).collect(),
     })
+}
+
+#[test]
+fn a_leavers_release_raises_no_protocol() {
+    let mut ledger = fixtures::ledger(1);
+    let old = ledger.protocol();
+    let release = Release {
+        name: "next".into(),
+        protocols: Protocols {
+            oldest: old,
+            newest: old + 1,
+        },
+        circuits: Digest::ZERO,
+        previous_circuits: None,
+    };
+    let upgrade = |ledger: &mut Ledger, operator, key: SecretKey| {
+        let statement = ledger.next_release(operator, release.clone());
+        let signed = Signed::new(statement, ledger.roster(), operator, &key);
+        ledger.apply(&Entry::Release(signed)).unwrap();
+    };
+    upgrade(&mut ledger, PLACE, operator_key(PLACE));
+    enact(&mut ledger, replacement(PLACE, 1)).unwrap();
+    ledger.apply(&key_change(&ledger)).unwrap();
+    for other in (0..6).map(OperatorId) {
+        upgrade(&mut ledger, other, operator_key(other));
+    }
+    assert_eq!(ledger.protocol(), old);
+    upgrade(&mut ledger, PLACE, key(1));
+    assert_eq!(ledger.protocol(), old + 1);
 }
 
 #[test]
