@@ -38,3 +38,15 @@ Seconds through the API, from one run of a development build on a machine that h
 | 50,000 | 6.9 | 3.4 | 5.4 | 2.2 |
 
 Cancelling one of 50,000 copies and writes them all. If one shipper ever has that many, a log of changes and a paged list come first.
+
+## Taken out again
+[An independent check](1150-the-promises-on-the-final-code.md) restored folders, and got 29 loads awarded that the agent had called `cancelled`. A cancellation lives only in the folder, so an older copy posts the load again,
+after the shipper may have given the freight away. A line in the guide does not mend that, so loads are out of the product until it is mended. Their code is in b1824bef and cf62cef2.
+
+Weighed on paper:
+
+| option | |
+| --- | --- |
+| an award turns `cancelled` into `awarded` | It makes the list true, but still puts two trucks on the load |
+| notice a copy by its file's inode, and stop its loads | It misses a restored snapshot of the disk |
+| **the operators hold a count of the folder's cancellations**, as they hold its versions | The one to try. A folder that is behind posts nothing until its owner confirms each load. A load is `cancelled` only once the count is saved |

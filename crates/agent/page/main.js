@@ -4,7 +4,6 @@ import { call, isRemote, keepTo } from "./api.js";
 import { Awards } from "./awards.js";
 import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
-import { Loads } from "./loads.js";
 import { fill, make, names, pips, roundName } from "./parts.js";
 import { Posting } from "./posting.js";
 import { loadPreferences, recall, remember } from "./preferences.js";
@@ -74,8 +73,7 @@ function tradingViews(needed) {
   const posting = program.posted_parameters && new Posting(byId("posting"), program, needed, showAuction);
   tabOf("standing").hidden = !standing;
   tabOf("posting").hidden = !posting;
-  const loads = posting && new Loads(byId("loads"), tabOf("loads"), program);
-  return [board, standing, posting, loads].filter(Boolean);
+  return [board, standing, posting].filter(Boolean);
 }
 
 function identity(colleague) {

@@ -9,7 +9,7 @@ use crate::{
     files,
     following::Following,
     page,
-    postings::{PostingCache, loads::Loads},
+    postings::PostingCache,
     problem::Problem,
     profiles::ListedProfiles,
     program::Description,
@@ -69,7 +69,6 @@ pub struct AgentContext {
     pub awards: Arc<Awards>,
     pub events: Arc<Events>,
     pub webhook: Webhook,
-    pub loads: Arc<Loads>,
     pub tokens: Tokens,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
@@ -80,7 +79,6 @@ pub struct Bidder {
     pub host: Host,
     pub client: Client,
     pub awards: Arc<Awards>,
-    pub loads: Arc<Loads>,
     pub upgrade: Upgrade,
     pub description: Description,
     pub archive: Archive,
@@ -138,7 +136,6 @@ impl AgentContext {
             arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
             awards,
-            loads: Arc::new(Loads::open(&party_folder, events.clone())?),
             events,
             webhook: Webhook::open(&party_folder)?,
             tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
@@ -207,7 +204,6 @@ impl AgentContext {
             host,
             client,
             awards: self.awards.clone(),
-            loads: self.loads.clone(),
             upgrade: Upgrade::default(),
             description,
             archive,
@@ -231,7 +227,6 @@ impl AgentContext {
             }
             outcome = self.serve_and_move_on(&bidder, config, home, focus) => outcome,
             outcome = bidder.follow_results(start.unread) => outcome,
-            outcome = bidder.run_loads() => outcome,
         }
     }
 

@@ -96,10 +96,6 @@ impl Problem {
         }
     }
 
-    pub fn into_error(self) -> anyhow::Error {
-        anyhow::Error::msg(self.error)
-    }
-
     pub fn overtaken() -> Self {
         Self::new(
             StatusCode::CONFLICT,

@@ -6,7 +6,6 @@
 
 mod doubts;
 mod list;
-pub(crate) mod loads;
 mod routes;
 mod rows;
 mod sending;

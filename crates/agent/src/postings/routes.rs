@@ -33,7 +33,6 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
         .routes(routes!(list_postings, send_postings))
         .routes(routes!(put_posting, withdraw_posting))
-        .merge(super::loads::routes())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -131,7 +130,13 @@ async fn send_postings(
     body: Bytes,
 ) -> Result<Response, Problem> {
     orders::check_size(&body)?;
-    let read = |interface: &Interface| rows::read(&body, is_csv(&headers), interface);
+    let read = |interface: &Interface| {
+        if is_csv(&headers) {
+            rows::from_csv(&body, interface)
+        } else {
+            Ok(rows::from_json(&body)?.into())
+        }
+    };
     post(&context, change, round, options, read).await
 }
 

@@ -112,11 +112,9 @@ impl Bidder {
                 window
             }
         };
-        let claiming = self.loads.claiming.read().await;
-        self.loads.check_none_in(&read).await?;
         let posting = self.client.post_named(window, name, posts);
         let submitted = self.host.timeout(TIMEOUT, posting).await;
-        drop((claiming, arrival));
+        drop(arrival);
         let Some(submitted) = submitted else {
             let Some(objection) = self.client.objection_to_terms(round).await else {
                 return Err(Problem::unreachable());
