@@ -16,3 +16,21 @@ With no bids at all, five operators took 131 s, of which 34 were probes in the l
 ## A rush that is too dense for one worker
 With 60% of the sheets in the last 3 s, 26,000 come each second, and one worker takes about 20,000. Parties take turns, so those that missed were the brokers': 8% of the sheets, and 40% of the bids.
 The intake's one task is about 40% of the light threads' time, and checks are 40% of that. To move those to other threads would need cores that a small machine lacks, so we left it: such a market needs a second shard.
+
+## Region itself, after the new delivery
+With two dead and two workers each, ahead of other work on a busy machine, two runs took 1.71 and 1.72 s, with receipts of 0.36 s and 306 and 309 s of processor time. Every bid was saved. The oracle did not check them.
+
+## Stretched and skewed
+One run each of 951d78e0, on a quiet machine of 32 cores that also plays the parties. Two operators are dead, and each of the others has one worker unless it needs more. That machine takes about 1.6 times the processor time of ours.
+
+| case | results, p99, s | receipts, p99, s | timely bids not saved | |
+| --- | --- | --- | --- | --- |
+| `worker-dead`: a third operator's, 1 s before the close, with spares | 21.3 | 2.2 | 0 | right. 877 s of processor time |
+| `worker-paused` | 20.8 | 0.43 | 0 | right. 771 s |
+| `burst`: five times the auctions in a second round | 29.2 | 78 | **2.6 of 6 million** | right for what was saved |
+| `late`: 60% of the sheets in the last 3 s | 3.4 | 4.4 | **485,000** | the same |
+| `auctions`: 50,000 | 2.2 | 1.2 | **13,217** | the same. On our machine, posted and unchecked: 2.4 s, 0.36 s, and all saved |
+| `whale`, `parties` (100,000), `bids` (10 million) | | | | no verdict within the 150, 540 and 660 s that we gave them, which include making the workload and checking it |
+
+**The burst is a miss, and was not profiled.** Its rush has about 24,000 sheets a second, which is past one worker's 20,000. But that does not explain receipts of 78 s.
+Runs with spares cost far more processor time than any without, which was not looked into either. The three sizes without a verdict were [run on separate machines](1060-a-national-market-on-separate-machines.md), the crowd with 52,000 bidders.
