@@ -1,7 +1,7 @@
 # One account of a round's time
 
 ## The problem
-The pool was cut for the line, and for a forecast that is 40% low. Quotas were cut for neither ([171](471-a-round-that-overruns-its-window.md), [265](565-a-round-that-the-line-cannot-carry.md)).
+The pool was cut for the line, and for a forecast that is 40% low. Quotas were cut for neither ([171](bugs/471-a-round-that-overruns-its-window.md), [265](bugs/565-a-round-that-the-line-cannot-carry.md)).
 Both mends had been undone, since they refused Tidewater's burst under `market`: 74,385 bids of the busiest of 600 shippers, and 155,694 of the busiest of 40 carriers.
 
 Nobody had priced the least even quotas that serve this burst. They take 519 s of 600, by the stricter account. So the time was there, and the cut gave it to the wrong role:
@@ -29,5 +29,5 @@ Where time is short, small roles get less than before, and some chosen quotas or
 - **171, side by side.** Thought through, and not built. If admissions spent the schedule's serial, one order of the two changes would be refused, but not the other, nor two admissions.
   One serial for all would let only one admission wait for approval at a time, where eight can now, and a registrar's would still pass it by. The ledger needs a price in time, which is a change of format.
 - **161.** We tried the default quotas for a trial's true disk, of 8 GiB for each worker. Tidewater under `lane` is then refused: it has room for 143,441 bids and 1,444 sheets. The price of the disk must come nearer to what a round takes first.
-- **164.** Not tried again. Its tests demand that two operators sit out, and then [one reboot stops the deployment](505-one-reboot-beside-two-outvoted-operators.md). A worker that gives reports on a shard that it does not serve changes recovery, and needs a model first.
+- **164.** Not tried again. Its tests demand that two operators sit out, and then [one reboot stops the deployment](bugs/505-one-reboot-beside-two-outvoted-operators.md). A worker that gives reports on a shard that it does not serve changes recovery, and needs a model first.
 - **172.** Not tried. Its test demands that the move is enacted and that the open rounds are within their time. Only dropping slots that may hold saved bids gives both.

@@ -35,4 +35,4 @@ that third book. It now gives no receipts until the log has moved the close.
 This took for granted that five prompt honest seals reach the log at once. One cheater that stalled the log did without the slow operator.
 See [152](152-a-stalled-log-gives-no-time.md).
 
-A sheet that is made after the close no longer counts: see [361](361-a-late-bid.md).
+A sheet that is made after the close no longer counts: see [361](bugs/361-a-late-bid.md).

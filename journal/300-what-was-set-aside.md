@@ -7,8 +7,8 @@ We read the attacks and checks among those entries, and their additions to the l
 
 | what it showed | in the product |
 | --- | --- |
-| One operator could leave a bidder a full frame for each shard, and a claim of more auctions than a head has (233) | **Yes.** It is [finding 105](405-a-long-answer-for-every-shard.md), and mended |
-| Nobody in a real cluster can fetch all of the public record (235) | **Yes.** It is [finding 98](398-a-party-cannot-audit.md) |
+| One operator could leave a bidder a full frame for each shard, and a claim of more auctions than a head has (233) | **Yes.** It is [finding 105](bugs/405-a-long-answer-for-every-shard.md), and mended |
+| Nobody in a real cluster can fetch all of the public record (235) | **Yes.** It is [finding 98](bugs/398-a-party-cannot-audit.md) |
 | A shard that moves onto a worker which is clearing slows it down, once to 156 s (245) | Yes, by reading. It costs time, within the promised 600 s, so we did not carry over its mend, which was one more timer |
 | `five-shards` at full size broke `timely` with no fault: 19% of a round's sheets were late, all due in its last 0.55 s (242) | That schedule needs intake by bidder. The product's `timely` breaks in the same way on crowded cores, which is part of finding 96. No sheet that left its client a second early was refused, so no promise is shown broken |
 | An excerpt was lost when the answer to a repeated question overtook it (246) | No. It came with gateways that join their shards' answers. Here an excerpt and a table of contents have separate room |

@@ -13,8 +13,8 @@ Each finding's entry says what its own mend costs. This is their sum on the usua
 | exchanges | 30 | 31 |
 | products, millions | 155 | 158 |
 
-Every bid was saved in every run. The exchange and the products are the price of [blanking](337-noise-in-empty-places.md), and the slower receipts that of
-[sightings](361-a-late-bid.md). We did not separate the processor time by mend.
+Every bid was saved in every run. The exchange and the products are the price of [blanking](bugs/337-noise-in-empty-places.md), and the slower receipts that of
+[sightings](bugs/361-a-late-bid.md). We did not separate the processor time by mend.
 
 ce83ad0 has the first mends of findings 34 to 99, but not most of those that the attacks on them led to. Nothing was timed on separate machines.
 

@@ -1,7 +1,7 @@
 # Leads in the language, the compiler and the engine
 
-The mends of 37, 57, 91 to 93, 113 and 114 were attacked by someone who had not written them. That found [128](428-a-loop-chose-a-literals-type.md),
-[129](429-names-that-look-like-an-item.md), [130](430-a-recipient-was-sent-dropped-bids.md) and two more ways of [91](391-the-budget-for-time.md). These leads were ruled out.
+The mends of 37, 57, 91 to 93, 113 and 114 were attacked by someone who had not written them. That found [128](bugs/428-a-loop-chose-a-literals-type.md),
+[129](bugs/429-names-that-look-like-an-item.md), [130](bugs/430-a-recipient-was-sent-dropped-bids.md) and two more ways of [91](bugs/391-the-budget-for-time.md). These leads were ruled out.
 
 - **The order that `sort_by` gives to empty slots** follows what they hold. No party sees it: a list is compacted and blanked before it leaves, and `prices.sort().count()`
   and its kin send the same bytes whatever was dropped (`no_recipient_is_sent_a_dropped_bid`). It decides which draw a row gets, but every draw is uniform and secret.

@@ -21,4 +21,4 @@ The early receipts of 20 s with 13,000 parties, which 712bd5c saw, have not been
 **Names.** Both sides had rules called A and V. Those of postings are now D1 to D8, and those of vouchers T1 to T4.
 
 **Older rules.** All 62 programs in 5a4d5fe7 that it accepts are still accepted. One that uses the word `match`, or defines a function with one of ten new names, must rename it. Letting an author's
-function hide the library's would undo the mend of [56](356-text-that-misleads.md).
+function hide the library's would undo the mend of [56](bugs/356-text-that-misleads.md).

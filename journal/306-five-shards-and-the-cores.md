@@ -15,7 +15,7 @@ It squeezes a Tidewater round into 15 s, at 60 ms, on 35 workers. Of its 22,800 
 | **A. no triples for a burst in the rush** | 18, 8.4, 9.6 | 19, 10.4, 14 | 6 to 11 | 2.1 to 2.7; 1.3 to 1.4 |
 | B. A, and the forecast stands still for the last 2 s | 8.9, 6.7, 7.0 | 10.8, 6.9, 8.6 | 12 to 17 | **5.1 to 6.0; 2.3 to 3.9** |
 | B, clients on 12 cores of their own | 6.9, 5.6, 5.2 | 5.2, 7.2, 5.1 | 11 to 14 | 5.8 to 6.3; 2.4 to 2.7 |
-| A again, with the [mends of overload](604-no-collapse-under-overload.md) | 21, 12, 32* | 18, 6.5, 37* | 7 to 9 | 1.6 to 2.6; 1.5 |
+| A again, with the [mends of overload](bugs/604-no-collapse-under-overload.md) | 21, 12, 32* | 18, 6.5, 37* | 7 to 9 | 1.6 to 2.6; 1.5 |
 | C. that, and the table is sorted only from the close on | 13, 33*, 31* | 13, 39*, 26* | 5 to 10 | 1.5 to 2.2; 1.4 |
 
 \* The machine's host kept its cores waiting for 140 to 250 s in these runs.

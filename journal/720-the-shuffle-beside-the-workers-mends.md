@@ -6,10 +6,10 @@ We read them against each mend. Five things were wrong. None gave a wrong result
 
 | what | the earlier case | mend |
 | --- | --- | --- |
-| A link that waited for a rescue kept all that was sent on it, and an operator may have 4,096 | [368](368-links-that-wait-for-a-carry.md) | It is ended if anything follows its greeting |
-| A rescue read a stored record inside the request, and gave up after 10 s. A record that takes longer never came, and a window that has to be cleared again needs it | [441](441-a-long-carry-never-came.md) | The cutting is a task of its own, which outlives its readers |
+| A link that waited for a rescue kept all that was sent on it, and an operator may have 4,096 | [368](bugs/368-links-that-wait-for-a-carry.md) | It is ended if anything follows its greeting |
+| A rescue read a stored record inside the request, and gave up after 10 s. A record that takes longer never came, and a window that has to be cleared again needs it | [441](bugs/441-a-long-carry-never-came.md) | The cutting is a task of its own, which outlives its readers |
 | A stream could put 64 MiB of pages into its link's queue, outside the spool's budget, for each sibling that stopped reading | | It keeps 256 KiB there |
-| All pages of postings were submitted at once, and again each 500 ms. The link to the control node queues 4 MiB and then drops what comes, seals and results too | [600](600-a-revocation-filled-the-line.md) | Eight pages are under way at a time. They are repeated only while the log takes none, after 2, 4 and then 8 s |
+| All pages of postings were submitted at once, and again each 500 ms. The link to the control node queues 4 MiB and then drops what comes, seals and results too | [600](bugs/600-a-revocation-filled-the-line.md) | Eight pages are under way at a time. They are repeated only while the log takes none, after 2, 4 and then 8 s |
 | The digest that binds a computation to its inputs covered the seals, but not which sheets are struck | | It covers every shard's party seals too |
 
 ## Struck sheets
@@ -43,5 +43,5 @@ and a move does not undo that. So a reopened rush has more and smaller frames be
 and `lab/tests/postings.rs` has the pace of pages. The digest and the wait for a short queue have unit tests. No test measures the memory behind a sibling that stops reading.
 
 Two older tests had lost their footing.
-- The bidder that overdraws sent each sheet to one operator, which [no longer books it](361-a-late-bid.md). It now sends each to three, which gives 7/3 quotas where it used to give five.
+- The bidder that overdraws sent each sheet to one operator, which [no longer books it](bugs/361-a-late-bid.md). It now sends each to three, which gives 7/3 quotas where it used to give five.
 - The test of a damaged journal of grants took for granted that operator 3 has granted something. Five operators suffice for a grant, and in one of five seeds that we looked at, an operator had given none.

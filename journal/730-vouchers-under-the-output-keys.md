@@ -1,8 +1,8 @@
 # Vouchers under the output keys
 
 ## The problem
-[Vouchers](234-proving-an-award.md) were written when one set of keys masked a party's bids and its outputs. Meanwhile outputs had got [keys of their own](351-an-award-lost-with-the-folder.md),
-and [early ones](422-an-output-from-before-the-admission.md) for a party that is admitted late. Both sets had one type, so the merged code compiled. Operators would have vouched for pads under the keys of bids,
+[Vouchers](234-proving-an-award.md) were written when one set of keys masked a party's bids and its outputs. Meanwhile outputs had got [keys of their own](bugs/351-an-award-lost-with-the-folder.md),
+and [early ones](bugs/422-an-output-from-before-the-admission.md) for a party that is admitted late. Both sets had one type, so the merged code compiled. Operators would have vouched for pads under the keys of bids,
 the party would have disclosed those, and five signatures would have proved a random price. We knew by reading. No check in a proof can notice, since any pad gives some plaintext.
 
 ## The options

@@ -6,8 +6,8 @@ A voucher cannot be made again once its seeds are erased, so it is as dear as a 
 | records | vouchers |
 | --- | --- |
 | A damaged one is fetched again | The journal's error would have stopped the worker |
-| They are [scrubbed](426-records-rotted-unnoticed.md) | Only the latest was checked, at a start |
-| A new disk [serves only when it has them all](339-records-of-quiet-rounds.md) | Seven disks that were replaced in turn could lose them |
+| They are [scrubbed](bugs/426-records-rotted-unnoticed.md) | Only the latest was checked, at a start |
+| A new disk [serves only when it has them all](bugs/339-records-of-quiet-rounds.md) | Seven disks that were replaced in turn could lose them |
 | An old owner hands them over | It did not |
 
 A shard with over 120,000 recipients got no voucher at all, since a column had to fit a frame. Bids can choose recipients.

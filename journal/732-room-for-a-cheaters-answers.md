@@ -2,7 +2,7 @@
 
 ## The problem
 [One answer from each operator](226-one-answer-from-each-operator.md) let a bidder keep 256 MiB of each operator's claims, and two unread answers of any size for each shard. The mends of
-[105](405-a-long-answer-for-every-shard.md) and [192](492-a-burst-of-long-answers.md) were in the code that it replaced. Their tests showed it: with 32 shards, one cheater took a simulation from 168 MiB to 591 and to 508 MiB. They allow 256 MiB more.
+[105](bugs/405-a-long-answer-for-every-shard.md) and [192](bugs/492-a-burst-of-long-answers.md) were in the code that it replaced. Their tests showed it: with 32 shards, one cheater took a simulation from 168 MiB to 591 and to 508 MiB. They allow 256 MiB more.
 
 ## The options
 | option | against it |

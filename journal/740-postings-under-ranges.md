@@ -1,7 +1,7 @@
 # Postings take their versions from the ranges of bids
 
 ## The problem
-Postings were built when a process chose versions by its clock, and bids have since got [reserved ranges](345-versions-are-reserved.md). Put together, the two compiled, and were wrong in three ways that we found by reading.
+Postings were built when a process chose versions by its clock, and bids have since got [reserved ranges](bugs/345-versions-are-reserved.md). Put together, the two compiled, and were wrong in three ways that we found by reading.
 A posting reserved nothing, so a restored folder could use a version twice, and lose its load as an equivocator. The search for another process's sheets saw only bids, so an outranked posting was called saved.
 And bids reserved in the shard of each auction, where the workers no longer have the party's sheets.
 
@@ -23,7 +23,7 @@ The contest of rule V5, and the taking back of sheets, work on subjects.
 Only terms under a version that the caller gives still wait, since no range keeps those apart from an earlier process's. They need five receipts in any case.
 
 ## Homes
-A gateway that is [cut off](557-every-gateway-is-cut-off.md) says so before its welcome. The move to a home greeted it as any other, and took that word for the present gateway's. A bidder would have gone to and fro between a stale home and the sibling that works.
+A gateway that is [cut off](bugs/557-every-gateway-is-cut-off.md) says so before its welcome. The move to a home greeted it as any other, and took that word for the present gateway's. A bidder would have gone to and fro between a stale home and the sibling that works.
 It now moves only if the home's first word is a welcome to its own cluster, deployment and party.
 
 ## A group's input

@@ -23,7 +23,7 @@ Three runs also compared the agents' lists with the results, which found 782. Th
 ## By hand
 - At a full quota a bid and a posting could be withdrawn, the posting from an empty folder too.
 - Revoking a party of a rule that had ended revoked it in the successor. A key that was revoked *before* the succession, and admitted to both versions, lives on. Revoking it again says so, but `succeed` does not.
-- [Finding 308](608-ready-while-the-log-could-not-move.md) held with three control nodes wiped, and with two down and one rebooted. With three workers paused, or two down and one rebooted, `status` prints `STOPPED`, but also "ready", and exits with 0.
+- [Finding 308](bugs/608-ready-while-the-log-could-not-move.md) held with three control nodes wiped, and with two down and one rebooted. With three workers paused, or two down and one rebooted, `status` prints `STOPPED`, but also "ready", and exits with 0.
 
 ## Round trips of 6 and 16 s
 Each operator and the bidders had a network namespace, joined by TUN devices that delayed every packet, since the kernel had no `netem`. A worker and a control node were restarted before the close. There was one run of each, with no triples made ahead.
@@ -33,7 +33,7 @@ Each operator and the bidders had a network namespace, joined by TUN devices tha
 | 6 s | 113 and 115 s | 145 s | 116 s | 115 s |
 | 16 s | 310 and 385 s | not in 400 s | 316 s | not in 600 s |
 
-So bidders reach the operators, as [finding 292](592-no-link-over-a-long-round-trip.md) asks. But at 16 s the workers never linked to compute: see [783](783-a-worker-gave-up-its-own-dials.md). Fixed clocks remain, and cost only time:
+So bidders reach the operators, as [finding 292](bugs/592-no-link-over-a-long-round-trip.md) asks. But at 16 s the workers never linked to compute: see [783](783-a-worker-gave-up-its-own-dials.md). Fixed clocks remain, and cost only time:
 
 - QUIC's watchdog allows 5 s, whatever the round trip. It fired again each time that its penalty ended. By a reading, one end has moved to QUIC before the other can have had a pulse, so the link ends. Workers were then seen to say that they were cut off.
 - `status` waits 2 s, and then asks whether the control node is up. Beside its node, at 16 s, it says that too few peers are heard, although all six are linked.

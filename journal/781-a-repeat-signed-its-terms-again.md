@@ -1,7 +1,7 @@
 # A repeat signed its terms again
 
 **How it showed.** A shipper with a quota of 10 bids uploaded six loads with terms, under a name, while three workers were paused. The agent answered 503 after 20 s. The workers woke, and the same request was sent again, as the guide says.
-It got 409 for the quota, and the loads could not be posted for that round. That is [finding 242](542-a-repeat-uses-up-quota.md) again.
+It got 409 for the quota, and the loads could not be posted for that round. That is [finding 242](bugs/542-a-repeat-costs-quota.md) again.
 
 **Cause.** A name was kept with the posting, which is signed only once the terms are saved. That was thought to matter only for a crash between the two. But an agent signs terms in an outage too, gives up, and would sign more at every repeat.
 

@@ -1,9 +1,9 @@
 # A worker gave up its own dials
 
 **How it showed.** At a round trip of 16 s, bids were saved and the window closed, but no result came. Every worker waited at its first exchange for the five minutes that were left of the run.
-A second run showed that a worker had no link for the computation after 160 s, although its control node had all six after 50 s. So [finding 292](592-no-link-over-a-long-round-trip.md) was not wholly mended.
+A second run showed that a worker had no link for the computation after 160 s, although its control node had all six after 50 s. So [finding 292](bugs/592-no-link-over-a-long-round-trip.md) was not wholly mended.
 
-**Cause.** A worker whose questions go unanswered for 18 s [takes itself for replaced](573-a-replaced-worker-keeps-its-quic-places.md). It drops its links and its dials, and dials one of another kind. When that is answered, it drops that one, and dials the first kinds again.
+**Cause.** A worker whose questions go unanswered for 18 s [takes itself for replaced](bugs/573-a-replaced-worker-keeps-its-quic-places.md). It drops its links and its dials, and dials one of another kind. When that is answered, it drops that one, and dials the first kinds again.
 Those take two round trips and the answer a third, so it gave up before they were made, over and over. That follows from a reading, and from the mend's effect. The switches themselves are not logged.
 
 | option | against |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Offered 20,000 sheets a second, seven workers on two cores saved 113, and clients sent ten million repeats. The profile confirmed [our guess](604-no-collapse-under-overload.md): its top was copying, hashing and inspecting sheets that were never taken.
+Offered 20,000 sheets a second, seven workers on two cores saved 113, and clients sent ten million repeats. The profile confirmed [our guess](bugs/604-no-collapse-under-overload.md): its top was copying, hashing and inspecting sheets that were never taken.
 
 ## Options
 

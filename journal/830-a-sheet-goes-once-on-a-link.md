@@ -1,7 +1,7 @@
 # A sheet goes once on a link
 
 ## The problem
-At 20,000 sheets a second, bidders sent sheets again 4.6 to 7.4 million times in one run ([604](604-no-collapse-under-overload.md)). Each pending sheet had its own timer, and a publication sent them all again.
+At 20,000 sheets a second, bidders sent sheets again 4.6 to 7.4 million times in one run ([604](bugs/604-no-collapse-under-overload.md)). Each pending sheet had its own timer, and a publication sent them all again.
 The one brake was a guess that an operator which had lately answered was still working through the rest. After a real loss that guess made sheets trickle, a few in each pause.
 
 ## Options

@@ -12,7 +12,7 @@ from two such tasks that overlapped, and only a lucky schedule in the simulator 
 | Who repeats a question? | The machine lists *jobs*, and the driver keeps an inquiry for each | Timers in the machine would copy `quorum_rpc`. Effects that start and stop a question can forget to stop it |
 | Who pages through the party's sheets? | A job, since that shares no state | |
 | Where is a large request signed? | The caller takes the whole machine to the heavy pool, so receipts wait meanwhile | Lending out the register brings back the gap between steps |
-| A reading shows a version above our range while we are reserving | The attempts begin anew | They used to be waited for, even [one that could not end](563-a-reservation-for-another-window.md) |
+| A reading shows a version above our range while we are reserving | The attempts begin anew | They used to be waited for, even [one that could not end](bugs/563-a-reservation-for-another-window.md) |
 
 The client's 220 tests were the acceptance test, and 218 passed at the first run. One was the expected failure below. We took the other for a test that relied on timing, and changed it.
 That was wrong, as two of the agent's tests showed: a flush went through the task, missed its sheet's sync, and waited 8 ms for the next. That is mended, and the test is as it was.

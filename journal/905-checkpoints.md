@@ -1,7 +1,7 @@
 # Checkpoints and snapshots
 
 ## The problem
-A control node replayed the whole log at each start, and `admin` did so for each command. [Journal 614](614-admin-slowed-with-age.md) has the figures.
+A control node replayed the whole log at each start, and `admin` did so for each command. [Journal 614](bugs/614-admin-slowed-with-age.md) has the figures.
 Reading the code showed three more costs that rose with age:
 
 - A start read every volume of heads.

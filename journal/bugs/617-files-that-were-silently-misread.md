@@ -3,7 +3,7 @@
 **How it showed.** An independent check uploaded files as dispatchers keep them. `Fuel %` of 28.5 became $28.50 a mile. A row with `withdraw` TRUE was saved as a live bid. Terms under `Reserve Price` were left out. An open quote in a column of notes
 swallowed two rows, and the answer was "saved". One Windows apostrophe turned `Montréal` into `MontrÃ©al`. Meanwhile a first column `#`, `$ 1,500.00`, a title and `4 Mar 2027` were refused, and workloads took only one exact form.
 
-**Cause.** [Entry 237](237-a-board-from-types-alone.md) made the reader forgiving by dropping what it did not understand: signs in a heading, unknown columns, and bytes that were not UTF-8. Each drop was a guess that nobody was told of.
+**Cause.** [Entry 237](../237-a-board-from-types-alone.md) made the reader forgiving by dropping what it did not understand: signs in a heading, unknown columns, and bytes that were not UTF-8. Each drop was a guess that nobody was told of.
 
 ## The rule now
 

@@ -4,13 +4,13 @@
 One honest operator was down, and the other four closed on time. Two cheaters kept their seals back for five minutes, took a friend's new sheet, and sealed. The sheet counted.
 
 ## The cause
-A book was acked whatever the age of its sheets. [121](121-late-bids-through-cheaters-books.md) gave up on proof of age, since an honest book could hold a sheet that only its author had seen,
+A book was acked whatever the age of its sheets. [121](../121-late-bids-through-cheaters-books.md) gave up on proof of age, since an honest book could hold a sheet that only its author had seen,
 and had given a receipt for. That took for granted that a receipt is given at once.
 
 ## The mend
 An operator that takes a sheet before its close sends everyone a signed *sighting*. It books the sheet and gives its receipt only on three sightings, and journals them with the sheet.
 A sheet is handed from one operator to another only with three sightings, and a copy of a book stops at the first sheet without them. So one rule covers acks, recovery and the search for a sealed book.
-A handover carries the sightings in its journals. A move of the close needs nothing, since a sighting stays true. [The protocol](../docs/protocol.md#a-late-bid-does-not-count) has the arguments.
+A handover carries the sightings in its journals. A move of the close needs nothing, since a sighting stays true. [The protocol](../../docs/protocol.md#a-late-bid-does-not-count) has the arguments.
 
 These were weighed on paper, and not built:
 
@@ -50,4 +50,4 @@ By reading, nothing was found in the checks of sightings that are passed on, or 
 but a cheater can fill it only with sighted sheets.
 
 A second attack tried short gaps and one-way cuts at the close, and cheaters who choose their round trips or send heartbeats early. It found [438](438-sightings-lost-at-the-close.md), [439](439-proposals-set-at-odds.md)
-and [440](440-overtime-used-up-early.md), in each of which timely bids were refused. None lost a saved sheet. [Other leads](302-leads-intake.md) came to nothing.
+and [440](440-overtime-used-up-early.md), in each of which timely bids were refused. None lost a saved sheet. [Other leads](../302-leads-intake.md) came to nothing.

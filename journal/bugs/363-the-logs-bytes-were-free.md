@@ -10,7 +10,7 @@ Findings [64](364-outrun.md) and [65](365-one-long-lot.md) have the same cause.
 
 ## Mend
 The log now has a judge (`consensus::Judge`), which is a ledger of its own (`control::judge`). The rules and the bound are in
-[the threat model](../docs/threat-model.md#what-cheaters-can-add-to-the-log).
+[the threat model](../../docs/threat-model.md#what-cheaters-can-add-to-the-log).
 
 - An entry that the ledger rejects is dropped from the mempool, and is no work. That covers forgeries, replayed motions and repeated seals.
 - A leader tries each entry after the blocks below its own, so an honest block has no void entry at all.
@@ -45,4 +45,4 @@ did no harm: the log was back within 6 s each time, the rounds were cleared, and
 would have taken at that point, and a cheater gets one `Continuation` only for each shard of the first open window. Two control nodes that were killed and started
 twice a second, 36 times, changed no result either.
 
-A second attack found that lower true certificates filled a laggard's memory ([142](442-a-laggard-held-the-whole-log.md)). Spinning epochs, empty blocks and floods of continuations [held](302-leads-log.md).
+A second attack found that lower true certificates filled a laggard's memory ([142](442-a-laggard-held-the-whole-log.md)). Spinning epochs, empty blocks and floods of continuations [held](../302-leads-log.md).

@@ -1,7 +1,7 @@
 # A cheater could leave a bidder a long answer for every shard (finding 105)
 
 ## How it showed
-An attack on the work that was [set aside](300-what-was-set-aside.md) found it there, and the same was true here. With 32 shards, one cheater took a simulation
+An attack on the work that was [set aside](../300-what-was-set-aside.md) found it there, and the same was true here. With 32 shards, one cheater took a simulation
 from 105 MiB to 787 MiB. With full frames and 128 shards it would take a bidder 16 GiB, by count.
 
 ## The cause

@@ -7,7 +7,7 @@
 **Mend.** `bulkhead bidder DIR audit` fetches the log through the gateways and checks the record one window at a time. With `--out` it also writes the folder.
 
 - A gateway keeps one question for each party, and parties take turns. It asks its control node one at a time, on a link of its own, since seals would wait in the feed
-  behind old blocks. It goes on with a question whose asker has hung up: the work that was [set aside](300-what-was-set-aside.md) dropped it, and so let one party fill a control node with links.
+  behind old blocks. It goes on with a question whose asker has hung up: the work that was [set aside](../300-what-was-set-aside.md) dropped it, and so let one party fill a control node with links.
 - A control node reads for one gateway at a time, and then rests 15 times as long, and 25 ms at least. A question leaves its queue when its link closes.
 - The reader used to go on until five operators had nothing more. A party whose turn comes seldom would never get there while the log grows. Now each answer says where the operator's
   log ends, and the reader stops once it has as much as five first stated. One of those is an honest signer of every head that was published before. Administrators read in the same way.

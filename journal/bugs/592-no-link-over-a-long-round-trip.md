@@ -41,6 +41,6 @@ Intake measures none on new links, so its judgement of outages is as it was.
 **A wrong guess.** The first test of a slow welcome delayed all that the workers sent. Only four of seven operators were reachable at its end. Those workers were also 8 s from their own control nodes,
 which they give up after 5 s, so they said that they were cut off and the bidder went round them. The test now delays only the bidder's links.
 
-**One more limit was missed**, and an independent check found it: [a worker gave up its own dials](783-a-worker-gave-up-its-own-dials.md).
+**One more limit was missed**, and an independent check found it: [a worker gave up its own dials](../783-a-worker-gave-up-its-own-dials.md).
 
 **What remains.** A worker's link to its own control node has 5 s, and a fetch of another shard's state or fragments has 10 s to connect. A gateway waits 10 s for a caller's hello, which follows the handshake at once.

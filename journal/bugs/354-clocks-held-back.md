@@ -6,7 +6,7 @@ The shard sealed with no move, and every waiting bid was refused as late.
 
 ## The cause
 An operator whose clock is far ahead of the third latest of its peers' goes by that one. With only two honest peers up, it is a cheater's. So no honest proposal was later than the close, and the reports made no move.
-That passed for reports at odds, as with a slow honest clock, so the witnesses used up their overtime and sealed. [177](177-a-close-that-is-true.md) had said that holding the time back only delays.
+That passed for reports at odds, as with a slow honest clock, so the witnesses used up their overtime and sealed. [177](../177-a-close-that-is-true.md) had said that holding the time back only delays.
 
 ## The mend
 A witness that goes by its peers' clocks has not had its say, and its report does not count towards being at odds. That holds for our own report and for a peer's, since cheaters may deceive only some.

@@ -20,7 +20,7 @@ The first also shows the way out: one of the three comes back on its old disk. O
 
 ## The rest: three workers out
 
-[A later check](780-an-independent-check-of-the-path-of-a-sheet.md) paused the workers of three operators. `status` printed `STOPPED`, but also "ready", and exited with 0.
+[A later check](../780-an-independent-check-of-the-path-of-a-sheet.md) paused the workers of three operators. `status` printed `STOPPED`, but also "ready", and exited with 0.
 The line of its own was not enough, since a script reads only the exit code.
 
 | option | against it |
@@ -52,7 +52,7 @@ A longer default would slow every `status` with a dead operator. A wait that gro
 
 ## `up` on folders that the nodes refuse
 
-On a folder of format 11, `up` started the nodes again every second, for ever ([786](786-changed-tests-and-older-programs.md)). It could not tell a refusal from a crash.
+On a folder of format 11, `up` started the nodes again every second, for ever ([786](../786-changed-tests-and-older-programs.md)). It could not tell a refusal from a crash.
 
 | option | against it |
 | --- | --- |

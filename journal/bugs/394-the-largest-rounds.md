@@ -20,6 +20,6 @@ These are cases of `verify/history/memory.py`, with release builds on a busy mac
 | `moved`: `market`, 20 auctions; one operator drains its worker while both rounds are full | 5,592,320 bids | 297 of 512 MiB | 1,551 MiB | 387 s |
 | `netting`, with all 2,000 auctions full, and the default `disk_mib` | 1,999,680 bids | 326 of 512 MiB | 8,393 MiB | 1,035 s |
 
-No worker was killed, and all seven stored both rounds. This is the first time that [the largest round of `netting`](199-what-a-round-can-take.md#the-largest-rounds) has been run to its end.
+No worker was killed, and all seven stored both rounds. This is the first time that [the largest round of `netting`](../199-what-a-round-can-take.md#the-largest-rounds) has been run to its end.
 The first two runs were made while the default disk was 2 TiB, and its price a seventh higher.
-The cases of `market` make a worker hold 7/3 quotas of every party. The later case `aimed` makes one hold three, and has been run only with small quotas. No run has tried the four or six that [the threat model](../docs/threat-model.md#bidders-can-fill-a-workers-disk) allows for.
+The cases of `market` make a worker hold 7/3 quotas of every party. The later case `aimed` makes one hold three, and has been run only with small quotas. No run has tried the four or six that [the threat model](../../docs/threat-model.md#bidders-can-fill-a-workers-disk) allows for.

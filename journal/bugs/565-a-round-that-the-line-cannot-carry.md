@@ -13,4 +13,4 @@ The result came 120 s after the close, where 44 s were forecast. On a faster lin
 
 **The second at first stayed open.** To hold all the bytes of the largest round against the period was tried, and kept the tester's rule within its window by the forecast. It was undone, because it refuses a burst that is promised.
 Under `market`, at 1000 Mbit/s and 600 s, it left the busiest shipper 40,480 bids of its 74,385. The largest round of today's default quotas there takes over 700 s to send, by the same forecast, so no smaller margin helps.
-We guessed that a mend needs default quotas that differ within a role. [Another division between the roles](1130-one-account-of-time.md) was enough for `the_line_carries_all_of_the_largest_round_within_a_window`. A round of many small auctions is still open.
+We guessed that a mend needs default quotas that differ within a role. [Another division between the roles](../1130-one-account-of-time.md) was enough for `the_line_carries_all_of_the_largest_round_within_a_window`. A round of many small auctions is still open.

@@ -32,4 +32,4 @@ Results and carries were the same under five plans (`what_an_emptied_slot_holds_
 [113](413-a-comment-in-an-expression.md) and [114](414-fields-out-of-order-before-a-base.md).
 
 **A second independent attack** looked for a party that is sent what an emptied slot holds, and found [130](430-a-recipient-was-sent-dropped-bids.md). It also took out the mends of
-this finding, 113 and 114, and saw the lab's test and theirs fail. What else it tried is among [the leads](302-leads-compiler.md).
+this finding, 113 and 114, and saw the lab's test and theirs fail. What else it tried is among [the leads](../302-leads-compiler.md).

@@ -19,7 +19,7 @@ The round that is forecast has the largest auctions that the slots allow, and no
 **Tests.** In `cli`: `no_round_within_the_default_quotas_overruns_its_window`, which failed before, `quotas_that_could_overrun_the_window_are_refused`, `so_are_a_period_and_a_network_with_which_they_would`
 and `and_the_defaults_that_are_cut_for_ten_minutes_among_distant_operators`.
 
-**Later.** The margin [now covers a forecast that is 40% low](1130-one-account-of-time.md), and the burst still fits.
+**Later.** The margin [now covers a forecast that is 40% low](../1130-one-account-of-time.md), and the burst still fits.
 
 **Still open.** This test in `cli` is expected to fail: `changes_that_are_enacted_side_by_side_keep_a_round_within_its_window`. No mend was tried. Each motion would have to name the state of the ledger for which it was checked.
 

@@ -13,6 +13,6 @@
 | The administrators agree on a word | A cheater could propose an earlier cluster's. |
 | **Each node draws a code, and five administrators give the list** | Chosen. The genesis follows from the list, so a cheater has no say. It is new, since each signer's own code is in it. |
 
-That genesis has no seeds. Its first epoch is awaited, and an ordinary renewal fills it. A refounding needed the same ([journal 1015](1015-disaster.md)). The ceremony among all seven stays, since it needs no command.
+That genesis has no seeds. Its first epoch is awaited, and an ordinary renewal fills it. A refounding needed the same ([journal 1015](../1015-disaster.md)). The ceremony among all seven stays, since it needs no command.
 
 **Test.** `six_operators_found_the_cluster_if_the_seventh_keeps_silent` expected the six to go on unasked. It now requires that they do not, and that after their administrators' word they are ready, enact a motion, and take in the seventh.

@@ -1,6 +1,6 @@
 # Two cheaters' QUIC connections had no part of a worker's memory (finding 152)
 
-**How it showed.** By a developer's [count](204-room-that-came-with-each-link.md#operators-quic-connections) alone, as one of the exceptions of finding 94. Nobody has built a peer that reaches these bytes.
+**How it showed.** By a developer's [count](../204-room-that-came-with-each-link.md#operators-quic-connections) alone, as one of the exceptions of finding 94. Nobody has built a peer that reaches these bytes.
 
 **Cause.** Each operator had room for two shards' links however small the worker, so two cheaters could hold 496 MiB of a worker of 512. A first mend gave each an eighth of the memory and no more.
 But the other parts were not smaller for it, so a worker whose quotas were all used up could pass `memory_mib` by a quarter.

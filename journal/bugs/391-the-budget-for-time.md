@@ -31,4 +31,4 @@ auction is up to ten times what it takes, and more on a very slow link. So a sea
 A rule with several sorts or searches admits fewer bids in a short window. A search in plaintext is priced far above what a single lane takes. Loops that test a total have
 other circuits, and the same results.
 
-**An independent attack** on the first four mends found the last two rows. What else it tried is among [the leads](302-leads-compiler.md).
+**An independent attack** on the first four mends found the last two rows. What else it tried is among [the leads](../302-leads-compiler.md).

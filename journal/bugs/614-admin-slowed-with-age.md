@@ -1,7 +1,7 @@
 # Each `admin` command cost more with every past round
 
 An independent check found 5 ms more for each past round, which is four minutes after a year. `admin` fetched the whole log, and checked every signature in it.
-It now starts from a snapshot ([journal 905](905-checkpoints.md)).
+It now starts from a snapshot ([journal 905](../905-checkpoints.md)).
 
 ## Measured
 `benchmarks/age.py BULKHEAD 50 274` runs four operators with one shard and empty rounds. Both ages are 18 rounds past a multiple of 32, the interval of checkpoints.
