@@ -1,4 +1,5 @@
-//! Waiting for a window's results as [extracts](bulkhead_protocol::extract): rule H7 of `docs/protocol.md`.
+//! Waiting for a window's results as [extracts](bulkhead_protocol::extract): rule H7 of
+//! `docs/protocol/computing.md`.
 //!
 //! Each operator sends one answer, with its signature on the head. A shard's extract is believed once
 //! a quorum have given the same under the certified head, so a forgery takes as many operators as a

@@ -1,5 +1,5 @@
 //! Having the workers ask for a calendar or pad keys that too few operators give us: rule A5 of
-//! `docs/protocol.md`.
+//! `docs/protocol/inputs.md`.
 
 use crate::{Client, quorum_rpc::Inquiry, subscription::Subscription};
 use bulkhead_host::Host;

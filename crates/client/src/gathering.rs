@@ -1,4 +1,4 @@
-//! Gathering one window's results from the operators' answers: rule H5 of `docs/protocol.md`.
+//! Gathering one window's results from the operators' answers: rule H5 of `docs/protocol/computing.md`.
 //!
 //! A bidder that waits for a close tries `extracts` first. This way is for one that comes later, or on whose extracts no quorum agrees.
 //!

@@ -1,5 +1,5 @@
 //! How many shards each round has, as far as the operators' calendars show: rule J2 of
-//! `docs/protocol.md`.
+//! `docs/protocol/governance.md`.
 
 use crate::quorum_rpc::QuorumRpc;
 use bulkhead_primitives::Committee;

@@ -1,4 +1,4 @@
-//! Posting auctions, and learning what became of them: rules D1, D6 and D7 of `docs/protocol.md`.
+//! Posting auctions, and learning what became of them: rules D1, D6 and D7 of `docs/protocol/inputs.md`.
 //!
 //! A posting is a row of a sheet. So it is synced, sent, saved and recovered as a bid is.
 

@@ -1,4 +1,4 @@
-//! The tickets of a named request, for one who repeats it: rule V7 of `docs/protocol.md`.
+//! The tickets of a named request, for one who repeats it: rule V7 of `docs/protocol/inputs.md`.
 
 use crate::{
     Client, Error, Ticket, Verdict,

@@ -8,7 +8,7 @@
 //! of messages can cause a deadlock.
 //!
 //! To the compiler, *the seal* is one step. At run time it is the whole agreement on a window's
-//! inputs, which takes five operators' seals in every shard (section 5 of `docs/protocol.md`).
+//! inputs, which takes five operators' seals in every shard (`docs/protocol/inputs.md`).
 
 use crate::Mechanism;
 use bulkhead_language::{

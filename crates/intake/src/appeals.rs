@@ -1,5 +1,5 @@
 //! Passing on the [appeals](bulkhead_protocol::appeal) of bidders that get no range of versions, or
-//! [no calendar or pad keys](bulkhead_protocol::facts_appeal): rules A2, A4 and A6 of `docs/protocol.md`.
+//! [no calendar or pad keys](bulkhead_protocol::facts_appeal): rules A2, A4 and A6 of `docs/protocol/inputs.md`.
 //!
 //! A heartbeat says that its sender is able to grant, and a cheater's may be false. An appeal that stays
 //! open shows that no quorum answers, whatever they say, and `outage.rs` treats that like their silence.

@@ -1,4 +1,4 @@
-//! Lending the [pool](Pool) to parties that go beyond their quotas: rules Q7 and Q8 of `docs/protocol.md`.
+//! Lending the [pool](Pool) to parties that go beyond their quotas: rules Q7 and Q8 of `docs/protocol/inputs.md`.
 //!
 //! Each operator lends by itself, as it signs a sighting, so a loan takes no message and no time. Every
 //! sheet in a book has an honest operator's sighting, which bounds what any agreed set can have borrowed.

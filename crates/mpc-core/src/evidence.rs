@@ -1,4 +1,4 @@
-//! Signed lies that anyone can check offline: rule B1 of `docs/protocol.md`.
+//! Signed lies that anyone can check offline: rule B1 of `docs/protocol/computing.md`.
 //!
 //! All evidence has one form: 2t + 1 operators signed points on one polynomial, and the accused
 //! signed a point that is off it. At least t + 1 of those witnesses are honest, so the polynomial

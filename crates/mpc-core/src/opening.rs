@@ -5,7 +5,7 @@
 //! least t + 1 of those are honest and fix the polynomial, and the honest vectors alone always
 //! suffice. So a cheater can neither change a value nor hold it back.
 //!
-//! This is rule M2 of `docs/protocol.md`.
+//! This is rule OP2 of `docs/protocol/computing.md`.
 
 use crate::{
     CircuitsSerial, GROUP_WORDS, Shares,

@@ -1,4 +1,4 @@
-//! One block of triples at one operator: rules P1 to P6 of `docs/protocol.md`.
+//! One block of triples at one operator: rules P1 to P6 of `docs/protocol/computing.md`.
 //!
 //! ```text
 //! products ──> all operators' agree ───────────────────────────────> corrections

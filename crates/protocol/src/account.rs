@@ -1,4 +1,4 @@
-//! Accounts: who a party is, and which devices may act for it. Rules AC1 and AC2 of `docs/protocol.md`.
+//! Accounts: who a party is, and which devices may act for it. Rules AC1 and AC2 of `docs/protocol/governance.md`.
 //!
 //! An account is named by its *recovery key*, which alone can change it. It has one *working key* for each of
 //! its roles, and that is the key of its party there. All of its devices share the working keys, and so are rival

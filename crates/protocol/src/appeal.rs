@@ -1,5 +1,5 @@
 //! Getting a range of [versions](crate::versions) from operators that do not answer the bidder: rules A1
-//! to A4 of `docs/protocol.md`.
+//! to A4 of `docs/protocol/inputs.md`.
 //!
 //! A range takes five grants, and only the bidder sees who withholds one. Its word cannot move a close,
 //! or any bidder could move any close. So it *appeals* to the workers that it reaches. Each of them asks

@@ -1,5 +1,5 @@
 //! How a party's processes share a [strict quota](crate::limits::QUOTAS_MAX), whatever disks they lose:
-//! rules Q4 and Q5 of `docs/protocol.md`.
+//! rules Q4 and Q5 of `docs/protocol/inputs.md`.
 //!
 //! A process cannot count what earlier ones have signed, since cheaters may hide the sheets that were
 //! never saved, and bring them out at the close. So it signs only rows that it has *drawn*. A [`Draw`] is

@@ -1,4 +1,4 @@
-//! A party's results without proofs: rule H7 of `docs/protocol.md`.
+//! A party's results without proofs: rule H7 of `docs/protocol/computing.md`.
 //!
 //! An *extract* is those of one shard's results that concern one party, or that it has asked for. It
 //! is each one's [`ExtractedResult`], encoded one after another in order of auction. It follows from

@@ -1,5 +1,5 @@
 //! Getting the calendar and the pad keys from operators that do not answer the bidder: rules A5 and A6 of
-//! `docs/protocol.md`.
+//! `docs/protocol/inputs.md`.
 //!
 //! A fresh calendar takes a quorum's word, and a pad key that of t + 1 of its holders. As with
 //! [versions](crate::appeal), a bidder that lacks them has the workers ask for it. No worker may see a key

@@ -106,7 +106,7 @@ impl Capacity {
     };
 }
 
-/// Room in each window that belongs to no party: rules Q6 to Q8 of `docs/protocol.md`.
+/// Room in each window that belongs to no party: rules Q6 to Q8 of `docs/protocol/inputs.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pool {
     /// In each clearing shard.

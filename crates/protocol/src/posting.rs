@@ -1,4 +1,4 @@
-//! Auctions that parties post themselves: rules D1 to D6 of `docs/protocol.md`.
+//! Auctions that parties post themselves: rules D1 to D6 of `docs/protocol/inputs.md`.
 //!
 //! A [`Posting`] is a row of a sheet, so it is saved as a bid is. The postings in the agreed sets
 //! of round r's first stage become auctions of round r + 1. Control nodes never see a sheet, so the

@@ -1,4 +1,4 @@
-//! A poster's own bids, sent with a posting: rules D7 and D8 of `docs/protocol.md`.
+//! A poster's own bids, sent with a posting: rules D7 and D8 of `docs/protocol/inputs.md`.
 //!
 //! A posted auction gets its number only after its poster may have gone. So these *terms* name the
 //! posting instead. They are rows of an ordinary sheet of the round in which the auction runs, under

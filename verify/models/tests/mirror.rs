@@ -1,4 +1,4 @@
-//! A shard's move to a spare that has its mirror: rules Z1 to Z4 of `docs/protocol.md`.
+//! A shard's move to a spare that has its mirror: rules Z1 to Z4 of `docs/protocol/recovery.md`.
 //!
 //! One operator has an owner and a spare. The owner promises things, such as receipts and grants, and
 //! answers questions about grants. The spare may take the shard at any moment, also while the owner

@@ -1,4 +1,4 @@
-//! A change of the number of shards: rules J1 to J5 of `docs/protocol.md`.
+//! A change of the number of shards: rules J1 to J5 of `docs/protocol/governance.md`.
 //!
 //! Motions set one, two or three shards at any moment, again and again, while rounds go by. A shard
 //! stands here for a quorum of its workers, since the other models show that those keep what they have

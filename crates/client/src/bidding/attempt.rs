@@ -1,4 +1,4 @@
-//! One attempt to reserve a range, and rows with it: rules V1, V3, A1 and Q4 of `docs/protocol.md`.
+//! One attempt to reserve a range, and rows with it: rules V1, V3, A1 and Q4 of `docs/protocol/inputs.md`.
 //! [`bulkhead_protocol::versions`] says why its versions are above those of every earlier reservation.
 
 use super::{

@@ -1,4 +1,4 @@
-//! Counting receipts and refusals: rule R5 of `docs/protocol.md`.
+//! Counting receipts and refusals: rule R5 of `docs/protocol/inputs.md`.
 //!
 //! A sheet is *saved* once five receipts stand together. It is *refused* once t + 1 operators give a reason
 //! that can never pass, so that one of them is honest. No timeout decides either. If we have chosen its

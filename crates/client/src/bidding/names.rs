@@ -1,4 +1,4 @@
-//! Requests that may be repeated at no cost: rule V7 of `docs/protocol.md`.
+//! Requests that may be repeated at no cost: rule V7 of `docs/protocol/inputs.md`.
 //!
 //! A caller that has had no answer cannot tell whether its request was signed. To sign it again would
 //! use quota, and to compare it with earlier sheets would show everybody which values have not changed.

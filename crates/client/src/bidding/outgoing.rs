@@ -1,4 +1,4 @@
-//! A sheet's way from its signing to its first sending: rule R1 of `docs/protocol.md`.
+//! A sheet's way from its signing to its first sending: rule R1 of `docs/protocol/inputs.md`.
 //!
 //! It is synced first. If it left before it was durable, a crash could make us sign another under the same
 //! version, which is equivocation.

@@ -1,5 +1,5 @@
 //! The ranges of versions that this process has, and what it knows of other processes': rule V4 of
-//! `docs/protocol.md`.
+//! `docs/protocol/inputs.md`.
 //!
 //! Another process of the party may reserve a higher range at any time. A worker sends each grant on
 //! all of the party's links, so this one overhears that, and reserves anew before its next bid. In

@@ -1,4 +1,4 @@
-//! Taking back the party's own sheets before it signs more: rule V4 of `docs/protocol.md`.
+//! Taking back the party's own sheets before it signs more: rule V4 of `docs/protocol/inputs.md`.
 //!
 //! No process can know that its disk is current, so before it first chooses a version in a window it
 //! takes back the sheets that the operators hold under its own signature. Every saved sheet is with one

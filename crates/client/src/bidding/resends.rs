@@ -1,4 +1,4 @@
-//! When a sheet goes to an operator again: rule R1 of `docs/protocol.md`.
+//! When a sheet goes to an operator again: rule R1 of `docs/protocol/inputs.md`.
 //!
 //! A worker takes each party's sheets in order, and answers all that it has read. So a sheet without an
 //! answer is most likely in a queue, and a copy would only make that longer. It is taken for lost once the

@@ -1,4 +1,4 @@
-//! The line in which windows wait for their ranges: rules A1 and V6 of `docs/protocol.md`.
+//! The line in which windows wait for their ranges: rules A1 and V6 of `docs/protocol/inputs.md`.
 //!
 //! Only the first asks to be granted one, since two attempts at once would outbid each other. But its
 //! attempt may never end, and its appeal moves no close but its own window's. So the others appeal once

@@ -1,4 +1,4 @@
-//! Whether another process of the party outranks a sheet: rules V5 and V6 of `docs/protocol.md`.
+//! Whether another process of the party outranks a sheet: rules V5 and V6 of `docs/protocol/inputs.md`.
 //!
 //! A process signs under its range without asking anybody, so that it can take bids while the
 //! operators are out of reach. It may then have missed that another process has reserved a higher

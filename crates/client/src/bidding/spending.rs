@@ -1,4 +1,4 @@
-//! Signing nothing beyond a strict quota: rules Q1 and Q4 of `docs/protocol.md`.
+//! Signing nothing beyond a strict quota: rules Q1 and Q4 of `docs/protocol/inputs.md`.
 //!
 //! Honest operators would refuse the excess, but a cheater could put it into its book. With enough
 //! of that the party would have overdrawn, and its saved bids would not stand either.

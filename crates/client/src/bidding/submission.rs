@@ -1,5 +1,5 @@
 //! One request to sign, from its drafts to sheets that are on their way: rules R1, V7, D7 and Q1 of
-//! `docs/protocol.md`.
+//! `docs/protocol/inputs.md`.
 
 use super::{
     context::{Context, Outcome, Rejection},

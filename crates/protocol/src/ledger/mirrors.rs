@@ -1,4 +1,4 @@
-//! Which mirrors a spare may go on from: rules Z1 to Z4 of `docs/protocol.md`.
+//! Which mirrors a spare may go on from: rules Z1 to Z4 of `docs/protocol/recovery.md`.
 //!
 //! A worker promises nothing that its spare lacks, so the spare can take its place. If the spare falls
 //! silent, the worker must go on without it. Each may wrongly think the other dead, so the log decides:

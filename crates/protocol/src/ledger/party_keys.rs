@@ -1,4 +1,5 @@
-//! Which of a party's keys counts for what, once it has replaced one: rules AC3 to AC7 of `docs/protocol.md`.
+//! Which of a party's keys counts for what, once it has replaced one: rules AC3 to AC7 of
+//! `docs/protocol/governance.md`.
 //!
 //! Workers are at different points in the log. So each use goes over to the new key at a point that
 //! nobody can have passed without knowing of the change.

@@ -1,4 +1,4 @@
-//! What the ledger has to say about borrowing: rule Q6 of `docs/protocol.md`.
+//! What the ledger has to say about borrowing: rule Q6 of `docs/protocol/inputs.md`.
 //!
 //! Who borrows how much is not in the log, since each operator lends by itself. So whether a sheet is
 //! valid, and whatever else all must agree on, goes by its party's *ceiling*, and never by the pool.

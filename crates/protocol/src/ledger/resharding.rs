@@ -1,4 +1,4 @@
-//! Changing a deployment's number of shards: rules J1 and J5 of `docs/protocol.md`.
+//! Changing a deployment's number of shards: rules J1 and J5 of `docs/protocol/governance.md`.
 
 use super::{BACKLOG_ROUNDS, Deployment, Rejection, require, require_now};
 use crate::{

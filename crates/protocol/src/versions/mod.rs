@@ -1,5 +1,5 @@
 //! How a bidder's process gets versions above all that its party has used: rules V1 to V6 of
-//! `docs/protocol.md`.
+//! `docs/protocol/inputs.md`.
 //!
 //! A process cannot know what earlier ones have signed. Its disk may be old or empty, and a cheater
 //! may be hiding an unsaved sheet, to bring it out at the close. So before it first chooses a

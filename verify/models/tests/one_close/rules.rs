@@ -31,7 +31,7 @@ pub struct Rules {
     pub schedule_is_by_window: bool,
 }
 
-/// Those of `docs/protocol.md`.
+/// Those of `docs/protocol/inputs.md`.
 pub const RULES: Rules = Rules {
     verdicts: When::Agreed,
     recovery_ends: When::Agreed,

@@ -1,4 +1,4 @@
-//! Giving postings their versions, and putting them into sheets: rule D1 of `docs/protocol.md`.
+//! Giving postings their versions, and putting them into sheets: rule D1 of `docs/protocol/inputs.md`.
 
 use super::signer::{Signer, Value};
 use crate::{

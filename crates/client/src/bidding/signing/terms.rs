@@ -1,4 +1,4 @@
-//! Saving a poster's own inputs ahead of its postings: rule D7 of `docs/protocol.md`.
+//! Saving a poster's own inputs ahead of its postings: rule D7 of `docs/protocol/inputs.md`.
 //!
 //! Terms do nothing until their posting is listed. So they go first, and the posting is signed only
 //! once they are saved. An auction then never runs without the terms that it was posted with,

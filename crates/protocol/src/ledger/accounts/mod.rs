@@ -1,4 +1,4 @@
-//! The ledger's rules for an [`AccountEntry`]: AC1 and AC2 of `docs/protocol.md`.
+//! The ledger's rules for an [`AccountEntry`]: AC1 and AC2 of `docs/protocol/governance.md`.
 
 mod reading;
 mod store;

@@ -1,5 +1,5 @@
 //! Answering the [appeals](bulkhead_protocol::appeal) that a counterpart or our own intake passes on:
-//! rules A3 and A6 of `docs/protocol.md`.
+//! rules A3 and A6 of `docs/protocol/inputs.md`.
 
 use crate::{
     shard::{ShardServer, intake::driver::IntakeEvent},

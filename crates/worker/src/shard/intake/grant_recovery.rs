@@ -1,4 +1,4 @@
-//! Getting back the grants that an old or empty disk lacks: rule W3 of `docs/protocol.md`.
+//! Getting back the grants that an old or empty disk lacks: rule W3 of `docs/protocol/recovery.md`.
 //!
 //! A range is granted by five operators, as a sheet is saved by five, so the reports that bring back
 //! every saved sheet also come from somebody who has each grant. The intake decides which reports

@@ -1,5 +1,5 @@
 //! Moving bids from the shards that took them to the shards that clear them: rules X1 to X5 of
-//! `docs/protocol.md`.
+//! `docs/protocol/inputs.md`.
 //!
 //! | module | side | does |
 //! | --- | --- | --- |

@@ -1,5 +1,5 @@
 //! Keeping a copy of all that a shard has promised with a spare worker: rules Z1 to Z4 of
-//! `docs/protocol.md`.
+//! `docs/protocol/recovery.md`.
 //!
 //! A worker on an empty disk needs five peers. With two operators down there are only four, and the
 //! shard would wait for its dead worker's disk. A *mirror* takes that disk's place. This is
