@@ -1,7 +1,7 @@
 # An independent check of the new promises
 
 Since [the last check](96-the-last-check.md), closes can move, state has keys, and the protocol at 60 ms is a different one.
-An independent check read the documents again, extended [the list](../verify/history/PROMISES.md), and held real runs against it.
+An independent check read the documents again, extended [the list](../verify/promises.md#what-checks-them), and held real runs against it.
 
 ## What the checker had missed
 - **A close that failed to move passed.** With more than two faulty, `timely` applied only to rounds whose close had moved.

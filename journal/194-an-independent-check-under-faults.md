@@ -2,7 +2,7 @@
 
 ## The problem
 Much had changed since 931b3e5: generations of folders, the stock, a close for each shard, the circuits' hash, the bounds on floods, and QUIC. Several
-fault tests had changed with it. An independent check held recorded runs against [the promises](../verify/history/PROMISES.md), and judged those tests.
+fault tests had changed with it. An independent check held recorded runs against [the promises](../verify/promises.md#what-checks-them), and judged those tests.
 
 No schedule ran QUIC, a flood, or a rush at its real pace. We added schedules for each, and `bulkhead-lab run --quic`, which has the nodes listen on 127.0.0.2.
 

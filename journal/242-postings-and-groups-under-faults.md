@@ -3,7 +3,7 @@
 ## The problem
 
 Postings, intake by bidder, groups, vouchers and successors had been tested under faults only in the simulator, or by restarting a quiet cluster. The
-[list of promises](../verify/history/PROMISES.md) named none of them, and a history did not show what a sheet posted. This is an independent check, written from the documents.
+[list of promises](../verify/promises.md#what-checks-them) named none of them, and a history did not show what a sheet posted. This is an independent check, written from the documents.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**The problem.** Whoever writes the code also knows what not to ask of it. So [the list of promises](../verify/history/PROMISES.md) and its
+**The problem.** Whoever writes the code also knows what not to ask of it. So [the list of promises](../verify/promises.md#what-checks-them) and its
 checker come from the requirements and the documents. The checker has 16 rules, and believes only what the clients sent and got.
 
 ## The runs
