@@ -40,6 +40,6 @@ Seeds that no window needs are kept an hour for bidders. Erasing late weakens se
 | as time in which a quorum has workers, saved each minute (kept) | a node that was away erases late, by as long as it was away |
 
 A third check showed what is left: a worker that is up need not be one that bidders can reach. Matching its address against the listed gateways
-would fail behind a load balancer, and waiting for every worker would let three dead machines stop all erasure. So that stays [a limit](../docs/limits.md#trust).
+would fail behind a load balancer, and waiting for every worker would let three dead machines stop all erasure. So that stays [a limit](../docs/limits.md).
 
 We also thought of having every node follow as soon as t + 1 peers have erased. Then two cheaters and one wrong clock could erase for everybody.

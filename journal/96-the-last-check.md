@@ -170,7 +170,7 @@ It found two things, which were open at that commit.
 Both were mended, and the probe of repeated votes is now a test. Two more checks read the mends and staged outages. The first, of 1dd2997, found that
 seeds still aged while only workers were down, and never at a node whose pulse was much quicker than its peers'. Both are mended. The second, of 31f3d50,
 found that they age while the listed gateways are down and other workers serve, or after a clock has stepped back. Both take three faulty operators or more, and
-stay [limits](../docs/limits.md#trust). It also judged a new test whose pulses we had changed after it failed: the stand-in worker was at fault, and the test
+stay [limits](../docs/limits.md). It also judged a new test whose pulses we had changed after it failed: the stand-in worker was at fault, and the test
 fails without its mend.
 
 ## On the final code
