@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""Checks the manual's links, and the labels of the protocol's rules.
+
+Every link in a Markdown file must lead to a file, and to a heading that it has. The journal is
+exempt, since it speaks of the past. No two rules may have one label, and a module that cites rules
+must name a page that has one of them.
+"""
+
+import re
+import subprocess
+import sys
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+CODE_BLOCK = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
+LABEL = r"[A-Z]{1,2}\d"
+CITATION = re.compile(rf"[Rr]ules? ((?:{LABEL}|, | and | to )+) of `(docs/[\w/]+\.md)`")
+
+
+def tracked(*patterns: str) -> list[Path]:
+    names = subprocess.check_output(["git", "ls-files", "--", *patterns], cwd=ROOT, text=True)
+    return [ROOT / name for name in names.splitlines()]
+
+
+def prose(page: Path) -> str:
+    return CODE_BLOCK.sub("", page.read_text())
+
+
+def anchors(page: Path) -> set[str]:
+    """The names that GitHub gives to a page's headings."""
+    headings = re.findall(r"^#+ (.*)", prose(page), re.MULTILINE)
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def broken_links() -> Iterator[str]:
+    for page in tracked("*.md", ":!journal"):
+        text = re.sub(r"`[^`\n]*`", "", prose(page))
+        for link in re.findall(r"\]\((?!\w+:)([^)\s]+)\)", text):
+            path, _, anchor = link.partition("#")
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and target.suffix == ".md" and anchor not in anchors(target)):
+                yield f"{page.relative_to(ROOT)}: {link} leads nowhere"
+
+
+def wrong_labels() -> Iterator[str]:
+    rules = {
+        page: re.findall(rf"^- \*\*({LABEL})\.", prose(page), re.MULTILINE) for page in tracked("docs/protocol*.md")
+    }
+    counts = Counter(label for labels in rules.values() for label in labels)
+    yield from (f"{count} rules have the label {label}" for label, count in counts.items() if count > 1)
+    for module in tracked("*.rs"):
+        unwrapped = re.sub(r"\n *//[/!]", "", module.read_text())
+        for cited, page_name in CITATION.findall(unwrapped):
+            labels = set(re.findall(LABEL, cited))
+            if not labels <= counts.keys() or labels.isdisjoint(rules.get(ROOT / page_name, [])):
+                yield f"{module.relative_to(ROOT)}: {page_name} lacks {cited}"
+
+
+if __name__ == "__main__":
+    sys.exit("\n".join([*broken_links(), *wrong_labels()]) or None)
