@@ -24,7 +24,7 @@ Each kind of statement has one home, and the other pages link to it.
 | a measurement | `performance.md` |
 
 What no reader of the manual needs moved here word for word: [side arguments and impossibility proofs](1226-arguments-beside-the-rules.md), [pacing, prices and old measurements](1227-pacing-and-prices.md),
-[the attacks that became tests](1228-attacks-and-their-tests.md) and [our departures from the papers](1229-where-we-depart-from-the-papers.md). The tables of messages and entries, and the list of modules, are left to the code.
+[the attacks that became tests](1228-attacks-and-their-tests.md) and [our departures from the papers](1229-where-we-depart-from-the-papers.md). The second list of messages, and that of modules, are left to the code.
 
 `verify/docs.py` refuses a broken link, a repeated label, and a module that cites a rule on the wrong page.
 

@@ -189,7 +189,7 @@ In a shard with a pool of 400,000 sheets, 13 parties that flood can deny another
 Nothing is kept of an auction's further slots. So give the parties that depend on a large volume, such as brokers, a quota of their own with `admin limit`.
 Most of `disk_mib` is for what a worker has sent and keeps for laggards: about three bits for each AND gate. The [price](../crates/deployment/src/disk.rs) is for the worst case. Every party uses up its
 quota, three such rounds are unfinished at once, the circuits are the widest, and cheaters make the worker hold six quotas of sheets. So it is far above what a usual round takes, which needs no scratch file at all.
-Each sheet of the quotas adds 120 KiB, and 7.5 KiB for each shard. The default of 4 TiB pays for the default quotas of Tidewater's 640 parties under `market`. **State what your disk really has.** Default quotas then shrink to fit it,
+Each sheet of the quotas adds 120 KiB, and 7.5 KiB for each shard. The default of 4 TiB pays for the default quotas of Tidewater's 640 parties under `market`.
 
 ## Measurements that stood among the limits
 
@@ -283,3 +283,26 @@ A worker that runs out of memory or of stack dies, and takes its other deploymen
 Every command but `close` first waits until your control node is level with four others, and approves nothing before.
 
 An approval of `deploy` goes by the rounds of all deployments together. Of two schedules or two limits that wait at the same time, the first to be enacted has the other declined.
+
+## The entries of the log at a glance
+
+| entry | signed by | the ledger accepts it if | effect |
+| --- | --- | --- | --- |
+| `Motion` | five or more, each on its administrator's word | five [approvals stand](../docs/protocol/governance.md#motions), it is new and next in its sequence, and its change is allowed | deploys or retires a program, names its successor, admits, limits or revokes bidders, lists auctions, or sets the schedule, the circuits, the number of shards or the protocol version. A new schedule [counts as a move](../docs/protocol/inputs.md#an-outage-moves-the-close) |
+| `Epoch` | its participants, five at least | it is the next, and none of their control nodes has restarted since it was signed | fixes the commitments to new seeds |
+| `Seal` | its author, with four acks | see [S6](../docs/protocol/inputs.md#the-close) | adds a book to the shard's inputs |
+| `PartySeal` | one | see [R7](../docs/protocol/inputs.md#a-revoked-party) | lists sheets of a revoked party that may still count |
+| `Account` | an account's keys, and for an application the registrar | see [AC1 and AC2](../docs/protocol/governance.md#accounts) | opens or changes accounts, admits their parties, or replaces their keys |
+| `MoveClose` | three | see [O4](../docs/protocol/inputs.md#an-outage-moves-the-close) | moves the window's close, and deletes the seals of that window and of later ones |
+| `Continuation` | one | it is for the first open window, stays within a seed epoch, and is the signer's first for that shard | a vote on [where preprocessing resumes](../docs/protocol/computing.md#unused-triples) |
+| `Voucher` | five | its window is later than that of the shard's last | pins a shard's [voucher](../docs/protocol/computing.md#vouchers) |
+| `Checkpoint` | five | its serial is the next | ends the consensus epoch, and calls for a [snapshot](../docs/protocol/recovery.md#checkpoints) |
+| `Rotation` | a root key and the new key | see [Y1](../docs/protocol/governance.md#changing-the-roster) | asks for a key change |
+| `KeyChange` | five | its serial is the next, and its key is new | retires a key, and ends the consensus epoch |
+| `PostingsVote` | one | see [D4](../docs/protocol/inputs.md#postings) | a vote on a shard's postings |
+| `PostingsPage` | nobody | three equal votes name its hash | with the last page, lists the next round's posted auctions |
+| `Incarnation` | one | it has the next number. A control node's must also name the current data folder, or its successor | voids what the earlier incarnation signed and the log has not taken |
+| `Release` | one | its serial is that operator's next | records what it can run, and may [raise versions](../docs/protocol/governance.md#releases) |
+| `Seat` | one | it gives the next number to the data folder of the worker at one address | fences off the earlier folders at that address |
+| `MirrorDrop` | one | it is of the current incarnation, and later than its signer's last | no [spare](../docs/protocol/recovery.md#a-spare) may go on from that mirror |
+| `Evidence` | nobody | it [holds](../docs/protocol/computing.md#blame), against an operator that is not blamed yet | blames that operator |

@@ -7,7 +7,7 @@ the cost is in waking up. So four workers for each operator took 2.6 to 2.9 time
 
 ## The design
 A party sends all its sheets to one *intake shard*. Books, receipts and seals are as they were, and so is the argument that a saved bid is never lost. The intake shard
-cuts each sheet into fragments, and streams them to the siblings that clear their auctions. Those are rules X1 to X5 of [the protocol](../docs/protocol.md#the-shuffle).
+cuts each sheet into fragments, and streams them to the siblings that clear their auctions. Those are rules X1 to X5 of [the protocol](../docs/protocol/inputs.md#the-shuffle).
 
 ### What a row holds
 | option | for | against |

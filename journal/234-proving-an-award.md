@@ -24,7 +24,7 @@ A pad is the XOR of 21 streams, one for each seed, and each seed has five holder
 | a proof in zero knowledge about 21 AES keys | It needs the keys pinned all the same, and a proof system |
 | **after publishing, the operators agree on the commitments of all seeds, five sign one root, and the log takes that** | One more small protocol, and one more file for each shard |
 
-We built the last: [vouchers](../docs/protocol.md#vouchers). The count of three holders is made by the operators at the time, over links of the keys that are current.
+We built the last: [vouchers](../docs/protocol/computing.md#vouchers). The count of three holders is made by the operators at the time, over links of the keys that are current.
 What reaches a verifier has five signatures on one statement, so a retired key is worth one signature of five, as it is for a head.
 
 ## What it costs

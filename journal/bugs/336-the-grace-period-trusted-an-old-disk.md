@@ -9,7 +9,7 @@ A restarted node waits for five others. If they did not come within `grace_ms`, 
 To turn that off was no mend: the log then stayed down after any power cut, and after any kill while two operators were away.
 
 ## The mend
-`grace` is off by default, and a node has three other ways to go on. [The protocol](../../docs/protocol.md#when-the-others-cannot-go-on-without-a-node) has the rules.
+`grace` is off by default, and a node has three other ways to go on. [The protocol](../../docs/protocol/recovery.md#when-the-others-cannot-go-on-without-a-node) has the rules.
 
 - **A witness** (`host::witness`), for kills. A private file in `/dev/shm` has the count and the hash of each journal's synced records, and a note that the node had rejoined.
   It is written only after a sync has succeeded, and compared when the journal is opened. Its name depends on the boot id. It replaces the worker's in-memory list of incarnations that it had seen through.

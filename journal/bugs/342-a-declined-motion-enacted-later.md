@@ -6,7 +6,7 @@ that a restart forgets approvals.
 
 **Cause.** An approval was a signature on the motion alone, and a motion had no end and no place in a sequence. A node that forgot a signature did not take it from the cheaters.
 
-**Mend.** See [the rules](../../docs/protocol.md#motions).
+**Mend.** See [the rules](../../docs/protocol/governance.md#motions).
 - The serial of a schedule or a limit counts those before it, so only one motion for each place is ever enacted. The other changes can be made only once anyway.
 - An approval names its control node's incarnation and a last round, and the ledger counts it only until either has passed.
 

@@ -7,7 +7,7 @@ stood. It took a new machine whose clock was 5 s slow, or 30 earlier commands in
 
 **Mend.** Two processes that have the same empty disk and hear the same answers cannot be put in order. So the earlier one has to leave a mark with honest
 operators before it signs. It now has five workers grant it a range of versions, and they grant only rising ones: rules V1 to V3 of
-[the protocol](../../docs/protocol.md#versions), in `protocol::versions`. A range begins with a height of the log, so workers need not write it down: one
+[the protocol](../../docs/protocol/inputs.md#versions), in `protocol::versions`. A range begins with a height of the log, so workers need not write it down: one
 that has restarted grants only heights that its earlier incarnations never saw.
 
 Two other ways lost. The operators' clocks would need a wait for their skew before each first bid, and a timer would still decide. An empty sheet as the

@@ -10,7 +10,7 @@ and had given a receipt for. That took for granted that a receipt is given at on
 ## The mend
 An operator that takes a sheet before its close sends everyone a signed *sighting*. It books the sheet and gives its receipt only on three sightings, and journals them with the sheet.
 A sheet is handed from one operator to another only with three sightings, and a copy of a book stops at the first sheet without them. So one rule covers acks, recovery and the search for a sealed book.
-A handover carries the sightings in its journals. A move of the close needs nothing, since a sighting stays true. [The protocol](../../docs/protocol.md#a-late-bid-does-not-count) has the arguments.
+A handover carries the sightings in its journals. A move of the close needs nothing, since a sighting stays true. [The protocol](../../docs/protocol/arguments.md#a-late-bid-does-not-count) has the arguments.
 
 These were weighed on paper, and not built:
 

@@ -7,7 +7,7 @@
 true but may be old, and a node that is cut off cannot tell.
 
 **Mend.** Such an administrator first has its node ask the peers for their heights, under a fresh nonce, and reads only once the node is level with a quorum
-([M4](../../docs/protocol.md#motions)). No timer is involved. A node that has only just lost its links would pass any test by the age of its last heartbeat.
+([M4](../../docs/protocol/governance.md#motions)). No timer is involved. A node that has only just lost its links would pass any test by the age of its last heartbeat.
 
 **Tests.** The scenario `admin_behind_the_log`, and `a_node_that_is_cut_off_does_not_tell_its_administrator_that_it_has_caught_up` in `control`.
 

@@ -9,7 +9,7 @@ A sighting said that its signer had not heard of a close. With a clock that is e
 
 ## The mend
 - **A roll call.** In a window that has no clock, an operator signs a sighting only once four peers have said that they take bids, in answer to a question that it put after the sheet came.
-  So a sheet does not count if it is made after three honest operators have closed. That is also the moment from which no sheet can be saved, and [the protocol](../../docs/protocol.md#the-close) calls it the close.
+  So a sheet does not count if it is made after three honest operators have closed. That is also the moment from which no sheet can be saved, and [the protocol](../../docs/protocol/inputs.md#the-close) calls it the close.
 - **Recovery** in such a window ends only once the worker has closed, or four peers have said that they have not. So operators that restart in turn do not open it again.
 - **`admin close`** printed "closing" as soon as five control nodes had answered, though they forget that in a restart. It now prints "closed" only when the log has fixed the window.
   With `--round` it does not wait, and prints "asked to close".
@@ -31,4 +31,4 @@ Only windows that have no clock pay, and nothing changes on disk.
 
 ## A window with a clock that is closed early
 It has no roll call. An operator that misses the early close can sign until the close that bidders were told, so no bid counts that is later than anyone was allowed, and none that is made after `admin close` has printed "closed".
-[No rule](../../docs/protocol.md#a-late-bid-does-not-count) can do more and still count a timely sheet that three honest operators took. To give that up would let two cheaters and one dead operator have any bid refused, in every window.
+[No rule](../../docs/protocol/arguments.md#a-late-bid-does-not-count) can do more and still count a timely sheet that three honest operators took. To give that up would let two cheaters and one dead operator have any bid refused, in every window.

@@ -8,7 +8,7 @@ they are able, and answer no `Reserve`. A process that has not reserved for this
 A range takes five grants, and only the bidder sees who withholds one. The four honest workers count the cheaters as able. A signed sheet needs only three honest operators to count, so this came in with [reservations](345-versions-are-reserved.md).
 
 ## The mend
-A bidder that has waited half a second for its range *appeals*: rules A1 to A4 of [the protocol](../../docs/protocol.md#appeals), which also has the argument. Each worker that it reaches in the rush asks all seven for a signed grant.
+A bidder that has waited half a second for its range *appeals*: rules A1 to A4 of [the protocol](../../docs/protocol/inputs.md#appeals), which also has the argument. Each worker that it reaches in the rush asks all seven for a signed grant.
 With five, or with a rival's higher number, the worker has something that the bidder can check and go on with. With neither for 2 s it is out of touch, whatever the heartbeats say. A reservation that is answered in time is as it was.
 
 | what lost | why |

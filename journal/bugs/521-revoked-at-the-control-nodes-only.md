@@ -55,5 +55,5 @@ A sheet of that party that is not yet saved gets its verdict only after the clos
 **What remains.** Until the fifth list is in the log, cheaters and a laggard can still put a sheet in. Together they can put that off for as long as the laggard is away, and `admin revoke` then reports no success.
 
 **The sibling.** `admin schedule` needs no such lists, and they would not help: bids are in order until the new close, and there the seals are the lists. With two cheaters and a worker that lags, a sheet can count that is made after
-the new close, before the old one and before the log fixes the shard. That is the limit of an early close by hand, and [the same argument](../../docs/protocol.md#a-late-bid-does-not-count) shows that no rule can lift it
+the new close, before the old one and before the log fixes the shard. That is the limit of an early close by hand, and [the same argument](../../docs/protocol/arguments.md#a-late-bid-does-not-count) shows that no rule can lift it
 and count every timely sheet. The threat model now says so.

@@ -14,7 +14,7 @@ They withhold one of these, the process cannot sign, no close moves, and its bid
 Each wait needed a cheater's help, and only the bidder saw it refused.
 
 ## The mend
-**The calendar and the pad keys** have an appeal of their own, in the queue and under the rule A4 that ranges have: A5 and A6 of [the protocol](../../docs/protocol.md#appeals). Each operator signs the hash of its calendar, and of each of the
+**The calendar and the pad keys** have an appeal of their own, in the queue and under the rule A4 that ranges have: A5 and A6 of [the protocol](../../docs/protocol/inputs.md#appeals). Each operator signs the hash of its calendar, and of each of the
 party's pad keys that it holds. A worker can tell whether five such answers agree without reading any key. With five, the bidder has a fresh calendar, and can tell a true key from a false one, so one holder of each is enough.
 Without five for 2 s the worker is out of touch.
 

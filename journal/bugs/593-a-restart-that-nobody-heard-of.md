@@ -3,7 +3,7 @@
 **How it showed.** An independent tester suspected it, and a developer showed it in the simulator. Four operators approved a motion. One of them was cut off and restarted, as the runbook said to do to take an approval back.
 A fifth approved, and the motion was enacted.
 
-**Cause.** The runbook and two messages of `admin` said more than [the protocol](../../docs/protocol.md#motions) does. An approval ends when the log records its signer's next incarnation.
+**Cause.** The runbook and two messages of `admin` said more than [the protocol](../../docs/protocol/governance.md#motions) does. An approval ends when the log records its signer's next incarnation.
 
 **No mend is possible:** the peers hold the signature, and to them a node that is cut off looks the same whether or not it has restarted. The runbook now names the line that the node logs
 once its approvals have ended.
