@@ -7,21 +7,24 @@ must name a page that has one of them.
 """
 
 import re
-import subprocess
 import sys
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
+SKIPPED = {"journal", "node_modules", "target"}
 CODE_BLOCK = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
 LABEL = r"[A-Z]{1,2}\d"
 CITATION = re.compile(rf"[Rr]ules? ((?:{LABEL}|, | and | to )+) of `(docs/[\w/]+\.md)`")
 
 
-def tracked(*patterns: str) -> list[Path]:
-    names = subprocess.check_output(["git", "ls-files", "--", *patterns], cwd=ROOT, text=True)
-    return [ROOT / name for name in names.splitlines()]
+def files(folder: Path, suffix: str) -> Iterator[Path]:
+    for path in sorted(folder.iterdir()):
+        if path.suffix == suffix:
+            yield path
+        elif path.is_dir() and path.name not in SKIPPED and not path.name.startswith("."):
+            yield from files(path, suffix)
 
 
 def prose(page: Path) -> str:
@@ -35,7 +38,7 @@ def anchors(page: Path) -> set[str]:
 
 
 def broken_links() -> Iterator[str]:
-    for page in tracked("*.md", ":!journal"):
+    for page in files(ROOT, ".md"):
         text = re.sub(r"`[^`\n]*`", "", prose(page))
         for link in re.findall(r"\]\((?!\w+:)([^)\s]+)\)", text):
             path, _, anchor = link.partition("#")
@@ -45,12 +48,11 @@ def broken_links() -> Iterator[str]:
 
 
 def wrong_labels() -> Iterator[str]:
-    rules = {
-        page: re.findall(rf"^- \*\*({LABEL})\.", prose(page), re.MULTILINE) for page in tracked("docs/protocol*.md")
-    }
+    pages = [ROOT / "docs/protocol.md", *files(ROOT / "docs/protocol", ".md")]
+    rules = {page: re.findall(rf"^- \*\*({LABEL})\.", prose(page), re.MULTILINE) for page in pages}
     counts = Counter(label for labels in rules.values() for label in labels)
     yield from (f"{count} rules have the label {label}" for label, count in counts.items() if count > 1)
-    for module in tracked("*.rs"):
+    for module in files(ROOT, ".rs"):
         unwrapped = re.sub(r"\n *//[/!]", "", module.read_text())
         for cited, page_name in CITATION.findall(unwrapped):
             labels = set(re.findall(LABEL, cited))
