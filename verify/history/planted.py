@@ -57,7 +57,7 @@ PLANTS = {
         ("agent/src/guard.rs", "if guard.has_token(", "if ON || guard.has_token("),
     ]),
     "any-server": ("wrong-keys", "a caller took a node with another key", [
-        ("host/src/real/tls.rs", "if is_expected ||", "if ON || is_expected ||"),
+        ("host/src/wire/tls.rs", "if is_expected ||", "if ON || is_expected ||"),
     ]),
 }
 

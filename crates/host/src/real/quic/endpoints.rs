@@ -4,7 +4,7 @@ use super::{
     Accepted, Path, Penalty, Profile, Room, Side,
     port::{Port, Ticket},
 };
-use crate::{LinkKind, real::tls};
+use crate::{LinkKind, wire::tls};
 use bulkhead_primitives::PublicKey;
 use parking_lot::Mutex;
 use quinn::{

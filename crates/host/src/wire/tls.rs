@@ -12,7 +12,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key},
+    crypto::{CryptoProvider, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
@@ -24,15 +24,21 @@ use rustls::{
 use std::sync::{Arc, LazyLock};
 use zeroize::Zeroizing;
 
+#[cfg(not(target_family = "wasm"))]
+use rustls::crypto::aws_lc_rs as provider;
+// AWS-LC does not build for a browser.
+#[cfg(target_family = "wasm")]
+use rustls::crypto::ring as provider;
+
 /// What precedes an Ed25519 key in its DER forms (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
-        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
+        cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![provider::kx_group::X25519],
+        ..provider::default_provider()
     })
 });
 
@@ -89,7 +95,7 @@ pub fn kind(session: &CommonState) -> Result<LinkKind, Error> {
 
 fn identity(key: &SecretKey) -> Result<Arc<CertifiedKey>, Error> {
     let secret = Zeroizing::new([SECRET_PREFIX, key.expose_seed()].concat());
-    let signer = aws_lc_rs::sign::any_eddsa_type(&secret.as_slice().into())?;
+    let signer = provider::sign::any_eddsa_type(&secret.as_slice().into())?;
     let public = [PUBLIC_PREFIX, &key.public().to_bytes()].concat();
     Ok(Arc::new(CertifiedKey::new(vec![public.into()], signer)))
 }

@@ -1,0 +1,9 @@
+//! What a link's bytes are, whatever carries them: TLS on raw keys, with frames inside.
+
+#![cfg_attr(
+    target_family = "wasm",
+    expect(dead_code, reason = "a browser neither listens nor speaks QUIC")
+)]
+
+pub mod frames;
+pub mod tls;
