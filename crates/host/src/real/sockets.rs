@@ -15,6 +15,7 @@
 use super::{
     delivery::{self, Delivery},
     poller::{Poller, Watch},
+    websocket::Framing,
 };
 use bulkhead_primitives::PublicKey;
 use futures::task::AtomicWaker;
@@ -26,7 +27,7 @@ use std::{
     net::{Shutdown, TcpStream},
     os::fd::AsRawFd,
     pin::Pin,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -195,6 +196,7 @@ impl Sockets {
             serial,
             owner: Mutex::new((class, None)),
             stream: RwLock::new(stream),
+            framing: OnceLock::new(),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
         });
@@ -249,6 +251,8 @@ pub struct Socket {
     owner: Mutex<Owner>,
     /// `None` once it is closed.
     stream: RwLock<Option<Stream>>,
+    /// Only if the caller speaks WebSocket.
+    framing: OnceLock<Box<Framing>>,
     reader: AtomicWaker,
     writer: AtomicWaker,
 }
@@ -358,17 +362,45 @@ impl Socket {
         self.writer.wake();
     }
 
+    /// From now on, what is read and written is the payload of WebSocket's frames.
+    pub fn speak_websocket(&self) {
+        self.framing.get_or_init(Box::default);
+    }
+
+    /// The next byte, which stays unread. The socket must not be in a [`Poller`].
+    pub fn poll_peek(&self, context: &mut Context) -> Poll<io::Result<u8>> {
+        let mut byte = [0];
+        let peeked = self.poll(&self.reader, context, |it, context| {
+            loop {
+                let mut readiness = ready!(it.fd.poll_read_ready(context))?;
+                if let Ok(outcome) = readiness.try_io(|fd| fd.get_ref().peek(&mut byte)) {
+                    return Poll::Ready(outcome);
+                }
+            }
+        });
+        Poll::Ready(match ready!(peeked)? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(byte[0]),
+        })
+    }
+
     pub fn poll_read(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let room = buffer.initialize_unfilled();
         let read = self.poll(&self.reader, context, |it, context| {
-            it.poll_read(context, room)
+            match self.framing.get() {
+                None => it.poll_read(context, room),
+                Some(framing) => framing.poll_read(room, |room| it.poll_read(context, room)),
+            }
         });
         read.map_ok(|bytes| buffer.advance(bytes))
     }
 
     pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
         let written = self.poll(&self.writer, context, |it, context| {
-            it.poll_write(context, pieces)
+            match self.framing.get() {
+                None => it.poll_write(context, pieces),
+                Some(framing) => framing.poll_write(pieces, |frame| it.poll_write(context, frame)),
+            }
         });
         // This follows the write, so a check that has just ended has missed none of its bytes.
         let mut is_undelivered = self.is_undelivered.lock();
