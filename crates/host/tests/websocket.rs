@@ -173,3 +173,20 @@ fn a_request_or_a_handshake_of_over_4_kib_is_cut_off() {
         while_none_gets_in(&mut listener, calls).await;
     });
 }
+
+#[test]
+fn a_caller_that_stalls_after_its_request_is_displaced_like_any_stranger() {
+    const STRANGERS_MAX: usize = 4096;
+    with_a_listener(async |_, mut listener| {
+        let address = listener.address();
+        let calls = async {
+            let stalled = upgraded(&address).await.unwrap();
+            let mut later = Vec::new();
+            for _ in 0..STRANGERS_MAX {
+                later.push(TcpStream::connect(&address).await.unwrap());
+            }
+            assert_eq!(last_words(stalled, b"").await, "");
+        };
+        while_none_gets_in(&mut listener, calls).await;
+    });
+}
