@@ -6,7 +6,7 @@ import { EXEMPT } from "./exempt.js";
 
 const root = fileURLToPath(new URL("../../..", import.meta.url));
 const settings = {
-  include: ["crates/agent/page"],
+  include: ["crates/agent/page", "crates/host/src/browser"],
   compilerOptions: { checkJs: true, strict: true, noEmit: true, target: "es2024", module: "preserve", types: [] },
 };
 const { fileNames, options, errors } = ts.parseJsonConfigFileContent(settings, ts.sys, root);

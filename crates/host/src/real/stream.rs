@@ -160,18 +160,10 @@ impl Inward {
     ) -> Poll<io::Result<()>> {
         let mut piece = ReadBuf::new(scratch);
         ready!(self.socket.poll_read(context, &mut piece))?;
-        let mut ciphertext = piece.filled();
+        let ciphertext = piece.filled();
         self.upgrade.note_traffic(ciphertext.len());
-        let mut session = self.session.lock();
-        loop {
-            if session.read_tls(&mut ciphertext)? == 0 {
-                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-            }
-            self.frames.absorb(&mut session, frame_bytes_max)?;
-            if ciphertext.is_empty() {
-                return Poll::Ready(Ok(()));
-            }
-        }
+        let session = &mut self.session.lock();
+        Poll::Ready(self.frames.decrypt(session, ciphertext, frame_bytes_max))
     }
 }
 

@@ -29,6 +29,24 @@ pub struct Frames {
 }
 
 impl Frames {
+    /// Takes what has come from the peer. No bytes mean that the connection has ended.
+    pub fn decrypt(
+        &mut self,
+        session: &mut rustls::Connection,
+        mut ciphertext: &[u8],
+        frame_bytes_max: usize,
+    ) -> io::Result<()> {
+        loop {
+            if session.read_tls(&mut ciphertext)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.absorb(session, frame_bytes_max)?;
+            if ciphertext.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
     pub fn absorb(
         &mut self,
         session: &mut rustls::Connection,

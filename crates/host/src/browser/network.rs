@@ -1,0 +1,158 @@
+//! Links over WebSocket, with the same TLS inside as over TCP.
+
+use super::platform::{Outcome, Socket, bytes_of, failure, outcome};
+use crate::{
+    LinkKind,
+    backend::{Acceptor, Attempt, Connection, Network, Reader, Writer},
+    wire::{
+        frames::{Frames, length_prefix},
+        tls,
+    },
+};
+use bulkhead_primitives::{PublicKey, SecretKey};
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rustls::ClientConnection;
+use std::{
+    io::{self, ErrorKind, Write},
+    net::Ipv4Addr,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+pub struct WebSockets {
+    /// `ws` or `wss`.
+    pub scheme: String,
+}
+
+impl Network for WebSockets {
+    fn listen<'a>(&'a self, _: &'a str, _: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+        Box::pin(async { Err(ErrorKind::Unsupported.into()) })
+    }
+
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+        kind: LinkKind,
+    ) -> Attempt<'a, Connection> {
+        Box::pin(async move {
+            // The server's name is neither sent nor checked.
+            let mut client = tls::client(key, peer, kind)
+                .and_then(|config| ClientConnection::new(config, Ipv4Addr::UNSPECIFIED.into()))
+                .map_err(io::Error::other)?;
+            client.set_buffer_limit(None);
+            let session = Arc::new(Session {
+                socket: Socket::new(&format!("{}://{address}/", self.scheme)).map_err(failure)?,
+                tls: Mutex::new(client.into()),
+            });
+            outcome(session.socket.opened()).await?;
+            let mut inward = Inward {
+                session: session.clone(),
+                frames: Frames::default(),
+                message: None,
+            };
+            session.flush().await?;
+            while session.tls.lock().is_handshaking() {
+                std::future::poll_fn(|context| inward.poll_message(context, 0)).await?;
+                session.flush().await?;
+            }
+            let kind = tls::kind(&session.tls.lock()).map_err(io::Error::other)?;
+            Ok(Connection {
+                peer: peer.clone(),
+                kind,
+                reader: Box::new(inward),
+                writer: Box::new(session),
+            })
+        })
+    }
+}
+
+struct Session {
+    socket: Socket,
+    tls: Mutex<rustls::Connection>,
+}
+
+impl Session {
+    async fn flush(&self) -> io::Result<()> {
+        while self.tls.lock().wants_write() {
+            let mut records = Vec::new();
+            self.tls.lock().write_tls(&mut records)?;
+            outcome(self.socket.send(&records)).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.socket.close();
+    }
+}
+
+impl Writer for Arc<Session> {
+    fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            let mut gathered = Vec::new();
+            for frame in frames {
+                gathered.extend(length_prefix(&frame)?);
+                gathered.extend_from_slice(&frame);
+            }
+            self.tls.lock().writer().write_all(&gathered)?;
+            self.flush().await
+        })
+    }
+}
+
+struct Inward {
+    session: Arc<Session>,
+    frames: Frames,
+    /// The next, once it has been asked for.
+    message: Option<Outcome>,
+}
+
+impl Inward {
+    fn poll_message(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<()>> {
+        let ask = || outcome(self.session.socket.receive());
+        let message = ready!(self.message.get_or_insert_with(ask).poll_unpin(context));
+        self.message = None;
+        let mut tls = self.session.tls.lock();
+        Poll::Ready(
+            self.frames
+                .decrypt(&mut tls, &bytes_of(message?), frame_bytes_max),
+        )
+    }
+}
+
+impl Reader for Inward {
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<Bytes>> {
+        loop {
+            if let Some(frame) = self.frames.next(frame_bytes_max)? {
+                return Poll::Ready(Ok(frame));
+            }
+            // Nothing can come over QUIC, so frames would pile up behind either mark for ever.
+            if self.frames.take_move_mark() || self.frames.awaits_detour() {
+                return Poll::Ready(Err(ErrorKind::InvalidData.into()));
+            }
+            ready!(self.poll_message(context, frame_bytes_max))?;
+        }
+    }
+
+    fn buffered_bytes(&self) -> usize {
+        self.frames.buffered_bytes()
+    }
+
+    fn partial_bytes(&self) -> usize {
+        self.frames.partial_bytes()
+    }
+}
