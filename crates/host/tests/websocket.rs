@@ -22,6 +22,11 @@ const REQUEST: &str = "GET / HTTP/1.1\r\nHost: gateway\r\nupgrade: WebSocket\r\n
 const ANSWER: &str = "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\
     Connection: Upgrade\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n";
 
+const BINARY: u8 = 0x82;
+const CLOSE: u8 = 0x88;
+const PONG: u8 = 0x8a;
+const PING: &[u8] = b"\x89\x80\0\0\0\0";
+
 fn key(number: u8) -> SecretKey {
     SecretKey::from_seed(&[number; 32])
 }
@@ -54,14 +59,14 @@ async fn upgraded(address: &str) -> io::Result<TcpStream> {
 
 fn masked(payload: &[u8]) -> Vec<u8> {
     let mask = [1, 2, 3, 4];
-    let mut frame = vec![0x82, 0xfe];
+    let mut frame = vec![BINARY, 0xfe];
     frame.extend((payload.len() as u16).to_be_bytes());
     frame.extend(mask);
     frame.extend(payload.iter().zip(mask.iter().cycle()).map(|(a, b)| a ^ b));
     frame
 }
 
-/// An address whose first caller's bytes go to the listener in WebSocket's frames, and back.
+/// An address whose first caller's bytes go to the listener in WebSocket's frames, among pings, and back.
 async fn tunnel(host: &Host, listener: &Listener) -> io::Result<String> {
     let entrance = TcpListener::bind("127.0.0.1:0").await?;
     let (address, exit) = (entrance.local_addr()?, listener.address());
@@ -72,12 +77,23 @@ async fn tunnel(host: &Host, listener: &Listener) -> io::Result<String> {
             let mut piece = [0; 1001];
             while let bytes @ 1.. = from_caller.read(&mut piece).await? {
                 to_exit.write_all(&masked(&piece[..bytes])).await?;
+                if bytes == piece.len() {
+                    to_exit.write_all(PING).await?;
+                }
             }
             io::Result::Ok(())
         };
         let back = async {
             loop {
-                assert_eq!(from_exit.read_u8().await?, 0x82);
+                match from_exit.read_u8().await? {
+                    BINARY => {}
+                    PONG => {
+                        assert_eq!(from_exit.read_u8().await?, 0);
+                        continue;
+                    }
+                    CLOSE => return Ok(()),
+                    other => panic!("a frame starts with {other}"),
+                }
                 let length = match from_exit.read_u8().await? {
                     126 => from_exit.read_u16().await?.into(),
                     127 => from_exit.read_u64().await?,
@@ -127,6 +143,42 @@ fn frames_of_every_size_arrive_whole_both_ways_until_one_is_over_the_limit() {
 }
 
 #[test]
+fn a_ping_and_a_close_are_answered() {
+    with_a_listener(async |_, mut listener| {
+        let address = listener.address();
+        let call = async {
+            let mut socket = upgraded(&address).await.unwrap();
+            socket.write_all(PING).await.unwrap();
+            assert_eq!(socket.read_u16().await.unwrap().to_be_bytes(), [PONG, 0]);
+            socket.write_all(&[CLOSE, 0x80, 0, 0, 0, 0]).await.unwrap();
+            let mut answer = Vec::new();
+            socket.read_to_end(&mut answer).await.unwrap();
+            assert_eq!(answer, [CLOSE, 0]);
+        };
+        while_none_gets_in(&mut listener, call).await;
+    });
+}
+
+#[test]
+fn pongs_neither_garble_nor_stall_a_writer_that_waits_for_room() {
+    with_a_listener(async |host, mut listener| {
+        let address = tunnel(&host, &listener).await.unwrap();
+        let (server, client) = (key(0), key(1));
+        let connecting = host.connect(&address, &client, server.public(), LIMITS);
+        let (near, far) = tokio::join!(connecting, listener.accept());
+        let (mut near, mut far) = (near.unwrap(), far.admit(LIMITS));
+        let frame = Bytes::from_iter((0..8 << 20).map(|i| (i % 251) as u8));
+        for _ in 0..4 {
+            assert!(near.sender.send(frame.clone()) && far.sender.send(frame.clone()));
+        }
+        for _ in 0..4 {
+            let (back, forth) = tokio::join!(near.receiver.recv(), far.receiver.recv());
+            assert!(back.unwrap() == frame && forth.unwrap() == frame);
+        }
+    });
+}
+
+#[test]
 fn only_the_links_of_a_party_are_taken() {
     with_a_listener(async |host, mut listener| {
         let key = key(0);
@@ -168,7 +220,8 @@ fn a_request_or_a_handshake_of_over_4_kib_is_cut_off() {
             // The start of a TLS record of 16 KiB.
             let record = [&b"\x16\x03\x01\x40\x00"[..], &[0; 4096]].concat();
             let socket = upgraded(&address).await.unwrap();
-            assert_eq!(last_words(socket, &masked(&record)).await, "");
+            let messages = Vec::from_iter(record.chunks(1000).flat_map(masked));
+            assert_eq!(last_words(socket, &messages).await, "");
         };
         while_none_gets_in(&mut listener, calls).await;
     });

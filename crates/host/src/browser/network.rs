@@ -5,6 +5,7 @@ use crate::{
     LinkKind,
     backend::{Acceptor, Attempt, Connection, Network, Reader, Writer},
     wire::{
+        PAGE_MESSAGE_BYTES_MAX,
         frames::{Frames, length_prefix},
         tls,
     },
@@ -80,7 +81,9 @@ impl Session {
         while self.tls.lock().wants_write() {
             let mut records = Vec::new();
             self.tls.lock().write_tls(&mut records)?;
-            outcome(self.socket.send(&records)).await?;
+            for message in records.chunks(PAGE_MESSAGE_BYTES_MAX) {
+                outcome(self.socket.send(message)).await?;
+            }
         }
         Ok(())
     }

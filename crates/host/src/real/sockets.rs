@@ -29,7 +29,7 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock, Weak},
     task::{Context, Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
 
@@ -252,7 +252,7 @@ pub struct Socket {
     /// `None` once it is closed.
     stream: RwLock<Option<Stream>>,
     /// Only if the caller speaks WebSocket.
-    framing: OnceLock<Box<Framing>>,
+    framing: OnceLock<Box<Mutex<Framing>>>,
     reader: AtomicWaker,
     writer: AtomicWaker,
 }
@@ -315,6 +315,14 @@ impl Stream {
             }
         }
     }
+
+    /// Registers no waker, which would take the place of the writer's.
+    fn write_if_room(&self, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        match socket2::SockRef::from(self.fd.get_ref()).send(bytes) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+            outcome => Poll::Ready(outcome),
+        }
+    }
 }
 
 impl Socket {
@@ -364,7 +372,8 @@ impl Socket {
 
     /// From now on, what is read and written is the payload of WebSocket's frames.
     pub fn speak_websocket(&self) {
-        self.framing.get_or_init(Box::default);
+        let framing = Framing::new(Instant::now());
+        self.framing.get_or_init(|| Box::new(Mutex::new(framing)));
     }
 
     /// The next byte, which stays unread. The socket must not be in a [`Poller`].
@@ -387,20 +396,23 @@ impl Socket {
     pub fn poll_read(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let room = buffer.initialize_unfilled();
         let read = self.poll(&self.reader, context, |it, context| {
-            match self.framing.get() {
-                None => it.poll_read(context, room),
-                Some(framing) => framing.poll_read(room, |room| it.poll_read(context, room)),
-            }
+            let Some(framing) = self.framing.get() else {
+                return it.poll_read(context, room);
+            };
+            let read = |room: &mut [u8]| it.poll_read(context, room);
+            let write = |bytes: &[u8]| it.write_if_room(bytes);
+            framing.lock().poll_read(Instant::now(), room, read, write)
         });
         read.map_ok(|bytes| buffer.advance(bytes))
     }
 
     pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
         let written = self.poll(&self.writer, context, |it, context| {
-            match self.framing.get() {
-                None => it.poll_write(context, pieces),
-                Some(framing) => framing.poll_write(pieces, |frame| it.poll_write(context, frame)),
-            }
+            let Some(framing) = self.framing.get() else {
+                return it.poll_write(context, pieces);
+            };
+            let write = |bytes: &[u8]| it.poll_write(context, &[IoSlice::new(bytes)]);
+            framing.lock().poll_write(pieces, write)
         });
         // This follows the write, so a check that has just ended has missed none of its bytes.
         let mut is_undelivered = self.is_undelivered.lock();
@@ -462,6 +474,9 @@ impl Socket {
     /// Tells the peer that nothing more will be written.
     pub fn end_writing(&self) {
         if let Some(stream) = &*self.stream.read() {
+            if let Some(framing) = self.framing.get() {
+                framing.lock().close(|bytes| stream.write_if_room(bytes));
+            }
             stream.fd.get_ref().shutdown(Shutdown::Write).ok();
         }
     }

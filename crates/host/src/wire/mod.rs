@@ -7,3 +7,6 @@
 
 pub mod frames;
 pub mod tls;
+
+/// The longest WebSocket message that a node takes. It gathers each one whole, even a stranger's.
+pub const PAGE_MESSAGE_BYTES_MAX: usize = 2 << 10;
