@@ -1,6 +1,6 @@
-//! Files in IndexedDB. An open file is in memory, and each sync stores all of it at once.
+//! Files in a [`Store`]. An open file is in memory, and each sync stores all of it at once.
 
-use super::platform::{Store, bytes_of, open_store, outcome};
+use super::Store;
 use crate::backend::{Attempt, Disk, File};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,7 +9,6 @@ use std::{
     io::{self, ErrorKind},
     sync::Arc,
 };
-use wasm_bindgen::JsCast;
 
 #[derive(Clone)]
 pub struct Database {
@@ -18,21 +17,11 @@ pub struct Database {
 }
 
 impl Database {
-    pub async fn lock(name: &str) -> io::Result<Self> {
-        Ok(Self {
-            store: outcome(open_store(name)).await?.unchecked_into(),
+    pub fn new(store: Store) -> Self {
+        Self {
+            store,
             open_paths: Arc::default(),
-        })
-    }
-
-    /// Each file's folder and name.
-    async fn files(&self) -> io::Result<BTreeSet<(String, String)>> {
-        let paths: js_sys::Array = outcome(self.store.paths()).await?.unchecked_into();
-        let split = |path: String| path.split_once('/').map(|(a, b)| (a.into(), b.into()));
-        Ok(paths
-            .iter()
-            .filter_map(|it| split(it.as_string()?))
-            .collect())
+        }
     }
 }
 
@@ -52,11 +41,9 @@ impl Disk for Database {
                 path,
                 content: Mutex::default(),
             };
-            let stored = outcome(self.store.get(&file.path)).await?;
-            if stored.is_undefined() {
-                file.sync().await?;
-            } else {
-                *file.content.lock() = bytes_of(stored);
+            match self.store.read(&file.path).await? {
+                Some(stored) => *file.content.lock() = stored,
+                None => file.sync().await?,
             }
             let length = file.content.lock().len() as u64;
             Ok((Arc::new(file) as Arc<dyn File>, length))
@@ -68,26 +55,27 @@ impl Disk for Database {
             let mut names = self.list(folder).await?;
             names.retain(|it| name.is_none_or(|name| it == name));
             let (first, last) = names.first().zip(names.last()).ok_or(ErrorKind::NotFound)?;
-            let removal = self.store.remove(&path(folder, first), &path(folder, last));
-            outcome(removal).await.map(drop)
+            let (first, last) = (path(folder, first), path(folder, last));
+            self.store.remove(&first, &last).await
         })
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>> {
         Box::pin(async move {
-            let mut files = self.files().await?;
-            files.retain(|(its_folder, _)| its_folder == folder);
-            if files.is_empty() {
+            let prefix = path(folder, "");
+            let paths = self.store.list(&prefix).await?;
+            if paths.is_empty() {
                 return Err(ErrorKind::NotFound.into());
             }
-            Ok(files.into_iter().map(|(_, name)| name).collect())
+            Ok(paths.iter().map(|it| it[prefix.len()..].into()).collect())
         })
     }
 
     fn folders(&self) -> Attempt<'_, Vec<String>> {
         Box::pin(async move {
-            let files = self.files().await?.into_iter();
-            let mut folders = Vec::from_iter(files.map(|(folder, _)| folder));
+            let paths = self.store.list("").await?;
+            let folder_of = |path: &String| Some(path.split_once('/')?.0.to_owned());
+            let mut folders = Vec::from_iter(paths.iter().filter_map(folder_of));
             folders.dedup();
             Ok(folders)
         })
@@ -142,8 +130,8 @@ impl File for OpenFile {
 
     fn sync(&self) -> Attempt<'_, ()> {
         Box::pin(async move {
-            let storing = self.database.store.put(&self.path, &self.content.lock());
-            outcome(storing).await.map(drop)
+            let storing = self.database.store.write(&self.path, &self.content.lock());
+            storing.await
         })
     }
 }

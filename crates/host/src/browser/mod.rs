@@ -1,4 +1,4 @@
-//! A host in a web page: its timers, IndexedDB and WebSocket.
+//! A host in a web page: its timers, its storage and WebSocket.
 //!
 //! A tab is a process, and storage that the browser has cleared is a lost disk. There is one thread, so a
 //! heavy task keeps the light ones waiting.
@@ -6,30 +6,39 @@
 mod disk;
 mod network;
 mod platform;
+mod store;
+
+pub use store::Store;
 
 use crate::{
     Host,
     backend::{Backends, Pool, Scheduler, Sleep},
 };
 use bulkhead_primitives::{Instant, Time};
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::BoxFuture;
 use rand::RngExt;
 use std::{
-    io,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
 
-/// A host that keeps its journals in the named database, and dials with the scheme `ws` or `wss`.
-/// It waits until no other tab has that database, and keeps it until this tab closes.
-pub async fn host(database: &str, scheme: &str) -> io::Result<Host> {
-    let scheme = scheme.into();
-    Ok(Host::new(Backends {
+/// `url_of` takes a node's address, and gives the URL of a WebSocket that leads there, or nothing.
+pub fn host(store: Store, url_of: js_sys::Function) -> Host {
+    Host::new(Backends {
         scheduler: Arc::new(EventLoop),
-        disk: Arc::new(disk::Database::lock(database).await?),
-        network: Arc::new(network::WebSockets { scheme }),
-    }))
+        disk: Arc::new(disk::Database::new(store)),
+        network: Arc::new(network::WebSockets { url_of }),
+    })
+}
+
+/// Most sleeps are timeouts that are dropped, and their timers would go on waking the phone.
+struct Alarm(platform::Timer);
+
+impl Drop for Alarm {
+    fn drop(&mut self) {
+        self.0.end();
+    }
 }
 
 struct EventLoop;
@@ -44,7 +53,11 @@ impl Scheduler for EventLoop {
     }
 
     fn sleep(&self, span: Duration) -> Sleep {
-        Box::pin(platform::outcome(platform::sleep(span.as_secs_f64() * 1e3)).map(drop))
+        let alarm = Alarm(platform::Timer::new(span.as_secs_f64() * 1e3));
+        Box::pin(async move {
+            platform::outcome(alarm.0.ended()).await.ok();
+            drop(alarm);
+        })
     }
 
     fn spawn(&self, _: Pool, task: BoxFuture<'static, ()>) {

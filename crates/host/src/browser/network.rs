@@ -21,10 +21,19 @@ use std::{
     sync::Arc,
     task::{Context, Poll, ready},
 };
+use wasm_bindgen::JsValue;
 
 pub struct WebSockets {
-    /// `ws` or `wss`.
-    pub scheme: String,
+    /// As for [`host`](super::host).
+    pub url_of: js_sys::Function,
+}
+
+impl WebSockets {
+    fn dial(&self, address: &str) -> io::Result<Socket> {
+        let url = self.url_of.call1(&JsValue::NULL, &address.into());
+        let url = url.map_err(failure)?.as_string();
+        Socket::new(&url.ok_or(ErrorKind::AddrNotAvailable)?).map_err(failure)
+    }
 }
 
 impl Network for WebSockets {
@@ -46,7 +55,7 @@ impl Network for WebSockets {
                 .map_err(io::Error::other)?;
             client.set_buffer_limit(None);
             let session = Arc::new(Session {
-                socket: Socket::new(&format!("{}://{address}/", self.scheme)).map_err(failure)?,
+                socket: self.dial(address)?,
                 tls: Mutex::new(client.into()),
             });
             outcome(session.socket.opened()).await?;

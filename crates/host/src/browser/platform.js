@@ -9,14 +9,30 @@ const SMALL_MESSAGE_BYTES = 256;
 const UNSENT_BYTES_MAX = 256 << 10;
 // No event says that a socket has room again.
 const ROOM_CHECK_MS = 20;
-const FILES = "files";
 
 export const monotonicMs = () => performance.timeOrigin + performance.now();
 
-/** @param {number} ms */
-export async function sleep(ms) {
-  for (let left = Math.ceil(ms); left > 0; left -= TIMER_MS_MAX) {
-    await new Promise((resolve) => setTimeout(resolve, Math.min(left, TIMER_MS_MAX)));
+export class Timer {
+  /** @type {number | undefined} */
+  #timeout;
+  /** @type {(value?: unknown) => void} */
+  #resolve = () => {};
+  ended = new Promise((resolve) => (this.#resolve = resolve));
+
+  /** @param {number} ms */
+  constructor(ms) {
+    this.#wait(Math.ceil(ms));
+  }
+
+  /** @param {number} ms */
+  #wait(ms) {
+    if (ms > 0) this.#timeout = setTimeout(() => this.#wait(ms - TIMER_MS_MAX), Math.min(ms, TIMER_MS_MAX));
+    else this.end();
+  }
+
+  end() {
+    clearTimeout(this.#timeout);
+    this.#resolve();
   }
 }
 
@@ -72,7 +88,7 @@ export class Socket {
     this.#checkAlive();
     this.#socket.send(bytes);
     while (this.#socket.bufferedAmount > UNSENT_BYTES_MAX) {
-      await sleep(ROOM_CHECK_MS);
+      await new Timer(ROOM_CHECK_MS).ended;
       this.#checkAlive();
     }
   }
@@ -80,72 +96,5 @@ export class Socket {
   close() {
     this.#socket.close();
     this.#wake();
-  }
-}
-
-/**
- * Waits until no other tab has the store, and keeps it until this one closes.
- * @param {string} name
- * @returns {Promise<Store>}
- */
-export async function openStore(name) {
-  await new Promise((resolve, reject) => {
-    navigator.locks.request(name, (lock) => new Promise(() => resolve(lock))).catch(reject);
-  });
-  return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(name);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(FILES);
-    opening.onsuccess = () => resolve(new Store(opening.result));
-    opening.onerror = () => reject(opening.error);
-  });
-}
-
-// Whole files by their paths. Calls take effect in the order in which they are made.
-export class Store {
-  #database;
-
-  /** @param {IDBDatabase} database */
-  constructor(database) {
-    this.#database = database;
-  }
-
-  /**
-   * @template T
-   * @param {(files: IDBObjectStore) => IDBRequest<T>} ask
-   * @returns {Promise<T>}
-   */
-  #durably(ask) {
-    return new Promise((resolve, reject) => {
-      const transaction = this.#database.transaction(FILES, "readwrite", { durability: "strict" });
-      const request = ask(transaction.objectStore(FILES));
-      transaction.oncomplete = () => resolve(request.result);
-      transaction.onabort = () => reject(transaction.error);
-    });
-  }
-
-  paths() {
-    return this.#durably((files) => files.getAllKeys());
-  }
-
-  /** @param {string} path */
-  get(path) {
-    return this.#durably((files) => files.get(path));
-  }
-
-  /**
-   * @param {string} path
-   * @param {Uint8Array} bytes
-   */
-  put(path, bytes) {
-    // These are a view of the module's memory, which would be stored whole, keys and all.
-    return this.#durably((files) => files.put(bytes.slice(), path));
-  }
-
-  /**
-   * @param {string} first
-   * @param {string} last
-   */
-  remove(first, last) {
-    return this.#durably((files) => files.delete(IDBKeyRange.bound(first, last)));
   }
 }

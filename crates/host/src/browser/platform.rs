@@ -10,7 +10,14 @@ use wasm_bindgen_futures::{JsFuture, spawn_local};
 extern "C" {
     #[wasm_bindgen(js_name = monotonicMs)]
     pub fn monotonic_ms() -> f64;
-    pub fn sleep(ms: f64) -> Promise;
+
+    pub type Timer;
+    #[wasm_bindgen(constructor)]
+    pub fn new(ms: f64) -> Timer;
+    #[wasm_bindgen(method, getter)]
+    pub fn ended(this: &Timer) -> Promise;
+    #[wasm_bindgen(method)]
+    pub fn end(this: &Timer);
 
     pub type Socket;
     #[wasm_bindgen(constructor, catch)]
@@ -23,19 +30,6 @@ extern "C" {
     pub fn send(this: &Socket, bytes: &[u8]) -> Promise;
     #[wasm_bindgen(method)]
     pub fn close(this: &Socket);
-
-    #[wasm_bindgen(js_name = openStore)]
-    pub fn open_store(name: &str) -> Promise;
-    #[derive(Clone)]
-    pub type Store;
-    #[wasm_bindgen(method)]
-    pub fn paths(this: &Store) -> Promise;
-    #[wasm_bindgen(method)]
-    pub fn get(this: &Store, path: &str) -> Promise;
-    #[wasm_bindgen(method)]
-    pub fn put(this: &Store, path: &str, bytes: &[u8]) -> Promise;
-    #[wasm_bindgen(method)]
-    pub fn remove(this: &Store, first: &str, last: &str) -> Promise;
 }
 
 /// What a promise comes to. Unlike a [`JsFuture`], it is `Send`, as a host's futures must be.
