@@ -97,6 +97,10 @@ const QUESTION_TRIES = 18;
 let deployment;
 export const keepTo = (name) => (deployment = name);
 
+// Set if the agent runs inside this page. It takes a request's head and body, and gives the answer.
+let ownAgent;
+export const talkTo = (agent) => (ownAgent = agent);
+
 // Throws the agent's problem with its `status`, which is 0 if nobody answered, and 401 if a stranger did.
 // A change takes its place in the order here, so nothing may wait for the agent between a click and this call.
 export function call(path, request = {}) {
@@ -143,13 +147,14 @@ async function hearAgent(run) {
 }
 
 async function exchange(run, path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after, click }) {
-  if (token === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
   if (new Blob([body]).size > BODY_BYTES_MAX) throw { status: 413, error: "nothing was sent, because that is over 16 MiB" };
+  const head = { method, path: `/v1/${path}`, content_type: type, deployment: click && deployment, after, click };
+  if (ownAgent) return ownAgent(head, body);
+  if (token === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
   run.key ??= await fetchKey(AbortSignal.timeout(patienceMs)).catch(({ status = 0 }) => {
     throw { status, error: "nothing was sent, because the agent does not let this page in" };
   });
   const nonce = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
-  const head = { method, path: `/v1/${path}`, content_type: type, deployment: click && deployment, after, click };
   const message = await encrypt(run.key, nonce, head, body).catch(() => {
     throw { status: 400, error: "nothing was sent, because it cannot be read" };
   });

@@ -5,7 +5,10 @@
 //! that does not match counts as missing, so the agent makes it again. The files of a round
 //! that a refounding has opened again have other names than the void ones.
 
-use crate::files::{list_private_folder, write_privately};
+use crate::{
+    files::{list_private_folder, write_privately},
+    platform,
+};
 use anyhow::Result;
 use bulkhead_client::Focus;
 use bulkhead_primitives::{DeploymentId, Roster, Window};
@@ -40,7 +43,7 @@ impl Archive {
         } else {
             "results-"
         };
-        let files = list_private_folder(&folder)?;
+        let names = list_private_folder(&folder)?;
         let archive = Self {
             folder,
             deployment,
@@ -48,8 +51,7 @@ impl Archive {
             results_prefix,
             windows: Mutex::default(),
         };
-        for file in files {
-            let name = file.file_name().to_string_lossy().into_owned();
+        for name in names {
             if let Some((_, numbers)) = name.split_once(results_prefix)
                 && let Some(window) = window_of_file(deployment, numbers)
                 && archive.results_file(window).ends_with(&name)
@@ -141,7 +143,7 @@ fn window_of_file(deployment: DeploymentId, name: &str) -> Option<Window> {
     })
 }
 
-fn checksum_file(path: &Path) -> PathBuf {
+pub fn checksum_file(path: &Path) -> PathBuf {
     path.with_added_extension("b3")
 }
 
@@ -152,11 +154,11 @@ fn checksum(path: &Path, bytes: &[u8]) -> Vec<u8> {
 }
 
 async fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    let bytes = match tokio::fs::read(path).await {
+    let bytes = match platform::read(path).await {
         Err(error) if error.kind() == ErrorKind::NotFound => return None,
         bytes => bytes.ok(),
     };
-    let expected = tokio::fs::read(checksum_file(path)).await.ok();
+    let expected = platform::read(&checksum_file(path)).await.ok();
     let intact = bytes.filter(|bytes| expected == Some(checksum(path, bytes)));
     // The parser's own message might quote a bid.
     let value = intact.and_then(|bytes| serde_json::from_slice(&bytes).ok());

@@ -4,7 +4,7 @@
 //! only once, so whoever repeats it after a crash gives no item a second id. Only the files' names
 //! are held in memory.
 
-use crate::files;
+use crate::{files, platform};
 use anyhow::Result;
 use serde::Serialize;
 use std::{path::PathBuf, sync::Arc};
@@ -50,8 +50,8 @@ impl Batch {
 impl Batches {
     pub fn open(folder: PathBuf) -> Result<Self> {
         let mut all = Vec::new();
-        for file in files::list_private_folder(&folder)? {
-            all.extend(file.file_name().to_str().and_then(Batch::of_file));
+        for name in files::list_private_folder(&folder)? {
+            all.extend(Batch::of_file(&name));
         }
         all.sort_by_key(|batch| batch.first);
         Ok(Self {
@@ -96,7 +96,7 @@ impl Batches {
         let file = self.file_of(&batch);
         let all = self.all.clone();
         // It goes on if the caller hangs up, or else the next source would get the same numbers.
-        let commit = tokio::spawn(async move {
+        let commit = platform::spawn(async move {
             files::write_checked(file, &items).await?;
             all.send_modify(|all| all.push(batch));
             drop(numbering);

@@ -8,7 +8,7 @@ use crate::{
     events::{Events, Webhook},
     files,
     following::Following,
-    page,
+    platform,
     postings::PostingCache,
     problem::Problem,
     profiles::ListedProfiles,
@@ -16,8 +16,7 @@ use crate::{
     results,
     standing::StandingBids,
     successor::{MEANT, Upgrade},
-    tls::Site,
-    tokens::{TOKENS_FILE, Tokens},
+    tokens::{Site, TOKENS_FILE, Tokens},
 };
 use anyhow::Result;
 use axum::http::StatusCode;
@@ -29,7 +28,6 @@ use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
 use futures::{FutureExt, future::BoxFuture};
 use std::{
     convert::Infallible,
-    io::{self, Write},
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -102,13 +100,6 @@ pub enum Version {
     Configured,
     /// The owner has accepted it as a successor.
     Accepted,
-}
-
-/// Writes as much as a start does, to a file that has no name.
-fn try_a_start(home: &Path) -> io::Result<()> {
-    let mut file = tempfile::tempfile_in(home)?;
-    file.write_all(page::as_one_file().as_bytes())?;
-    file.sync_all()
 }
 
 impl AgentContext {
@@ -268,8 +259,11 @@ impl AgentContext {
         let error = client.stopped().await;
         loop {
             let home = home.to_owned();
-            let tried = self.host.compute(move || try_a_start(&home)).await;
-            if tried.is_ok() {
+            if self
+                .host
+                .compute(move || platform::could_start(&home))
+                .await
+            {
                 return error;
             }
             self.host.sleep(timing::HEARTBEAT).await;

@@ -9,9 +9,10 @@
 
 use crate::{
     arrivals::{Click, Position, next_serial},
-    guard::Caller,
+    caller::Caller,
+    page_request::Head,
     problem::Problem,
-    routes::{BODY_BYTES_MAX, IDEMPOTENCY_KEY, IF_DEPLOYMENT},
+    routes::BODY_BYTES_MAX,
     socket::Backlog,
 };
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -25,7 +26,6 @@ use axum::{
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::Deserialize;
 use std::{collections::VecDeque, sync::Arc};
 
 /// A request's associated data. It is not as long as a nonce, so no answer passes for a request.
@@ -80,21 +80,6 @@ impl Reads {
         self.latest.push_back((nonce, after));
         Ok(())
     }
-}
-
-#[derive(Deserialize)]
-struct Head {
-    method: String,
-    path: String,
-    content_type: String,
-    /// The serial of an answer that the page got just before it made this request.
-    after: u64,
-    /// What led to a change.
-    click: Option<Click>,
-    /// The header `If-Deployment`.
-    deployment: Option<String>,
-    /// The header `Idempotency-Key`.
-    idempotency_key: Option<String>,
 }
 
 impl Channel {
@@ -170,20 +155,7 @@ impl Channel {
         body: Body,
         api: Next,
     ) -> Result<Response, Problem> {
-        let mut request = Request::builder()
-            .method(head.method.as_str())
-            .uri(head.path)
-            .header(header::CONTENT_TYPE, head.content_type)
-            .extension(caller);
-        if let Some(deployment) = head.deployment {
-            request = request.header(IF_DEPLOYMENT, deployment);
-        }
-        if let Some(key) = head.idempotency_key {
-            request = request.header(IDEMPOTENCY_KEY, key);
-        }
-        let mut request = request
-            .body(body)
-            .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+        let mut request = head.request(caller, body)?;
         if !request.method().is_safe() {
             let position = self.admit_change(head.after, head.click).await?;
             request.extensions_mut().insert(ConnectInfo(position));

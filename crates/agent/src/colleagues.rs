@@ -6,8 +6,9 @@
 
 use crate::{
     bidder::AgentContext,
+    caller::Caller,
     channel::{Channel, ChannelKey},
-    guard::{Caller, protect, token_in, unauthorized},
+    guard::{protect, token_in, unauthorized},
     problem::Problem,
     socket::Backlog,
     tls::Visit,
@@ -100,21 +101,4 @@ pub async fn demand_token(
         return response;
     }
     response.map(|events| Body::from_stream(events.into_data_stream().take_until(revoked)))
-}
-
-/// For every request to the API, and so for those inside a channel's messages too. It goes by the
-/// method, so that a new route is closed to a read-only token from the start.
-pub async fn refuse_changes_by_readers(
-    Extension(caller): Extension<Caller>,
-    request: Request,
-    next: Next,
-) -> Response {
-    if let Caller::Colleague(colleague) = caller
-        && colleague.read_only
-        && !request.method().is_safe()
-    {
-        let reason = "nothing was done, because this token is read-only";
-        return Problem::new(StatusCode::FORBIDDEN, reason).into_response();
-    }
-    next.run(request).await
 }

@@ -4,13 +4,12 @@
 //! change, or which nobody could make again. The checksum covers the names of the file and of its
 //! folder too, and those name the party, so one party's file cannot pass for another's.
 
+use crate::platform;
 use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use std::{
-    fs,
-    io::{ErrorKind, Write},
-    os::unix::fs::DirBuilderExt,
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 use tokio::sync::OwnedMutexGuard;
@@ -32,32 +31,18 @@ fn checksum(path: &Path, content: &RawValue) -> String {
     hasher.finalize().to_string()
 }
 
-/// Makes the folder if need be, durably and for its owner's eyes only.
-pub fn list_private_folder(folder: &Path) -> Result<Vec<fs::DirEntry>> {
-    let list = || {
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(folder)?;
-        fs::File::open(folder.join(".."))?.sync_all()?;
-        fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()
-    };
-    list().with_context(|| format!("cannot use {}", folder.display()))
+/// The names in a folder. Makes it if need be, durably and for its owner's eyes only.
+pub fn list_private_folder(folder: &Path) -> Result<Vec<String>> {
+    platform::list_private_folder(folder)
+        .with_context(|| format!("cannot use {}", folder.display()))
 }
 
 /// Replaces a file whole and durably, with one that only its owner has ever been able to read.
 pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
     let failure = format!("cannot write {}", path.display());
-    let write = move || {
-        let mut folder = std::path::absolute(&path)?;
-        folder.pop();
-        let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
-        draft.write_all(&bytes)?;
-        draft.as_file().sync_all()?;
-        draft.persist(&path)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    tokio::task::spawn_blocking(write).await?.context(failure)
+    platform::write_privately(path, bytes)
+        .await
+        .context(failure)
 }
 
 pub async fn write_checked(path: PathBuf, value: &impl Serialize) -> Result<()> {
@@ -73,7 +58,7 @@ pub async fn replace_checked<T: Serialize + Send + Sync + 'static>(
     mut held: OwnedMutexGuard<T>,
     next: T,
 ) -> Result<OwnedMutexGuard<T>> {
-    let commit = tokio::spawn(async move {
+    let commit = platform::spawn(async move {
         write_checked(path, &next).await?;
         *held = next;
         Ok(held)
@@ -83,12 +68,12 @@ pub async fn replace_checked<T: Serialize + Send + Sync + 'static>(
 
 /// `None` if there is no such file. It blocks, so it is for a small file at the start.
 pub fn read_checked_blocking<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    parse_checked(path, fs::read(path))
+    parse_checked(path, platform::read_blocking(path))
 }
 
 /// `None` if there is no such file.
 pub async fn read_checked<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    parse_checked(path, tokio::fs::read(path).await)
+    parse_checked(path, platform::read(path).await)
 }
 
 fn parse_checked<T: DeserializeOwned>(
@@ -114,6 +99,7 @@ fn parse_checked<T: DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::fs;
 
     #[tokio::test]
     async fn a_checked_file_that_is_torn_changed_or_moved_is_refused() {

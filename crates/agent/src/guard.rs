@@ -10,7 +10,7 @@
 //! The token only keeps strangers from making the agent read and hold what they send. Whoever takes
 //! the port sees it. What lets a caller bid or read is the key of the [channel](crate::channel).
 
-use crate::{problem::Problem, tokens::Colleague};
+use crate::problem::Problem;
 use axum::{
     extract::{Request, State},
     http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header},
@@ -42,25 +42,6 @@ const FOR_THE_PAGE: [(HeaderName, &str); 3] = [
 
 const ADVICE: &str =
     "open the address that the agent last printed; a program uses agent.sock in its folder";
-
-/// Every request that reaches the API has one among its extensions.
-#[derive(Clone)]
-pub enum Caller {
-    Owner,
-    Colleague(Colleague),
-}
-
-impl Caller {
-    pub fn check_owner(&self) -> Result<(), Problem> {
-        match self {
-            Self::Owner => Ok(()),
-            Self::Colleague(_) => Err(Problem::new(
-                StatusCode::FORBIDDEN,
-                "only the owner can do that, on the agent's own machine",
-            )),
-        }
-    }
-}
 
 pub struct Guard {
     pub address: SocketAddr,

@@ -2,7 +2,7 @@
 //!
 //! A browser's own storage will not do, since it is tied to a port and to one device.
 
-use crate::{bidder::AgentContext, files, problem::Problem};
+use crate::{bidder::AgentContext, files, platform, problem::Problem};
 use anyhow::{Context, Result};
 use axum::{
     Json,
@@ -32,7 +32,7 @@ impl AgentContext {
                 anyhow::Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
             }
         };
-        parse(tokio::fs::read(&file).await)
+        parse(platform::read(&file).await)
             .with_context(|| format!("cannot read {}", file.display()))
     }
 }

@@ -8,33 +8,27 @@ use crate::{
     awards,
     bidder::{AgentContext, Bidder, ListSource, TIMEOUT, Version},
     bids::{Bid, BidStatus, Sent},
-    channel::{self, Channel},
-    colleagues::{self, Colleagues},
+    caller::{self, Caller},
     digits,
-    guard::{self, Caller, Guard},
     orders::{self, NewBid},
-    page, postings, preferences,
+    platform::{self, ConnectInfo},
+    postings, preferences,
     problem::{self, Problem},
     program::{Auction, Description},
     proofs,
     results::Results,
-    schemas,
-    socket::Backlog,
-    standing,
+    schemas, standing,
     status::Status,
     successor, tokens,
 };
 use axum::{
     Extension, Json, Router,
     body::Bytes,
-    extract::{ConnectInfo, DefaultBodyLimit, FromRequestParts, Path, Query, State},
+    extract::{DefaultBodyLimit, FromRequestParts, Path, Query, State},
     http::{HeaderMap, StatusCode, header, request::Parts},
     middleware::{from_fn, from_fn_with_state, map_response},
-    response::{
-        IntoResponse, Response,
-        sse::{Event, KeepAlive, Sse},
-    },
-    routing::{get, post_service},
+    response::{IntoResponse, Response, sse::Event},
+    routing::get,
 };
 use bulkhead_client::RequestName;
 use bulkhead_language::{
@@ -70,47 +64,8 @@ type Answer<T> = Result<Json<T>, Problem>;
 )]
 struct Outline;
 
-/// The API, for whoever passes the guard and has the channel's key.
-pub fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>, channel: Channel) -> Router {
-    through_channel(api(context))
-        .layer(Extension(Arc::new(channel)))
-        .layer(Extension(Caller::Owner))
-        .layer(from_fn_with_state(guard, guard::refuse_strangers))
-}
-
-/// The socket's permissions are its guard, and no web page can reach one.
-pub fn for_socket(context: Arc<AgentContext>) -> Router {
-    for_programs(api(context)).layer(Extension(Caller::Owner))
-}
-
-/// Without a token, a caller gets only the page.
-pub fn for_tls(context: Arc<AgentContext>, backlogs: Vec<Backlog>) -> Router {
-    let api = api(context.clone());
-    let colleagues = Arc::new(Colleagues::new(context, backlogs));
-    Router::new()
-        .route("/", post_service(through_channel(api.clone())))
-        .route("/channel-key", get(colleagues::channel_key))
-        .fallback_service(for_programs(api))
-        .layer(from_fn_with_state(colleagues, colleagues::demand_token))
-        .route("/", get(page::for_colleagues))
-        .layer(from_fn(colleagues::refuse_other_pages))
-}
-
-/// The API routes by the request that was inside the message.
-fn through_channel(api: Router) -> Router {
-    Router::new()
-        .fallback_service(api)
-        .layer(from_fn(channel::translate))
-}
-
-/// Nothing would show when a second request on a connection was sent: see [`crate::arrivals`].
-fn for_programs(api: Router) -> Router {
-    let end_connection = async |response: Response| ([(header::CONNECTION, "close")], response);
-    api.layer(map_response(end_connection))
-}
-
 /// Each request needs a [`Caller`], and each change a [`Position`].
-fn api(context: Arc<AgentContext>) -> Router {
+pub fn api(context: Arc<AgentContext>) -> Router {
     let (api, description) = OpenApiRouter::with_openapi(Outline::openapi())
         .routes(routes!(status))
         .routes(routes!(program))
@@ -147,7 +102,7 @@ fn api(context: Arc<AgentContext>) -> Router {
         Json(description)
     };
     api.route("/openapi.json", get(describe))
-        .layer(from_fn(colleagues::refuse_changes_by_readers))
+        .layer(from_fn(caller::refuse_changes_by_readers))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
         .layer(map_response(digits::keep))
@@ -537,5 +492,5 @@ async fn stream_results(
         let next = window.next(bidder.stages());
         anyhow::Ok(Some((event, (bidder, next))))
     });
-    Ok(Sse::new(events.take_until(replaced)).keep_alive(KeepAlive::default()))
+    Ok(platform::event_stream(events.take_until(replaced)))
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     bidder::{AgentContext, Bidder},
-    guard::Caller,
+    caller::Caller,
     postings,
     tokens::Colleague,
 };

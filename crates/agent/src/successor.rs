@@ -6,8 +6,8 @@
 
 use crate::{
     bidder::{AgentContext, Bidder},
-    files,
-    guard::Caller,
+    caller::Caller,
+    files, platform,
     problem::Problem,
     program::{Description, Release},
     routes::IF_DEPLOYMENT,
@@ -226,7 +226,9 @@ async fn accept_successor(
         bidder.upgrade.accepted.notify_one();
         anyhow::Ok(())
     };
-    tokio::spawn(accept).await.map_err(anyhow::Error::from)??;
+    platform::spawn(accept)
+        .await
+        .map_err(anyhow::Error::from)??;
     Ok(Json(acceptance))
 }
 

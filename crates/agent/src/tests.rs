@@ -8,7 +8,7 @@ use crate::{
     arrivals::{Arrivals, Position},
     bidder::{AgentContext, Bidder, TIMEOUT},
     bids::BidStatus,
-    guard::Caller,
+    caller::Caller,
     orders,
     problem::Problem,
 };

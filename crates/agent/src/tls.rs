@@ -5,6 +5,7 @@ use crate::{
     connections::{Connection, Connections, Handle},
     files,
     socket::{Backlog, Socket, Tcp},
+    tokens::Site,
 };
 use anyhow::{Context, Result};
 use axum::{
@@ -42,14 +43,6 @@ pub struct Remote {
     pub name: String,
     /// PEM files with a chain of certificates, and with its key.
     pub certificate: Option<(PathBuf, PathBuf)>,
-}
-
-/// What colleagues need to know.
-#[derive(Clone)]
-pub struct Site {
-    pub url: String,
-    /// The SHA-256 hash of the certificate.
-    pub fingerprint: String,
 }
 
 /// What is known of a connection before its first request.

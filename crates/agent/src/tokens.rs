@@ -3,7 +3,7 @@
 //! The folder keeps only their hashes. They count only over TLS: on the plain port, whoever held it
 //! while the agent was down would be sent a token that still works.
 
-use crate::{bidder::AgentContext, files, guard::Caller, problem::Problem};
+use crate::{bidder::AgentContext, caller::Caller, files, platform, problem::Problem};
 use anyhow::Result;
 use axum::{
     Extension, Json,
@@ -30,6 +30,14 @@ pub struct Colleague {
     pub name: String,
     /// Whether it can only look. It still sees all of this party's bids.
     pub read_only: bool,
+}
+
+/// What colleagues need to know.
+#[derive(Clone)]
+pub struct Site {
+    pub url: String,
+    /// The SHA-256 hash of the certificate.
+    pub fingerprint: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -97,7 +105,7 @@ impl Tokens {
         let file = self.file.clone();
         let in_force = self.colleagues.clone();
         // It goes on if the caller hangs up, or else this write could land on top of a later one.
-        let commit = tokio::spawn(async move {
+        let commit = platform::spawn(async move {
             files::write_checked(file, &colleagues).await?;
             in_force.send_replace(colleagues);
             drop(changing);

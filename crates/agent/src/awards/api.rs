@@ -1,15 +1,12 @@
 //! The list of awards in the API. It answers from the party's own disk, with or without the cluster.
 
 use super::{Award, export};
-use crate::{bidder::AgentContext, digits, problem::Problem, proofs};
+use crate::{bidder::AgentContext, digits, platform, problem::Problem, proofs};
 use axum::{
     Json,
     extract::{Path, Query, State},
     http::{HeaderMap, StatusCode, header},
-    response::{
-        IntoResponse, Response,
-        sse::{Event, KeepAlive, Sse},
-    },
+    response::{IntoResponse, Response, sse::Event},
 };
 use futures::{TryStreamExt, stream};
 use jiff::civil::Date;
@@ -167,5 +164,5 @@ async fn stream_awards(
         }
         anyhow::Ok(Some((stream::iter(events), (context, seen))))
     });
-    Ok(Sse::new(batches.try_flatten()).keep_alive(KeepAlive::default()))
+    Ok(platform::event_stream(batches.try_flatten()))
 }

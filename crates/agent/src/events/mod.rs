@@ -3,6 +3,7 @@
 //! Whatever an event tells of is on disk first. Its events are then added as a [batch](crate::batches),
 //! and added again at each start, so a crash in between neither loses nor repeats one.
 
+#[cfg(not(target_family = "wasm"))]
 mod delivery;
 mod routes;
 #[cfg(test)]

@@ -4,7 +4,7 @@ use super::{
     Event,
     webhook::{WebhookStatus, check_url},
 };
-use crate::{bidder::AgentContext, guard::Caller, problem::Problem};
+use crate::{bidder::AgentContext, caller::Caller, problem::Problem};
 use axum::{
     Extension, Json,
     body::Bytes,

@@ -5,12 +5,13 @@ use crate::{
     arrivals::{Arrival, Position, SlotId},
     bidder::{AgentContext, Bidder},
     orders,
+    platform::ConnectInfo,
     problem::{Doubt, Problem},
 };
 use axum::{
     Json,
     body::Bytes,
-    extract::{ConnectInfo, Path, Query, State},
+    extract::{Path, Query, State},
     http::StatusCode,
     response::{IntoResponse, Response},
 };

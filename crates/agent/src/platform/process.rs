@@ -1,0 +1,56 @@
+//! Unix and Tokio.
+
+pub use axum::extract::ConnectInfo;
+pub use std::fs::read as read_blocking;
+pub use tokio::{fs::read, spawn};
+
+use crate::page;
+use axum::response::{
+    IntoResponse,
+    sse::{Event, KeepAlive, Sse},
+};
+use futures::Stream;
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+pub fn list_private_folder(folder: &Path) -> io::Result<Vec<String>> {
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder)?;
+    fs::File::open(folder.join(".."))?.sync_all()?;
+    let name = |file: io::Result<fs::DirEntry>| Ok(file?.file_name().to_string_lossy().into());
+    fs::read_dir(folder)?.map(name).collect()
+}
+
+pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
+    let write = move || {
+        let mut folder = std::path::absolute(&path)?;
+        folder.pop();
+        let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+        draft.write_all(&bytes)?;
+        draft.as_file().sync_all()?;
+        draft.persist(&path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    tokio::task::spawn_blocking(write).await?
+}
+
+/// Writes as much as a start does, to a file that has no name.
+pub fn could_start(home: &Path) -> bool {
+    let write = |mut file: fs::File| {
+        file.write_all(page::as_one_file().as_bytes())?;
+        file.sync_all()
+    };
+    tempfile::tempfile_in(home).and_then(write).is_ok()
+}
+
+pub fn event_stream(
+    events: impl Stream<Item = anyhow::Result<Event>> + Send + 'static,
+) -> impl IntoResponse {
+    Sse::new(events).keep_alive(KeepAlive::default())
+}

@@ -1,0 +1,226 @@
+//! The agent as a process, which serves its API on a port, on a socket and perhaps over TLS.
+
+use crate::{
+    arrivals::Position,
+    bidder::AgentContext,
+    caller::Caller,
+    channel::{self, Channel, ChannelKey},
+    colleagues::{self, Colleagues},
+    connections::Connections,
+    guard::{self, Guard},
+    page,
+    port::HttpPort,
+    routes::api,
+    socket::{self, Backlog, Socket, Unix},
+    tls::{Remote, TlsPort, Visit},
+    tokens::Site,
+};
+use anyhow::{Context, Result};
+use axum::{
+    Extension, Router,
+    http::header,
+    middleware::{from_fn, from_fn_with_state, map_response},
+    response::Response,
+    routing::{get, post_service},
+};
+use bulkhead_client::{Client, Config, Focus};
+use bulkhead_host::{Host, PlainListener};
+use std::{
+    convert::Infallible,
+    fs,
+    io::{self, Write},
+    net::Ipv4Addr,
+    os::{
+        fd::AsRawFd,
+        unix::{ffi::OsStrExt, fs::PermissionsExt},
+    },
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tokio::net::{TcpListener, UnixListener};
+
+/// In the bidder's folder while the agent runs. It is all that programs are told of: unlike a port, no other
+/// user can take it over when the agent has gone.
+const SOCKET_FILE: &str = "agent.sock";
+/// In the bidder's folder. It has no address and no secret in it.
+const PAGE_FILE: &str = "page.html";
+/// On the port, which other users of the machine can reach.
+const CONNECTIONS_MAX: usize = 512;
+
+pub struct Agent {
+    context: Arc<AgentContext>,
+    config: Config,
+    listener: TcpListener,
+    socket: Option<Socket<Unix>>,
+    tls: Option<(TlsPort, Backlog)>,
+    backlog: Option<Backlog>,
+    connections: Connections,
+    guard: Arc<Guard>,
+    key: ChannelKey,
+    notice: Notice,
+}
+
+/// The folder that has the agent's socket. Dropping it removes the socket.
+struct Notice(PathBuf);
+
+impl Agent {
+    /// Listens on the loopback interface; port 0 is any that is free. The caller has `home` to itself.
+    pub async fn open(host: Host, config: Config, home: &Path, port: u16) -> Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
+        let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
+        let guard = Guard::new(listener.local_addr()?);
+        let notice = Notice(home.into());
+        let connections = Connections::default();
+        // Some file systems have no sockets. The page works without one.
+        let (socket, backlog) = listen_privately(home)
+            .and_then(|listener| Socket::unix(listener, connections.clone()))
+            .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
+            .ok()
+            .unzip();
+        Ok(Self {
+            context: Arc::new(AgentContext::open(host, &config, home)?),
+            config,
+            listener,
+            socket,
+            tls: None,
+            backlog,
+            connections,
+            guard: Arc::new(guard),
+            key: ChannelKey::random(),
+            notice,
+        })
+    }
+
+    /// Listens for other machines too, over TLS. Only colleagues' tokens count there.
+    pub async fn share(&mut self, remote: Remote) -> Result<Site> {
+        let connections = self.connections.clone();
+        let (port, backlog, site) = TlsPort::open(remote, &self.notice.0, connections).await?;
+        self.tls = Some((port, backlog));
+        Ok(self.context.site.get_or_init(|| site).clone())
+    }
+
+    /// Puts the page into the bidder's folder, and gives its address there. The agent's own address and
+    /// the secrets are in the fragment, which a browser sends to nobody.
+    pub fn write_page(&self) -> Result<String> {
+        let write = || {
+            let home = self.notice.0.canonicalize()?;
+            let file = home.join(PAGE_FILE);
+            let mut draft = tempfile::NamedTempFile::new_in(&home)?;
+            draft.write_all(page::as_one_file().as_bytes())?;
+            draft.persist(&file)?;
+            io::Result::Ok(file)
+        };
+        let file = write().context("cannot put the page into the bidder's folder")?;
+        let path = page::escaped(file.as_os_str().as_bytes());
+        let Guard { address, token } = &*self.guard;
+        let key = self.key.for_the_page();
+        Ok(format!("file://{path}#{address}/{token}/{key}"))
+    }
+
+    /// Gives the running agent's client, once the operators have welcomed it.
+    pub fn welcomed(&self) -> impl Future<Output = Option<Client>> + use<> {
+        let mut bidder = self.context.bidder.subscribe();
+        async move {
+            let welcomed = bidder.wait_for(Option::is_some).await.ok()?;
+            Some(welcomed.as_ref()?.client.clone())
+        }
+    }
+
+    /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
+    pub async fn run(self, focus: Focus) -> Result<Infallible> {
+        let port = HttpPort(PlainListener::new(self.listener, CONNECTIONS_MAX));
+        let (tls, tls_backlog) = self.tls.unzip();
+        let backlogs: Vec<_> = self.backlog.into_iter().chain(tls_backlog).collect();
+        let channel = Channel::new(self.key, backlogs.clone());
+        let for_port = for_port(self.context.clone(), self.guard, channel);
+        let on_port = axum::serve(port, for_port);
+        let on_socket = async {
+            let Some(socket) = self.socket else {
+                return std::future::pending().await;
+            };
+            let api = for_socket(self.context.clone());
+            let api = api.into_make_service_with_connect_info::<Position>();
+            axum::serve(socket, api).await
+        };
+        let on_tls = async {
+            let Some(port) = tls else {
+                return std::future::pending().await;
+            };
+            let api = for_tls(self.context.clone(), backlogs);
+            axum::serve(port, api.into_make_service_with_connect_info::<Visit>()).await
+        };
+        let serving = futures::future::try_join3(on_port.into_future(), on_socket, on_tls);
+        tokio::select! {
+            biased;
+            outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,
+            outcome = self.context.webhook.deliver(&self.context.events) => outcome,
+            outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
+        }
+    }
+}
+
+/// The API, for whoever passes the guard and has the channel's key.
+fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>, channel: Channel) -> Router {
+    through_channel(api(context))
+        .layer(Extension(Arc::new(channel)))
+        .layer(Extension(Caller::Owner))
+        .layer(from_fn_with_state(guard, guard::refuse_strangers))
+}
+
+/// The socket's permissions are its guard, and no web page can reach one.
+fn for_socket(context: Arc<AgentContext>) -> Router {
+    for_programs(api(context)).layer(Extension(Caller::Owner))
+}
+
+/// Without a token, a caller gets only the page.
+fn for_tls(context: Arc<AgentContext>, backlogs: Vec<Backlog>) -> Router {
+    let api = api(context.clone());
+    let colleagues = Arc::new(Colleagues::new(context, backlogs));
+    Router::new()
+        .route("/", post_service(through_channel(api.clone())))
+        .route("/channel-key", get(colleagues::channel_key))
+        .fallback_service(for_programs(api))
+        .layer(from_fn_with_state(colleagues, colleagues::demand_token))
+        .route("/", get(page::for_colleagues))
+        .layer(from_fn(colleagues::refuse_other_pages))
+}
+
+/// The API routes by the request that was inside the message.
+fn through_channel(api: Router) -> Router {
+    Router::new()
+        .fallback_service(api)
+        .layer(from_fn(channel::translate))
+}
+
+/// Nothing would show when a second request on a connection was sent: see [`crate::arrivals`].
+fn for_programs(api: Router) -> Router {
+    let end_connection = async |response: Response| ([(header::CONNECTION, "close")], response);
+    api.layer(map_response(end_connection))
+}
+
+/// Nobody but the owner has ever been able to connect to it.
+fn listen_privately(home: &Path) -> io::Result<UnixListener> {
+    let private = |mode| fs::Permissions::from_mode(mode);
+    let hiding_place = tempfile::Builder::new()
+        .prefix(".")
+        .permissions(private(0o700))
+        .tempdir_in(home)?;
+    // The draft's path is relative if the home's is, which keeps it short.
+    let draft = home
+        .join(hiding_place.path().file_name().unwrap_or_default())
+        .join("s");
+    // A socket's path has about 100 bytes at most. On Linux an open folder has a short name too.
+    let socket = socket::listen(&draft).or_else(|_| {
+        let folder = fs::File::open(hiding_place.path())?;
+        socket::listen(format!("/proc/self/fd/{}/s", folder.as_raw_fd()))
+    })?;
+    fs::set_permissions(&draft, private(0o600))?;
+    fs::rename(&draft, home.join(SOCKET_FILE))?;
+    Ok(socket)
+}
+
+impl Drop for Notice {
+    fn drop(&mut self) {
+        fs::remove_file(self.0.join(SOCKET_FILE)).ok();
+    }
+}
