@@ -4,13 +4,10 @@
 
 use crate::files;
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::{
-    Config,
-    account::{AccountKeys, Registry},
-};
+use bulkhead_client::{Config, account::Registry};
 use bulkhead_host::Host;
 use bulkhead_primitives::{SecretKey, codec};
-use bulkhead_protocol::{account::AccountRecord, genesis::Cluster, registry::AccountView, timing};
+use bulkhead_protocol::{account::AccountRecord, genesis::Cluster, registry::AccountView};
 use std::{
     fs,
     io::Write,
@@ -79,32 +76,19 @@ impl Device {
         deployment: String,
         role: Option<&str>,
     ) -> Result<Config> {
-        let keys = AccountKeys::open(&self.record, &self.key);
-        let role = role.or(self.record.keys.first().map(|it| it.role.as_str()));
-        let (keys, role) = keys.zip(role).with_context(|| damaged(&self.folder))?;
-        Ok(Config {
-            former_keys: keys.former_keys(role),
-            ..Config::new(cluster, deployment, keys.working_key(role))
-        })
+        Config::for_device(cluster, deployment, &self.record, &self.key, role)
+            .with_context(|| damaged(&self.folder))
     }
 
     /// Fetches the account, and keeps its record. `None` if the operators do not have this device in it.
     pub async fn refresh(&mut self, host: &Host, cluster: &Cluster) -> Result<Option<AccountView>> {
         let registry = Registry::connect(host, cluster, self.key.clone())?;
-        loop {
-            let view = registry.account(self.record.recovery_key).await;
-            let Some(view) = view.filter(|it| AccountKeys::open(&it.record, &self.key).is_some())
-            else {
-                return Ok(None);
-            };
-            if view.record.revision >= self.record.revision {
-                self.record = view.record.clone();
-                self.save()?;
-                return Ok(Some(view));
-            }
-            // Those who have answered are behind in the log.
-            host.sleep(timing::RETRY).await;
+        let view = registry.own_account(&self.record).await;
+        if let Some(view) = &view {
+            self.record = view.record.clone();
+            self.save()?;
         }
+        Ok(view)
     }
 }
 

@@ -1,8 +1,8 @@
 mod profile;
 
-use crate::{application, device::Device, files, home, print_line, values::seconds};
+use crate::{device::Device, files, home, print_line, values::seconds};
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::account::{AccountKeys, Amendment, RecoveryCode, Registry};
+use bulkhead_client::account::{AccountKeys, Amendment, RecoveryCode, Registry, application};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_protocol::{
     account::{Declaration, Profile},
@@ -270,17 +270,7 @@ impl Owner {
             .await?;
         let view = view.context("the operators know no account with that recovery code")?;
         let key = Device::key_in(&self.home)?;
-        let devices = view.record.devices.iter();
-        let (ours, others): (Vec<_>, Vec<_>) =
-            devices.partition(|it| it.key == key.public().to_bytes());
-        let mut amendment = Amendment::default();
-        // An earlier attempt may have been cut short.
-        if ours.is_empty() {
-            amendment.new_device = Some((name, key.public().clone()));
-        }
-        if removes_others {
-            amendment.removed_devices = others.iter().map(|it| it.name.clone()).collect();
-        }
+        let amendment = Amendment::enrolling(&view.record, name, key.public(), removes_others);
         let device = Device {
             folder: self.home.clone(),
             key,

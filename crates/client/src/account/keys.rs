@@ -5,10 +5,12 @@
 //! old record, which lists a device that is stolen: the ledger refuses what is made from that, and so its secret
 //! is never used.
 
+use crate::Config;
 use bulkhead_primitives::{Digest, PublicKey, SecretKey, key_agreement};
 use bulkhead_protocol::account::{
     AccountRecord, Application, Declaration, Device, KeyBytes, Keyring, Profile, Sealed, WorkingKey,
 };
+use bulkhead_protocol::genesis::Cluster;
 use rand::{CryptoRng, RngExt};
 use std::{fmt, str::FromStr};
 
@@ -53,6 +55,47 @@ pub struct Amendment {
     pub new_device: Option<(String, PublicKey)>,
     /// The deployment whose registrar is to accept the record.
     pub apply_to: Option<String>,
+}
+
+impl Amendment {
+    /// Makes `key` one of the account's devices, or its only one.
+    pub fn enrolling(
+        record: &AccountRecord,
+        name: String,
+        key: &PublicKey,
+        removes_others: bool,
+    ) -> Self {
+        let devices = record.devices.iter();
+        let (ours, others): (Vec<_>, Vec<_>) = devices.partition(|it| it.key == key.to_bytes());
+        let mut amendment = Self::default();
+        // An earlier attempt may have been cut short.
+        if ours.is_empty() {
+            amendment.new_device = Some((name, key.clone()));
+        }
+        if removes_others {
+            amendment.removed_devices = others.iter().map(|it| it.name.clone()).collect();
+        }
+        amendment
+    }
+}
+
+impl Config {
+    /// For a device of an account, in its first role unless another is given. `None` if the record is not
+    /// open to that device.
+    pub fn for_device(
+        cluster: Cluster,
+        deployment: String,
+        record: &AccountRecord,
+        device: &SecretKey,
+        role: Option<&str>,
+    ) -> Option<Self> {
+        let keys = AccountKeys::open(record, device)?;
+        let role = role.or(record.keys.first().map(|it| it.role.as_str()))?;
+        Some(Self {
+            former_keys: keys.former_keys(role),
+            ..Self::new(cluster, deployment, keys.working_key(role))
+        })
+    }
 }
 
 /// All the keys that an account's parties have had.
@@ -130,12 +173,12 @@ impl AccountKeys {
         record.keys.iter().all(fits).then_some(keys)
     }
 
-    /// For [`Config::key`](crate::Config::key).
+    /// For [`Config::key`].
     pub fn working_key(&self, role: &str) -> SecretKey {
         working_key(&self.recovery_key, &self.secret, role)
     }
 
-    /// For [`Config::former_keys`](crate::Config::former_keys).
+    /// For [`Config::former_keys`].
     pub fn former_keys(&self, role: &str) -> Vec<SecretKey> {
         let secrets = self.earlier_secrets.iter();
         let derived = secrets.map(|secret| working_key(&self.recovery_key, secret, role));

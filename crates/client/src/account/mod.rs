@@ -1,5 +1,6 @@
 //! Opening and changing [accounts](bulkhead_protocol::account), accepting applications, and reading profiles.
 
+pub mod application;
 mod counterparties;
 mod directory;
 mod keys;

@@ -1,6 +1,6 @@
 //! The links of a device, a recovery key or a registrar to the operators.
 
-use super::{AccountError, Amendment, RecoveryCode, directory::DirectoryReader};
+use super::{AccountError, AccountKeys, Amendment, RecoveryCode, directory::DirectoryReader};
 use crate::{
     Error,
     quorum_rpc::{Answers, Inquiry, QuorumRpc, repeated},
@@ -70,6 +70,20 @@ impl Registry {
             _ => None,
         };
         self.agreed(&request, read).await
+    }
+
+    /// For a device: its account, with a record at least as new as `known`. `None` if the operators do not
+    /// have the device in it.
+    pub async fn own_account(&self, known: &AccountRecord) -> Option<AccountView> {
+        loop {
+            let view = self.account(known.recovery_key).await?;
+            AccountKeys::open(&view.record, &self.key)?;
+            if view.record.revision >= known.revision {
+                return Some(view);
+            }
+            // Those who have answered are behind in the log.
+            self.host.sleep(timing::RETRY).await;
+        }
     }
 
     /// `None` as for [`Self::account`].
