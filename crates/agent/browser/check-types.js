@@ -6,8 +6,17 @@ import { EXEMPT } from "./exempt.js";
 
 const root = fileURLToPath(new URL("../../..", import.meta.url));
 const settings = {
-  include: ["crates/agent/page", "crates/host/src/browser"],
-  compilerOptions: { checkJs: true, strict: true, noEmit: true, target: "es2024", module: "preserve", types: [] },
+  include: ["crates/agent/page", "crates/host/src/browser", "crates/wasm/page"],
+  compilerOptions: {
+    checkJs: true,
+    strict: true,
+    noEmit: true,
+    target: "es2024",
+    module: "preserve",
+    types: [],
+    // The phone's bundle has both in one folder.
+    rootDirs: ["crates/agent/page", "crates/wasm/page"],
+  },
 };
 const { fileNames, options, errors } = ts.parseJsonConfigFileContent(settings, ts.sys, root);
 const exempt = new Set(EXEMPT.map((path) => root + path));

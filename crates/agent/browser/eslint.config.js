@@ -12,7 +12,7 @@ export default defineConfig(
   { files: ["**/*.{ts,mts}"], extends: [typescript.configs.recommended] },
   { languageOptions: { globals: globals.browser } },
   // Tests run in Node.js, and send functions to the browser.
-  { ignores: ["crates/agent/page/**"], languageOptions: { globals: globals.node } },
+  { ignores: ["crates/*/page/**", "crates/host/**"], languageOptions: { globals: globals.node } },
   {
     rules: {
       eqeqeq: ["error", "always", { null: "ignore" }],
