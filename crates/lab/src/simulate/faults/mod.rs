@@ -6,19 +6,24 @@
 //! is gone for good, and one that restarts in a cluster that has neither the grace period nor
 //! administrators who vouch for disks.
 
+mod kinds;
+mod moves;
+mod restarts;
+
+pub use kinds::Fault;
+
 use super::{
     cluster::{Cluster, Member},
     scenario::{draw_weather, pick, some_millis},
 };
-use bulkhead_devnet::local::Node;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::admin::Word;
 use bulkhead_simulator::{DiskImage, LinkConditions, Machine};
-use futures::{StreamExt, future::join, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{
     RngExt,
-    seq::{IndexedRandom, IteratorRandom, SliceRandom},
+    seq::{IndexedRandom, IteratorRandom},
 };
 use std::{
     cell::RefCell,
@@ -28,95 +33,7 @@ use std::{
 };
 
 const LONG_OUTAGE: Duration = Duration::from_secs(25);
-/// About how long a control node gives notice before it moves a shard.
-const MOVE_TIME: Duration = Duration::from_secs(3);
 const BACKUP_GAP: Duration = Duration::from_millis(1_500);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Fault {
-    Crash,
-    /// Every operator crashes at once.
-    PowerCut,
-    /// An operator never comes back.
-    Death,
-    FullDisk,
-    OldDisk,
-    EmptyDisk,
-    Pause,
-    Skew,
-    /// Some machines can reach nobody else.
-    Isolation,
-    /// The operators fall into two sides.
-    Partition,
-    OneWayCut,
-    /// All that some machines send is up to seconds late.
-    Slowness,
-    Storm,
-    /// A crash that lasts for so many rounds that the others forget the first of them.
-    LongOutage,
-    /// An administrator moves every shard off a worker.
-    Drain,
-    /// One operator after another loses its workers' disks, each as soon as the last has rejoined.
-    RollingWipe,
-    /// Nodes that are only cut off are replaced in turn. Then the cheaters, and some others, reach
-    /// the old ones.
-    Replacement,
-    /// A wall clock jumps by hours, forward or back, and is later set right.
-    ClockJump,
-    /// The administrators move a deployment to the circuits for another network, so windows are
-    /// computed twice.
-    Retuning,
-    /// Syncs fail, and the next process finds in the kernel's cache what they did not write.
-    FailedSync,
-    /// A process ends inside the removal of a journal.
-    HalfRemoval,
-    /// One bit flips in what a worker has synced of its sheets or its incarnations.
-    FlippedBit,
-    /// The administrators change a deployment's number of shards.
-    Resharding,
-}
-
-impl Fault {
-    pub const ALL: [Self; 23] = [
-        Self::Crash,
-        Self::PowerCut,
-        Self::Death,
-        Self::FullDisk,
-        Self::OldDisk,
-        Self::EmptyDisk,
-        Self::Pause,
-        Self::Skew,
-        Self::Isolation,
-        Self::Partition,
-        Self::OneWayCut,
-        Self::Slowness,
-        Self::Storm,
-        Self::LongOutage,
-        Self::Drain,
-        Self::RollingWipe,
-        Self::Replacement,
-        Self::ClockJump,
-        Self::Retuning,
-        Self::FailedSync,
-        Self::HalfRemoval,
-        Self::FlippedBit,
-        Self::Resharding,
-    ];
-
-    /// No simulation with a lower seed draws it.
-    pub fn first_seed(self) -> u64 {
-        match self {
-            Self::LongOutage | Self::Drain => 1_000,
-            Self::RollingWipe => 4_000,
-            Self::Replacement => 500_000,
-            Self::ClockJump => 3_000_000,
-            Self::Retuning => 3_500_000,
-            Self::Resharding => 9_700_000,
-            Self::FailedSync | Self::HalfRemoval | Self::FlippedBit => 6_000_000,
-            _ => 0,
-        }
-    }
-}
 
 pub struct FaultInjector<'a> {
     cluster: &'a Cluster,
@@ -255,19 +172,6 @@ impl<'a> FaultInjector<'a> {
         let mut members = self.cluster.nodes_of(operator).map(Member::Node);
         members.all(|member| self.cluster.machine(&member).is_up())
             && self.cluster.has_rejoined(operator).await
-    }
-
-    fn back_up(&self) {
-        for member in self.cluster.nodes().map(Member::Node) {
-            let machine = self.cluster.machine(&member);
-            let image = machine.image();
-            self.state
-                .borrow_mut()
-                .backups
-                .entry(machine.name().into())
-                .or_default()
-                .push(image);
-        }
     }
 
     /// `None` if the fault cannot be had just now.
@@ -455,132 +359,6 @@ impl<'a> FaultInjector<'a> {
         cuts
     }
 
-    async fn restart(
-        &self,
-        fault: Fault,
-        victims: &[Member],
-        span: Duration,
-        random: &mut Rng,
-    ) -> Option<()> {
-        let cluster = self.cluster;
-        let mut victims = victims.to_vec();
-        victims.retain(|member| self.may_suffer(member, fault));
-        let operators = operators_of(&victims);
-        let grace = cluster.scenario.policy.grace;
-        let has_administrators = cluster.scenario.has_administrators;
-        let is_faulty = !(grace || has_administrators)
-            || matches!(
-                fault,
-                Fault::Death
-                    | Fault::OldDisk
-                    | Fault::EmptyDisk
-                    | Fault::RollingWipe
-                    | Fault::FlippedBit
-            );
-        if victims.is_empty() || (is_faulty && !self.make_faulty(&operators)) {
-            return None;
-        }
-        self.seize(&victims)?;
-        let machines: Vec<_> = victims
-            .iter()
-            .map(|member| cluster.machine(member))
-            .collect();
-        let lost_disks: Vec<_> = if fault == Fault::OldDisk {
-            machines.iter().map(Machine::image).collect()
-        } else {
-            Vec::new()
-        };
-        let age = random.random_range(0..4);
-        let may_be_kill = matches!(
-            fault,
-            Fault::Crash | Fault::PowerCut | Fault::LongOutage | Fault::OldDisk
-        );
-        let is_kill = has_administrators && may_be_kill && random.random();
-        if fault == Fault::OldDisk {
-            for &operator in &operators {
-                *self
-                    .state
-                    .borrow_mut()
-                    .old_disks
-                    .entry(operator)
-                    .or_default() += 1;
-            }
-        }
-        let harm = |machine: &Machine| match fault {
-            Fault::Crash | Fault::PowerCut | Fault::LongOutage if is_kill => _ = machine.kill(),
-            Fault::OldDisk if is_kill => machine.restore_without_reboot(&self.backup(machine, age)),
-            Fault::FullDisk => machine.set_disk_full(true),
-            Fault::FailedSync => machine.set_syncs_failing(true),
-            Fault::HalfRemoval => machine.set_removals_failing(Some("")),
-            Fault::FlippedBit => {
-                let random = &mut cluster.world.rng();
-                machine.flip_a_bit(pick(&["intake-", "intake-", "mark-"], random), random);
-            }
-            Fault::EmptyDisk | Fault::RollingWipe => machine.wipe(),
-            Fault::OldDisk => machine.restore(&self.backup(machine, age)),
-            _ => machine.crash(),
-        };
-        self.hold(fault, &machines, span, harm, |machine| {
-            machine.set_disk_full(false);
-            machine.set_syncs_failing(false);
-            machine.set_removals_failing(None);
-        })
-        .await;
-        if fault == Fault::Death {
-            self.state.borrow_mut().faulty_for_good.extend(operators);
-            return Some(());
-        }
-        for (member, lost_disk) in victims.iter().zip(&lost_disks) {
-            if let Member::Node(node) = member {
-                self.admit_if_retired(*node, lost_disk).await;
-            }
-        }
-        for (member, machine) in victims.iter().zip(&machines) {
-            if !machine.is_up() || machine.has_refused_a_write() {
-                cluster.boot(member);
-            }
-        }
-        self.release(&victims);
-        if !is_kill {
-            for &operator in &operators {
-                *self
-                    .state
-                    .borrow_mut()
-                    .rebooted
-                    .entry(operator)
-                    .or_default() += 1;
-            }
-        }
-        if fault == Fault::OldDisk && grace {
-            self.state.borrow_mut().faulty_for_good.extend(operators);
-        } else if is_faulty {
-            self.await_rejoining(operators.clone()).await;
-            for operator in operators.iter().filter(|_| fault == Fault::OldDisk) {
-                *self
-                    .state
-                    .borrow_mut()
-                    .old_disks
-                    .entry(*operator)
-                    .or_default() -= 1;
-            }
-        }
-        Some(())
-    }
-
-    /// A backup from before a wipe is of a retired folder, on which no node starts without its
-    /// operator's word.
-    async fn admit_if_retired(&self, node: Node, lost_disk: &DiskImage) {
-        let cluster = self.cluster;
-        let backup = cluster.machine(&Member::Node(node)).image();
-        let Some(restored) = cluster.folder_on(node, &backup).await else {
-            return;
-        };
-        let lost = cluster.folder_on(node, lost_disk).await;
-        if lost.is_none_or(|lost| lost.identity.id != restored.identity.id) {
-            cluster.admit(node, None).await;
-        }
-    }
-
     /// One operator's at a time: two honest clocks that are far ahead can help cheaters to put off
     /// a close.
     async fn jump_clocks(
@@ -622,174 +400,6 @@ impl<'a> FaultInjector<'a> {
         .await;
         self.state.borrow_mut().is_a_clock_far_off = false;
         Some(())
-    }
-
-    async fn wipe_in_turn(&self, random: &mut Rng) -> Option<()> {
-        let mut operators = self.sound_operators();
-        operators.shuffle(random);
-        for operator in operators {
-            let workers: Vec<_> = self
-                .cluster
-                .nodes_of(operator)
-                .skip(1)
-                .map(Member::Node)
-                .collect();
-            self.restart(
-                Fault::RollingWipe,
-                &workers,
-                some_millis(1, 32, random),
-                random,
-            )
-            .await?;
-        }
-        Some(())
-    }
-
-    async fn replace_in_turn(&self, span: Duration, random: &mut Rng) -> Option<()> {
-        let cluster = self.cluster;
-        // The first ceremony needs everybody.
-        self.end()?;
-        let count = random.random_range(1..=cluster.scenario.committee.one_honest());
-        let worker = pick(&[None, Some(0)], random);
-        let mut replaced = Vec::new();
-        let mut successors = Vec::new();
-        for operator in self.sound_operators().into_iter().sample(random, count) {
-            let node = Node { operator, worker };
-            let member = [Member::Node(node)];
-            if self.seize(&member).is_none() {
-                continue;
-            }
-            if !self.make_faulty(&[operator].into()) {
-                self.release(&member);
-                break;
-            }
-            // A folder that has never held its seat would take it from its successor: see
-            // docs/limits.md.
-            let record = cluster
-                .folder_on(node, &cluster.machine(&member[0]).image())
-                .await;
-            let Some(generation) = record.and_then(|record| record.identity.generation) else {
-                self.release(&member);
-                self.await_rejoining([operator].into()).await;
-                continue;
-            };
-            self.hold(
-                Fault::Replacement,
-                &[cluster.machine(&member[0])],
-                Duration::ZERO,
-                |_| (),
-                |_| (),
-            )
-            .await;
-            replaced.push(cluster.abandon(node));
-            if random.random() {
-                cluster.admit(node, Some(generation + 1)).await;
-            }
-            cluster.boot(&member[0]);
-            successors.extend(member);
-            self.await_rejoining([operator].into()).await;
-        }
-        if replaced.is_empty() {
-            return None;
-        }
-        let mut misled_operators: BTreeSet<_> = cluster.scenario.cheats.keys().copied().collect();
-        for operator in cluster.scenario.committee.operators() {
-            if random.random() {
-                misled_operators.insert(operator);
-            }
-        }
-        let mut misled = cluster.members();
-        misled.retain(|member| match member {
-            Member::Node(node) => {
-                misled_operators.contains(&node.operator)
-                    && replaced.iter().all(|old| old.node != *node)
-            }
-            Member::Bidder(_) => random.random(),
-        });
-        self.state.borrow_mut().latest = cluster.world.now();
-        // A supervisor starts an old machine's process again, whether it has ended by itself or
-        // lost power.
-        let reboots = async {
-            for _ in 0..random.random_range(0..4) {
-                cluster
-                    .world
-                    .sleep(random.random_range(Duration::ZERO..span / 3))
-                    .await;
-                if let Some(old) = replaced.choose(random) {
-                    cluster.reboot(old);
-                }
-            }
-        };
-        join(cluster.mislead(&replaced, &misled, span), reboots).await;
-        self.release(&successors);
-        // Some are switched on again and forgotten, while other faults strike their successors.
-        for old in &replaced {
-            if random.random() {
-                cluster.reconnect(old);
-                cluster.reboot(old);
-            }
-        }
-        Some(())
-    }
-
-    /// A shard that moves arrives on an empty disk.
-    async fn drain(&self, victims: &[Member], span: Duration) -> Option<()> {
-        let [member @ Member::Node(node)] = victims else {
-            return None;
-        };
-        let operators = operators_of(victims);
-        if node.worker.is_none()
-            || self.cluster.scenario.workers == 1
-            || !self.make_faulty(&operators)
-        {
-            return None;
-        }
-        self.cluster.drain(*node, true).await;
-        self.hold(
-            Fault::Drain,
-            &[self.cluster.machine(member)],
-            span + MOVE_TIME,
-            |_| (),
-            |_| (),
-        )
-        .await;
-        self.cluster.drain(*node, false).await;
-        self.cluster.world.sleep(MOVE_TIME).await;
-        self.await_rejoining(operators).await;
-        Some(())
-    }
-
-    fn may_suffer(&self, member: &Member, fault: Fault) -> bool {
-        let state = self.state.borrow();
-        if state.seized.contains(&member.name()) {
-            return false;
-        }
-        // Any other process stops on a damaged journal, and waits for a person.
-        if fault == Fault::FlippedBit {
-            return matches!(member, Member::Node(node) if node.worker.is_some());
-        }
-        match member {
-            Member::Bidder(bidder) => {
-                !self.cluster.has_finished(member)
-                    && (bidder.forgetful || fault != Fault::EmptyDisk)
-            }
-            // The first ceremony needs everybody.
-            Member::Node(_) => fault != Fault::Death || state.end.is_some(),
-        }
-    }
-
-    fn backup(&self, machine: &Machine, age: usize) -> DiskImage {
-        let state = self.state.borrow();
-        let backups = state
-            .backups
-            .get(machine.name())
-            .map_or(&[][..], Vec::as_slice);
-        backups
-            .iter()
-            .nth_back(age * age)
-            .or(backups.first())
-            .cloned()
-            .unwrap_or_default()
     }
 
     /// False if that would make too many.
