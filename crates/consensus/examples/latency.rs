@@ -10,11 +10,13 @@
 use bulkhead_consensus::{Config, LIMITS, Log, Timing, View};
 use bulkhead_host::{
     Host, LinkKind, Mesh, Runtime, Threads,
-    backend::{Acceptor, Attempt, Backends, Connection, Network, Writer},
+    backend::{Attempt, Connection, Writer},
 };
 use bulkhead_primitives::{Digest, OperatorId, PublicKey, Roster, SecretKey};
+use bulkhead_simulator::tap::{self, Dial, Tap};
 use bytes::Bytes;
 use std::{
+    io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -37,50 +39,29 @@ struct Lagging {
 
 struct LaggingWriter(Lagging, mpsc::UnboundedSender<(Instant, Vec<Bytes>)>);
 
-impl Network for Lagging {
-    fn listen<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-    ) -> Attempt<'a, Box<dyn Acceptor>> {
-        self.host.backends().network.listen(address, key)
-    }
-
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-        peer: &'a PublicKey,
-        kind: LinkKind,
-    ) -> Attempt<'a, Connection> {
-        Box::pin(async move {
-            let Connection {
-                peer,
-                kind,
-                reader,
-                mut writer,
-            } = self
-                .host
-                .backends()
-                .network
-                .connect(address, key, peer, kind)
-                .await?;
-            let (held, mut queue) = mpsc::unbounded_channel::<(Instant, Vec<Bytes>)>();
-            let forward = async move {
-                while let Some((due, frames)) = queue.recv().await {
-                    if due > Instant::now() {
-                        tokio::time::sleep_until(due.into()).await;
-                    }
-                    writer.write(frames).await.ok();
+impl Tap for Lagging {
+    async fn dial(&self, dial: Dial<'_>) -> io::Result<Connection> {
+        let Connection {
+            peer,
+            kind,
+            reader,
+            mut writer,
+        } = dial.connect().await?;
+        let (held, mut queue) = mpsc::unbounded_channel::<(Instant, Vec<Bytes>)>();
+        let forward = async move {
+            while let Some((due, frames)) = queue.recv().await {
+                if due > Instant::now() {
+                    tokio::time::sleep_until(due.into()).await;
                 }
-            };
-            self.host.spawn(forward).detach();
-            Ok(Connection {
-                peer,
-                kind,
-                reader,
-                writer: Box::new(LaggingWriter(self.clone(), held)),
-            })
+                writer.write(frames).await.ok();
+            }
+        };
+        self.host.spawn(forward).detach();
+        Ok(Connection {
+            peer,
+            kind,
+            reader,
+            writer: Box::new(LaggingWriter(self.clone(), held)),
         })
     }
 }
@@ -126,14 +107,11 @@ fn start(folder: &std::path::Path, one_way_ms: u64) -> anyhow::Result<Vec<Operat
             runtime.host(folder.join(me.to_string())),
             Arc::new(AtomicU64::new(one_way_ms)),
         );
-        let network = Arc::new(Lagging {
+        let lagging = Lagging {
             host: real.clone(),
             delay_ms: delay_ms.clone(),
-        });
-        let host = Host::new(Backends {
-            network,
-            ..real.backends().clone()
-        });
+        };
+        let host = tap::install(&real, lagging);
         let mut listener = runtime.block_on(host.listen("127.0.0.1:0", &key))?;
         let (mesh, inbox) = Mesh::new(&host, &key, LIMITS, None);
         doors.push((me, key.public().clone(), listener.address(), mesh.clone()));

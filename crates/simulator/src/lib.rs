@@ -25,6 +25,7 @@ mod logging;
 mod machine;
 mod network;
 mod pipe;
+pub mod tap;
 
 pub use disk::DiskImage;
 pub use machine::Machine;

@@ -3,10 +3,7 @@
 
 use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order, Post};
 use bulkhead_engine::Engine;
-use bulkhead_host::{
-    Host, LinkKind,
-    backend::{Acceptor, Attempt, Connection, Network, Reader},
-};
+use bulkhead_host::{Host, backend::Connection};
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, OperatorId, Party, PublicKey, SecretKey, Window, codec};
 use bulkhead_protocol::{
@@ -18,16 +15,13 @@ use bulkhead_protocol::{
     motion::{Bidder, Change, Schedule},
     operator::Policy,
 };
-use bulkhead_simulator::{Machine, World};
-use bulkhead_worker::Retention;
-use bytes::Bytes;
-use serde_json::{Value as Json, json};
-use std::{
-    collections::VecDeque,
-    io,
-    sync::Arc,
-    task::{Context, Poll, ready},
+use bulkhead_simulator::{
+    Machine, World,
+    tap::{self, Dial, Tap},
 };
+use bulkhead_worker::Retention;
+use serde_json::{Value as Json, json};
+use std::{io, sync::Arc};
 
 const LANE: &str = include_str!("../../../../examples/lane.bh");
 pub const WINDOW: Window = Window {
@@ -358,12 +352,11 @@ impl Exchange {
 }
 
 pub fn boot_lied_to(machine: &Machine, lies: Vec<Flood>) -> Host {
-    let mut backends = machine.boot().backends().clone();
+    let mut host = machine.boot();
     for lie in lies {
-        let network = backends.network.clone();
-        backends.network = Arc::new(Lying { network, lie });
+        host = tap::install(&host, Lying(lie));
     }
-    Host::new(backends)
+    host
 }
 
 fn boot(world: &World, cluster: &Cluster, operator: OperatorId, settings: &Settings) {
@@ -423,66 +416,19 @@ fn start_on_a_folder<T: Send + 'static>(
     .detach();
 }
 
-struct Lying {
-    network: Arc<dyn Network>,
-    lie: Flood,
-}
+struct Lying(Flood);
 
-impl Network for Lying {
-    fn listen<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-    ) -> Attempt<'a, Box<dyn Acceptor>> {
-        self.network.listen(address, key)
-    }
-
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-        peer: &'a PublicKey,
-        kind: LinkKind,
-    ) -> Attempt<'a, Connection> {
-        Box::pin(async move {
-            let connection = self.network.connect(address, key, peer, kind).await?;
-            let from = Committee::Seven
-                .operators()
-                .find(|it| operator_key(*it).public() == peer)
-                .unwrap();
-            let reader = Box::new(Misheard {
-                reader: connection.reader,
-                from,
-                lie: self.lie.clone(),
-                unread: VecDeque::new(),
-            });
-            Ok(Connection {
-                reader,
-                ..connection
-            })
-        })
-    }
-}
-
-struct Misheard {
-    reader: Box<dyn Reader>,
-    from: OperatorId,
-    lie: Flood,
-    unread: VecDeque<Reply>,
-}
-
-impl Reader for Misheard {
-    fn poll_read(
-        &mut self,
-        context: &mut Context,
-        frame_bytes_max: usize,
-    ) -> Poll<io::Result<Bytes>> {
-        loop {
-            if let Some(reply) = self.unread.pop_front() {
-                return Poll::Ready(Ok(codec::encode(&reply)));
-            }
-            let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
-            self.unread = (self.lie)(self.from, codec::decode(&frame).unwrap()).into();
-        }
+impl Tap for Lying {
+    async fn dial(&self, dial: Dial<'_>) -> io::Result<Connection> {
+        let connection = dial.connect().await?;
+        let from = Committee::Seven
+            .operators()
+            .find(|it| operator_key(*it).public() == dial.peer)
+            .unwrap();
+        let lie = self.0.clone();
+        Ok(tap::rewrite_received(connection, move |frame| {
+            let replies = lie(from, codec::decode(&frame).unwrap());
+            Ok(replies.into_iter().map(|reply| codec::encode(&reply)))
+        }))
     }
 }

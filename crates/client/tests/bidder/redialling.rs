@@ -2,45 +2,34 @@
 
 use crate::{A_WHILE, exchange::*, test};
 use bulkhead_client::{Client, Fate};
-use bulkhead_host::{
-    Host, LinkKind,
-    backend::{Acceptor, Attempt, Connection, Network},
-};
-use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
+use bulkhead_host::backend::Connection;
+use bulkhead_primitives::OperatorId;
+use bulkhead_simulator::tap::{self, Dial, Tap};
 use parking_lot::Mutex;
-use std::{io::ErrorKind, mem, sync::Arc, time::Duration};
+use std::{
+    io::{self, ErrorKind},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 /// Watches the calls to operator 0.
+#[derive(Clone, Default)]
 struct Calls {
-    network: Arc<dyn Network>,
     /// How they all end, if they fail.
-    failure: Mutex<Option<ErrorKind>>,
-    addresses: Mutex<Vec<String>>,
+    failure: Arc<Mutex<Option<ErrorKind>>>,
+    addresses: Arc<Mutex<Vec<String>>>,
 }
 
-impl Network for Calls {
-    fn listen<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-    ) -> Attempt<'a, Box<dyn Acceptor>> {
-        self.network.listen(address, key)
-    }
-
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-        peer: &'a PublicKey,
-        kind: LinkKind,
-    ) -> Attempt<'a, Connection> {
-        if peer == operator_key(OperatorId(0)).public() {
-            self.addresses.lock().push(address.into());
+impl Tap for Calls {
+    async fn dial(&self, dial: Dial<'_>) -> io::Result<Connection> {
+        if dial.peer == operator_key(OperatorId(0)).public() {
+            self.addresses.lock().push(dial.address.into());
             if let Some(failure) = *self.failure.lock() {
-                return Box::pin(async move { Err(failure.into()) });
+                return Err(failure.into());
             }
         }
-        self.network.connect(address, key, peer, kind)
+        dial.connect().await
     }
 }
 
@@ -52,15 +41,10 @@ impl Calls {
 
 /// The carrier has settled at its home, whose address is given too. Then operator 0's workers restart, and
 /// calls to them fail in this way.
-async fn after_a_restart(exchange: &Exchange, failure: ErrorKind) -> (Client, Arc<Calls>, String) {
-    let mut backends = exchange.machine(CARRIER).boot().backends().clone();
-    let calls = Arc::new(Calls {
-        network: backends.network.clone(),
-        failure: Mutex::default(),
-        addresses: Mutex::default(),
-    });
-    backends.network = calls.clone();
-    let carrier = Client::start(Host::new(backends), exchange.config(CARRIER)).await;
+async fn after_a_restart(exchange: &Exchange, failure: ErrorKind) -> (Client, Calls, String) {
+    let calls = Calls::default();
+    let host = tap::install(&exchange.machine(CARRIER).boot(), calls.clone());
+    let carrier = Client::start(host, exchange.config(CARRIER)).await;
     exchange.world.sleep(A_WHILE).await;
     let home = calls.take().pop().unwrap();
     *calls.failure.lock() = Some(failure);

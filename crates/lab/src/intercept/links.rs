@@ -3,16 +3,15 @@
 use super::{Direction, Identity, Interceptor, Message, Peer, Stream};
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Acceptor, Attempt, Connection, Network, Poller, Reader, Writer},
+    backend::{Attempt, Connection, Writer},
 };
-use bulkhead_primitives::{PublicKey, SecretKey, work};
+use bulkhead_primitives::work;
+use bulkhead_simulator::tap::{self, Dial, Tap};
 use bytes::Bytes;
 use futures::lock::Mutex;
 use std::{
-    collections::VecDeque,
     io,
     sync::{Arc, Weak},
-    task::{Context, Poll, ready},
 };
 
 /// One link of a node. A meddler may keep it, to send on it later.
@@ -82,19 +81,18 @@ impl Intercepted {
             direction,
             stream,
         };
-        Connection {
+        let writer = Box::new(Outward {
+            way: way(Direction::Outgoing, outward),
+            writer,
+        });
+        let connection = Connection {
             peer: key,
             kind,
-            reader: Box::new(Inward {
-                way: way(Direction::Incoming, inward),
-                reader,
-                passed: VecDeque::new(),
-            }),
-            writer: Box::new(Outward {
-                way: way(Direction::Outgoing, outward),
-                writer,
-            }),
-        }
+            reader,
+            writer,
+        };
+        let mut way_in = way(Direction::Incoming, inward);
+        tap::rewrite_received(connection, move |frame| Ok(way_in.pass(frame)))
     }
 
     /// What the node sends on such a link, and what it gets.
@@ -126,54 +124,13 @@ impl Intercepted {
     }
 }
 
-impl Network for Intercepted {
-    fn links(&self) -> Vec<bulkhead_host::LinkReport> {
-        self.host.links()
+impl Tap for Intercepted {
+    async fn dial(&self, dial: Dial<'_>) -> io::Result<Connection> {
+        Ok(self.wrap(dial.connect().await?, Some(dial.address)))
     }
 
-    fn listen<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-    ) -> Attempt<'a, Box<dyn Acceptor>> {
-        Box::pin(async move {
-            let acceptor = self.host.backends().network.listen(address, key).await?;
-            let network = self.clone();
-            Ok(Box::new(WrappedAcceptor {
-                acceptor,
-                wrap: move |accepted| network.wrap(accepted, None),
-            }) as Box<dyn Acceptor>)
-        })
-    }
-
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-        peer: &'a PublicKey,
-        kind: LinkKind,
-    ) -> Attempt<'a, Connection> {
-        Box::pin(async move {
-            let network = &self.host.backends().network;
-            let connection = network.connect(address, key, peer, kind).await?;
-            Ok(self.wrap(connection, Some(address)))
-        })
-    }
-}
-
-/// An acceptor each of whose connections is wrapped.
-pub struct WrappedAcceptor<Wrap> {
-    pub acceptor: Box<dyn Acceptor>,
-    pub wrap: Wrap,
-}
-
-impl<Wrap: Fn(Connection) -> Connection + Send + Sync> Acceptor for WrappedAcceptor<Wrap> {
-    fn address(&self) -> String {
-        self.acceptor.address()
-    }
-
-    fn poll_accept(&mut self, context: &mut Context) -> Poll<Connection> {
-        self.acceptor.poll_accept(context).map(&self.wrap)
+    fn accept(&self, connection: Connection) -> Connection {
+        self.wrap(connection, None)
     }
 }
 
@@ -193,40 +150,6 @@ impl Way {
             self.interceptor
                 .pass(self.direction, &self.line, stream, frame)
         })
-    }
-}
-
-struct Inward {
-    way: Way,
-    reader: Box<dyn Reader>,
-    passed: VecDeque<Bytes>,
-}
-
-impl Reader for Inward {
-    fn partial_bytes(&self) -> usize {
-        self.reader.partial_bytes()
-    }
-
-    fn watch_with(&mut self, poller: Option<&Poller>) {
-        self.reader.watch_with(poller);
-    }
-
-    fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
-        self.reader.recognise(peer, kind);
-    }
-
-    fn poll_read(
-        &mut self,
-        context: &mut Context,
-        frame_bytes_max: usize,
-    ) -> Poll<io::Result<Bytes>> {
-        loop {
-            if let Some(frame) = self.passed.pop_front() {
-                return Poll::Ready(Ok(frame));
-            }
-            let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
-            self.passed = self.way.pass(frame).into();
-        }
     }
 }
 

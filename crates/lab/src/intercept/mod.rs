@@ -7,7 +7,6 @@ mod links;
 mod message;
 
 pub use links::TappedLink;
-pub(crate) use links::WrappedAcceptor;
 pub use message::{Message, MpcAddress};
 
 use message::Stream;
@@ -21,6 +20,7 @@ use bulkhead_protocol::{
     genesis::Cluster,
     ledger::{Entry, Ledger},
 };
+use bulkhead_simulator::tap;
 use bulkhead_worker::wire::{Greeting, Note};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -250,11 +250,7 @@ impl Interceptor {
             identity: Arc::new(identity),
             interceptor: interceptor.clone(),
         };
-        let host = Host::new(Backends {
-            network: Arc::new(links),
-            ..host.backends().clone()
-        });
-        Some((interceptor, host))
+        Some((interceptor, tap::install(host, links)))
     }
 
     /// A message passes through them in order.

@@ -5,12 +5,12 @@
 //! own code and act as TCP would.
 
 use super::fault::Group;
-use crate::intercept::WrappedAcceptor;
 use bulkhead_host::{
     Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Writer},
 };
 use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
+use bulkhead_simulator::tap::{self, Dial, Tap};
 use bytes::Bytes;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -53,15 +53,12 @@ impl Grid {
 
     /// `operators` are the operators' keys, in order.
     pub fn wrap(&self, host: &Host, operators: Vec<PublicKey>) -> Host {
-        let network = Arc::new(Wired {
+        let wired = Wired {
             grid: self.clone(),
             host: host.clone(),
             operators: operators.into(),
-        });
-        Host::new(Backends {
-            network,
-            ..host.backends().clone()
-        })
+        };
+        tap::install(host, wired)
     }
 
     /// Resends at doubling pauses until a packet finds the operator with power. False if it gives
@@ -126,46 +123,21 @@ impl Wired {
     }
 }
 
-impl Network for Wired {
-    fn links(&self) -> Vec<bulkhead_host::LinkReport> {
-        self.host.links()
+impl Tap for Wired {
+    async fn dial(&self, dial: Dial<'_>) -> io::Result<Connection> {
+        if let Some(operator) = self.operator(dial.peer)
+            && !self
+                .grid
+                .reaches(&self.host, operator, FIRST_CONNECT_RESEND, CONNECT_TIME_MAX)
+                .await
+        {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(self.watch(dial.connect().await?))
     }
 
-    fn listen<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-    ) -> Attempt<'a, Box<dyn Acceptor>> {
-        Box::pin(async move {
-            let acceptor = self.host.backends().network.listen(address, key).await?;
-            let wired = self.clone();
-            Ok(Box::new(WrappedAcceptor {
-                acceptor,
-                wrap: move |accepted| wired.watch(accepted),
-            }) as Box<dyn Acceptor>)
-        })
-    }
-
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-        peer: &'a PublicKey,
-        kind: LinkKind,
-    ) -> Attempt<'a, Connection> {
-        Box::pin(async move {
-            if let Some(operator) = self.operator(peer)
-                && !self
-                    .grid
-                    .reaches(&self.host, operator, FIRST_CONNECT_RESEND, CONNECT_TIME_MAX)
-                    .await
-            {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            let network = &self.host.backends().network;
-            let connection = network.connect(address, key, peer, kind).await?;
-            Ok(self.watch(connection))
-        })
+    fn accept(&self, connection: Connection) -> Connection {
+        self.watch(connection)
     }
 }
 

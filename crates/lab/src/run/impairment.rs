@@ -4,12 +4,13 @@ use super::{
     fault::Group,
     wire::{Departure, LinkId, Passage, Wire},
 };
-use crate::intercept::{Identity, Peer, WrappedAcceptor};
+use crate::intercept::{Identity, Peer};
 use bulkhead_host::{
     Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Writer},
 };
 use bulkhead_primitives::{PublicKey, SecretKey, Time};
+use bulkhead_simulator::tap::{self, Dial, Tap};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -92,13 +93,7 @@ impl Impairment {
             wire: Mutex::default(),
             next_link: AtomicU64::new(0),
         }));
-        (
-            impairment.clone(),
-            Host::new(Backends {
-                network: Arc::new(impairment),
-                ..host.backends().clone()
-            }),
-        )
+        (impairment.clone(), tap::install(host, impairment))
     }
 
     pub fn set(&self, conditions: Conditions) {
@@ -140,56 +135,34 @@ impl Impairment {
             direct: Some(writer),
             delayed: None,
         });
-        Connection {
+        let connection = Connection {
             peer,
             kind,
-            reader: Box::new(Inward { route, reader }),
+            reader,
             writer,
-        }
+        };
+        tap::rewrite_received(connection, move |frame| {
+            Ok(route.carries()?.then_some(frame))
+        })
     }
 }
 
-impl Network for Impairment {
-    fn links(&self) -> Vec<bulkhead_host::LinkReport> {
-        self.0.host.links()
+impl Tap for Impairment {
+    async fn dial(&self, dial: Dial<'_>) -> io::Result<Connection> {
+        let route = self.route(dial.peer);
+        if !route.carries()? {
+            self.0.host.sleep(CONNECT_TIMEOUT).await;
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let round_trip = 2 * route.distance();
+        if !round_trip.is_zero() {
+            self.0.host.sleep(HANDSHAKE_ROUND_TRIPS * round_trip).await;
+        }
+        Ok(self.impair(dial.connect().await?))
     }
 
-    fn listen<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-    ) -> Attempt<'a, Box<dyn Acceptor>> {
-        Box::pin(async move {
-            let acceptor = self.0.host.backends().network.listen(address, key).await?;
-            let impairment = self.clone();
-            Ok(Box::new(WrappedAcceptor {
-                acceptor,
-                wrap: move |accepted| impairment.impair(accepted),
-            }) as Box<dyn Acceptor>)
-        })
-    }
-
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        key: &'a SecretKey,
-        peer: &'a PublicKey,
-        kind: LinkKind,
-    ) -> Attempt<'a, Connection> {
-        Box::pin(async move {
-            let route = self.route(peer);
-            if !route.carries()? {
-                self.0.host.sleep(CONNECT_TIMEOUT).await;
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            let round_trip = 2 * route.distance();
-            if !round_trip.is_zero() {
-                self.0.host.sleep(HANDSHAKE_ROUND_TRIPS * round_trip).await;
-            }
-            let network = &self.0.host.backends().network;
-            let connection = network.connect(address, key, peer, kind).await?;
-            Ok(self.impair(connection))
-        })
+    fn accept(&self, connection: Connection) -> Connection {
+        self.impair(connection)
     }
 }
 
@@ -307,38 +280,6 @@ enum Leaving {
         passage: Passage,
         bytes_a_second: f64,
     },
-}
-
-struct Inward {
-    route: Arc<Route>,
-    reader: Box<dyn Reader>,
-}
-
-impl Reader for Inward {
-    fn partial_bytes(&self) -> usize {
-        self.reader.partial_bytes()
-    }
-
-    fn watch_with(&mut self, poller: Option<&Poller>) {
-        self.reader.watch_with(poller);
-    }
-
-    fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
-        self.reader.recognise(peer, kind);
-    }
-
-    fn poll_read(
-        &mut self,
-        context: &mut Context,
-        frame_bytes_max: usize,
-    ) -> Poll<io::Result<Bytes>> {
-        loop {
-            let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
-            if self.route.carries()? {
-                return Poll::Ready(Ok(frame));
-            }
-        }
-    }
 }
 
 /// Writes directly until something is delayed. From then on all goes through one queue, to keep its
