@@ -79,7 +79,9 @@ impl Committee {
             ceiling: CEILING,
         };
         let scope = Scope::of(shard());
-        Reserving::new(self.ledger.roster(), &self.key, scope, [mark; 16]).drawing(need)
+        let mut reserving = Reserving::new(self.ledger.roster(), &self.key, scope, [mark; 16]);
+        reserving.set_need(need);
+        reserving
     }
 
     /// One exchange with these honest workers and both cheaters.
@@ -213,8 +215,9 @@ fn a_cheater_cannot_make_up_a_draw() {
         ceiling: CEILING,
     };
     let other_key = bidder_key(party(1));
-    let forger = Reserving::new(committee.ledger.roster(), &other_key, scope, [7; 16]);
+    let mut forger = Reserving::new(committee.ledger.roster(), &other_key, scope, [7; 16]);
     let mut process = committee.process(1, 0, bids(1));
-    process.outbid(&forger.drawing(need).sign(1));
+    forger.set_need(need);
+    process.outbid(&forger.sign(1));
     assert!(!process.is_overdrawn());
 }

@@ -79,13 +79,7 @@ impl Reserving {
         self
     }
 
-    /// Also draws rows. Once there is a [floor](Self::floor), [`Self::draw`] says which.
-    pub fn drawing(mut self, need: Need) -> Self {
-        self.set_need(need);
-        self
-    }
-
-    /// Changes what we would draw if we asked now.
+    /// What we would draw if we asked now. Once there is a [floor](Self::floor), [`Self::draw`] says which rows.
     pub fn set_need(&mut self, need: Need) {
         self.need = Some(need);
     }
