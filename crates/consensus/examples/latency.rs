@@ -9,10 +9,10 @@
 
 use bulkhead_consensus::{Config, LIMITS, Log, Timing, View};
 use bulkhead_host::{
-    Host, LinkKind, Mesh, Runtime, Threads,
+    Host, Mesh, Runtime, Threads,
     backend::{Attempt, Connection, Writer},
 };
-use bulkhead_primitives::{Digest, OperatorId, PublicKey, Roster, SecretKey};
+use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey};
 use bulkhead_simulator::tap::{self, Dial, Tap};
 use bytes::Bytes;
 use std::{

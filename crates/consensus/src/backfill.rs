@@ -5,7 +5,7 @@
 //! vote waits for it.
 
 use crate::{
-    Block, BlockRef, Final, Message, Offered, Position, Verifier, View, block::FRAMEFUL_BYTES,
+    Block, BlockRef, Final, LogMessage, Offered, Position, Verifier, View, block::FRAMEFUL_BYTES,
     message::Past,
 };
 use bulkhead_host::{Host, Mesh};
@@ -135,7 +135,7 @@ impl Backfill {
         let answers = self.answers.get_mut(&peer)?;
         // One that came too late for an earlier question.
         answers.try_recv().ok();
-        let question = Message::WantPast { after, top };
+        let question = LogMessage::WantPast { after, top };
         self.mesh.send(peer, codec::encode(&question));
         self.host.timeout(self.patience, answers.recv()).await?
     }

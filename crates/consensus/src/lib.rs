@@ -74,7 +74,7 @@ pub use epoch::{ConsensusEpoch, Position};
 #[cfg(feature = "credulous")]
 pub use judge::Credulous;
 pub use judge::{Bulk, Effect, Judge, Trial};
-pub use message::{Channel, Heartbeat, LIMITS, Message, Past};
+pub use message::{Channel, Heartbeat, LIMITS, LogMessage, Past};
 pub use wary::{LastVote, Vote, Wariness};
 
 use archive::{Query, Wanted};
@@ -82,7 +82,7 @@ use bulkhead_host::{DiskError, Host, Inbox, Mesh, Task};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Time};
 use bulkhead_protocol::{ledger::Ledger, snapshot::Summary};
 use bytes::Bytes;
-use node::{Command, Node};
+use node::{Command, LogNode};
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -189,7 +189,7 @@ impl Log {
     ) -> Result<Self, Error> {
         let (commands, orders) = mpsc::unbounded_channel();
         let (deliveries, finals) = mpsc::channel(64);
-        let node = Node::open(host, config, links.0, deliveries, replay).await?;
+        let node = LogNode::open(host, config, links.0, deliveries, replay).await?;
         let status = node.watch();
         Ok(Self {
             commands,

@@ -14,7 +14,7 @@ pub const LIMITS: Limits = Limits {
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
+pub enum LogMessage {
     /// Simplex's own traffic, in its own encoding. Simplex takes a frame of another epoch for
     /// cheating, so each says which it is of.
     Engine(ConsensusEpoch, Channel, Bytes),
@@ -72,7 +72,7 @@ pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
 /// How many bytes of large frames are read from one peer in a period.
 pub(crate) const RATE_LIMITER_BYTES: usize = 4 * BLOCK_BYTES_MAX;
 
-impl Message {
+impl LogMessage {
     /// The limit that it counts against, and how many one peer may send in a period: many times
     /// what an honest one does. The rest are as good as lost.
     pub(crate) fn rate_limiter(&self) -> (&'static str, usize) {

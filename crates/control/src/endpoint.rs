@@ -3,7 +3,7 @@
 
 use crate::{
     Error, NodeContext,
-    message::{self, Greeting, Message, RATE_LIMITER_BYTES, RATE_LIMITER_PERIOD},
+    message::{self, ControlMessage, Greeting, RATE_LIMITER_BYTES, RATE_LIMITER_PERIOD},
     roster_desk::RosterDesk,
 };
 use bulkhead_host::{
@@ -52,7 +52,7 @@ const WORKER_LINKS_MAX: usize = 4096;
 const STRANGER_LINKS_MAX: usize = 256;
 
 pub(crate) enum Inbound {
-    Peer(OperatorId, Box<Message>),
+    Peer(OperatorId, Box<ControlMessage>),
     /// What we sent this peer before may have been lost.
     Connected(OperatorId),
     Admin(admin::Request, Sender),
@@ -187,7 +187,7 @@ impl Endpoint {
         };
         self.successor.send_replace(Some(Successor {
             mark: mark.into(),
-            founded: codec::encode(&Message::Founded(genesis.clone())),
+            founded: codec::encode(&ControlMessage::Founded(genesis.clone())),
         }));
         self.mesh.greet_anew(marked(Greeting::Control, mark));
         log.0.greet_anew(marked(Greeting::Log, mark));
@@ -239,7 +239,7 @@ impl Endpoint {
         }
     }
 
-    fn admit(&mut self, from: OperatorId, frame: &[u8]) -> Option<Box<Message>> {
+    fn admit(&mut self, from: OperatorId, frame: &[u8]) -> Option<Box<ControlMessage>> {
         let now = self.host.now();
         if !self
             .rate_limiter
@@ -247,7 +247,7 @@ impl Endpoint {
         {
             return None;
         }
-        let message: Box<Message> = message::LIMITS.decode(frame).ok()?;
+        let message: Box<ControlMessage> = message::LIMITS.decode(frame).ok()?;
         let (kind, limit) = message.rate_limiter();
         if !self.rate_limiter.take(now, (from, kind), 1, limit) {
             return None;
@@ -272,16 +272,16 @@ impl Endpoint {
         self.mesh.route(peer, &contact.control, &contact.key);
     }
 
-    pub fn send(&self, to: OperatorId, message: &Message) {
+    pub fn send(&self, to: OperatorId, message: &ControlMessage) {
         self.mesh.send(to, codec::encode(message));
     }
 
     /// For a short message that would otherwise wake a task of its own.
-    pub fn send_now(&self, to: OperatorId, message: &Message) {
+    pub fn send_now(&self, to: OperatorId, message: &ControlMessage) {
         self.mesh.send_now(to, [codec::encode(message)]);
     }
 
-    pub fn broadcast(&self, message: &Message) {
+    pub fn broadcast(&self, message: &ControlMessage) {
         self.mesh.broadcast(codec::encode(message));
     }
 }

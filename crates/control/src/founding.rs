@@ -23,7 +23,7 @@ use crate::{
     Error, NodeContext,
     ceremony::{Ceremony, Draw, Outcome},
     endpoint::{Endpoint, Inbound, WorkerLink},
-    message::{Message, Part},
+    message::{ControlMessage, Part},
     node::attest_votes,
     vault::Vault,
 };
@@ -138,7 +138,7 @@ pub(crate) async fn found(
     vault.contents.rebuilding = !took_part;
     vault.contents.genesis = Some(genesis.clone());
     vault.save().await?;
-    endpoint.broadcast(&Message::Founded(genesis.clone()));
+    endpoint.broadcast(&ControlMessage::Founded(genesis.clone()));
     let path = if took_part {
         "founded"
     } else {
@@ -169,14 +169,14 @@ struct Founding<'a> {
     ceremony: Ceremony,
     /// The genesis for which the ceremony is gathering signatures.
     signing: Option<Genesis>,
-    reports: BTreeMap<OperatorId, Report>,
+    reports: BTreeMap<OperatorId, PeerLock>,
     /// The signatures on the genesis that our administrator has chosen.
     choices: BTreeMap<OperatorId, Signature>,
     workers: BTreeMap<String, WorkerLink>,
 }
 
 /// The genesis on which a peer has locked.
-struct Report {
+struct PeerLock {
     genesis: SignedGenesis,
     has_founded: bool,
 }
@@ -216,18 +216,18 @@ impl Founding<'_> {
         match inbound {
             Inbound::Connected(peer) => self.tell([peer]),
             Inbound::Peer(from, message) => match *message {
-                Message::Founding(part) => self.hear_part(from, part),
-                Message::Chosen(signature) => self.hear_choice(from, signature),
-                Message::Locked(genesis) => self.hear_report(
+                ControlMessage::Founding(part) => self.hear_part(from, part),
+                ControlMessage::Chosen(signature) => self.hear_choice(from, signature),
+                ControlMessage::Locked(genesis) => self.hear_report(
                     from,
-                    Report {
+                    PeerLock {
                         genesis,
                         has_founded: false,
                     },
                 ),
-                Message::Founded(genesis) => self.hear_report(
+                ControlMessage::Founded(genesis) => self.hear_report(
                     from,
-                    Report {
+                    PeerLock {
                         genesis,
                         has_founded: true,
                     },
@@ -260,8 +260,8 @@ impl Founding<'_> {
         }
     }
 
-    fn hear_report(&mut self, from: OperatorId, report: Report) {
-        let Report { genesis, .. } = &report;
+    fn hear_report(&mut self, from: OperatorId, report: PeerLock) {
+        let PeerLock { genesis, .. } = &report;
         if genesis.statement.keys == self.context.config.cluster.first_keys()
             && genesis
                 .statement
@@ -275,9 +275,9 @@ impl Founding<'_> {
     fn tell(&self, peers: impl IntoIterator<Item = OperatorId>) {
         for peer in peers {
             let message = match (self.own_choice(), &self.progress.locked) {
-                (Some(signature), _) => Message::Chosen(signature),
-                (None, Some(genesis)) => Message::Locked(genesis.clone()),
-                (None, None) => Message::Founding(self.ceremony.part_for(peer)),
+                (Some(signature), _) => ControlMessage::Chosen(signature),
+                (None, Some(genesis)) => ControlMessage::Locked(genesis.clone()),
+                (None, None) => ControlMessage::Founding(self.ceremony.part_for(peer)),
             };
             self.endpoint.send(peer, &message);
         }
@@ -358,7 +358,7 @@ impl Founding<'_> {
         Ok(())
     }
 
-    fn backers(&self, genesis: &Genesis) -> impl Iterator<Item = &Report> {
+    fn backers(&self, genesis: &Genesis) -> impl Iterator<Item = &PeerLock> {
         self.reports
             .values()
             .filter(move |report| report.genesis.statement == *genesis)
@@ -367,7 +367,7 @@ impl Founding<'_> {
     fn settled(&self) -> Option<&SignedGenesis> {
         let committee = self.context.committee;
         let ours = self.progress.locked.as_ref();
-        for Report { genesis, .. } in self.reports.values() {
+        for PeerLock { genesis, .. } in self.reports.values() {
             let statement = &genesis.statement;
             let mut locks = self.backers(statement).count();
             if ours.is_some_and(|ours| ours.statement == *statement) {

@@ -1,7 +1,7 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
 use crate::{
-    message::{Greeting, Message, Published},
+    message::{ControlMessage, Greeting, Published},
     vault::Contents,
 };
 use bulkhead_primitives::golden::Vectors;
@@ -10,7 +10,7 @@ use bulkhead_primitives::golden::Vectors;
 fn golden_vectors_are_unchanged() {
     let mut vectors = Vectors::default();
     vectors.encodings::<Greeting>("greeting");
-    vectors.encodings::<Message>("message");
+    vectors.encodings::<ControlMessage>("message");
     vectors.encodings::<Published>("record of results");
     vectors.encodings::<Contents>("vault");
     vectors.check(env!("CARGO_MANIFEST_DIR"));

@@ -164,7 +164,7 @@ pub async fn run_judged(
     let _watching = context
         .host
         .spawn(watch_disk(context.host.clone(), context.status.clone()));
-    node::Node::open(
+    node::ControlNode::open(
         context, folder, vault, endpoint, log_links, founded, wrap_judge,
     )
     .await?

@@ -25,15 +25,15 @@ pub const LIMITS: Limits = Limits {
 /// waits behind anything else.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
-    /// [`bulkhead_consensus::Message`]s follow.
+    /// [`bulkhead_consensus::LogMessage`]s follow.
     Log,
-    /// [`Message`]s follow.
+    /// [`ControlMessage`]s follow.
     Control,
 }
 
 /// May hold seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Message {
+pub enum ControlMessage {
     /// For the first ceremony. A node that is past it answers this and `Locked` with `Founded`.
     Founding(Part),
     Locked(SignedGenesis),
@@ -97,7 +97,7 @@ pub(crate) const RATE_LIMITER_PERIOD: Duration = Duration::from_millis(100);
 /// How many bytes are read from one peer in a period.
 pub(crate) const RATE_LIMITER_BYTES: usize = 4 << 20;
 
-impl Message {
+impl ControlMessage {
     /// The limit that it counts against, and how many one peer may send in a period. The rest are
     /// as good as lost. What a cheater can provoke from an honest peer never shares a limit with
     /// that peer's results.

@@ -3,7 +3,7 @@
 use crate::{
     Error, NodeContext,
     endpoint::{Endpoint, Inbound},
-    message::Message,
+    message::ControlMessage,
     snapshot_store::{load_starting, store_snapshot},
 };
 use bulkhead_primitives::{Instant, OperatorId};
@@ -67,7 +67,7 @@ impl Fetch {
     }
 
     fn ask(&mut self, context: &NodeContext, endpoint: &Endpoint) {
-        let question = Message::WantPiece {
+        let question = ControlMessage::WantPiece {
             image: self.download.id().digest,
             number: self.download.wanted(),
         };
@@ -91,7 +91,7 @@ pub(crate) async fn starting_image(
     loop {
         // Whoever else calls meanwhile calls again.
         if let Some(Inbound::Peer(_, message)) = host.timeout(PATIENCE_MIN, endpoint.next()).await
-            && let Message::Piece(piece) = *message
+            && let ControlMessage::Piece(piece) = *message
             && let Some(image) = fetch.take(piece, context, endpoint)
         {
             store_snapshot(host, &image).await?;

@@ -9,7 +9,7 @@ const NOTABLE_LAG_MS: f64 = 100.0;
 
 /// `report.json`. docs/running.md defines each figure.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Report {
+pub struct RunReport {
     pub bids_sent: u64,
     pub bids_saved: u64,
     /// The operators against whom the log holds evidence.
@@ -86,7 +86,7 @@ impl Figures {
     }
 }
 
-impl Report {
+impl RunReport {
     /// A report with the clients' part filled in.
     pub fn of(rounds: &[Figures]) -> Self {
         let mut all = Figures::default();
@@ -146,7 +146,7 @@ impl Report {
     }
 }
 
-impl std::fmt::Display for Report {
+impl std::fmt::Display for RunReport {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let Self {
             bids_saved,

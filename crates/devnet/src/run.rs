@@ -5,7 +5,7 @@ use crate::{
     local::{self, Launcher, Layout, LocalCluster, Size},
     play::{Happening, Hiring, Listener, Outcome, Play, Script, clients_max, play_workload},
     progress::Progress,
-    report::{Report, Usage},
+    report::{RunReport, Usage},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_audit::PublicRecord;
@@ -129,7 +129,7 @@ pub trait Director {
 impl Director for () {}
 
 pub struct Finished {
-    pub report: Report,
+    pub report: RunReport,
     pub agreed: Workload,
     pub lines: Vec<ResultRow>,
 }
@@ -379,7 +379,7 @@ impl Run {
             figures,
             ..
         } = outcome;
-        let report = Report {
+        let report = RunReport {
             blamed: record
                 .ledger()?
                 .blamed()
@@ -391,7 +391,9 @@ impl Run {
                 .map(|party| agreed.interface.party_name(party))
                 .collect(),
             crashed,
-            ..Report::of(&figures).with_cost(cost).with_operators(usage)
+            ..RunReport::of(&figures)
+                .with_cost(cost)
+                .with_operators(usage)
         };
         let write = |name: &str, text: String| {
             let path = self.out.join(name);

@@ -6,7 +6,7 @@
 //! The default is the load of `benchmarks/overload.py --rate 7000`. Each operator gets a beat's
 //! sheets in an order of its own, and a tenth of them a beat late.
 
-use bulkhead_intake::{Effect, Intake, IntakeContext, Message, Start};
+use bulkhead_intake::{Effect, Intake, IntakeContext, IntakeMessage, Start};
 use bulkhead_primitives::{Instant, OperatorId, Shard, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::Reply,
@@ -130,7 +130,7 @@ impl Cluster {
         });
         let messages = meter.time("decode messages", || {
             let decode = |(from, note): (OperatorId, Bytes)| {
-                let message = codec::decode_within::<Message>(&note, LIST_BYTES_MAX);
+                let message = codec::decode_within::<IntakeMessage>(&note, LIST_BYTES_MAX);
                 (from, message.expect("a peer's message"))
             };
             self.notes[operator].drain(..).map(decode).collect()

@@ -7,7 +7,7 @@
 //!
 //! An appeal that its bidder has stopped repeating is forgotten, so none keeps us out of touch for nobody.
 
-use crate::{Effect, Intake, Message, backoff_ticks};
+use crate::{Effect, Intake, IntakeMessage, backoff_ticks};
 use bulkhead_primitives::{Instant, OperatorId, Party, PublicKey, Shard, Signed};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal, Grant, Ruling, standing_quorum},
@@ -201,7 +201,7 @@ impl Intake {
                         self.effects.push(if is_me {
                             Effect::WantOwnGrant(appeal.clone())
                         } else {
-                            Effect::ToPeer(operator, Message::WantGrant(appeal.clone()))
+                            Effect::ToPeer(operator, IntakeMessage::WantGrant(appeal.clone()))
                         });
                     }
                     Matter::Facts { appeal, answers } => {
@@ -212,7 +212,7 @@ impl Intake {
                             != *calendar
                         {
                             self.effects
-                                .push(Effect::ToPeer(operator, Message::WantFacts(*appeal)));
+                                .push(Effect::ToPeer(operator, IntakeMessage::WantFacts(*appeal)));
                         }
                     }
                 }

@@ -8,7 +8,7 @@
 //! author still submits its own: the leader may be faulty, or may have picked an ack that a cheater
 //! then voids by restarting.
 
-use crate::{Effect, Intake, Message};
+use crate::{Effect, Intake, IntakeMessage};
 use bulkhead_primitives::{OperatorId, Signed};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -66,7 +66,7 @@ impl Intake {
     /// any way.
     pub(crate) fn note_own_acks(&mut self, synced: &[Effect], ledger: &Ledger) {
         for effect in synced {
-            if let Effect::ToPeer(_, Message::Ack(ack)) = effect
+            if let Effect::ToPeer(_, IntakeMessage::Ack(ack)) = effect
                 && self.is_new_ack(ack, ledger)
             {
                 self.add_ack(ack.clone(), ledger);

@@ -1,7 +1,7 @@
 //! Taking all that a driver has read in one go, so that it shares one check, one signature and one
 //! commit.
 
-use crate::{Intake, Message};
+use crate::{Intake, IntakeMessage};
 use bulkhead_primitives::{OperatorId, Party};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -28,7 +28,7 @@ impl Intake {
     pub fn take_beat(
         &mut self,
         sheets: Vec<InspectedSheet>,
-        messages: Vec<(OperatorId, Message)>,
+        messages: Vec<(OperatorId, IntakeMessage)>,
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) -> Taken {

@@ -1,7 +1,7 @@
 //! Driving the [machine](crate::outage) that decides when the shard closes, and doing what it says.
 
 use crate::{
-    Effect, Granting, Heartbeat, Intake, Message,
+    Effect, Granting, Heartbeat, Intake, IntakeMessage,
     messages::Record,
     outage::{Outages, Phase, Situation},
 };
@@ -83,7 +83,7 @@ impl Intake {
         self.effects
             .extend(outgoing.move_close.map(Effect::MoveClose));
         for (peer, heartbeat) in outgoing.heartbeats {
-            self.send(peer, Message::Heartbeat(heartbeat));
+            self.send(peer, IntakeMessage::Heartbeat(heartbeat));
         }
     }
 

@@ -12,7 +12,7 @@
 //! seal, and its author's book may then grow.
 
 use crate::{
-    BookName, Commit, Intake, Message, RETRY_TICKS, Summary,
+    BookName, Commit, Intake, IntakeMessage, RETRY_TICKS, Summary,
     evidence::EvidenceReader,
     messages::Record,
     quota::{Allowance, Usage},
@@ -587,7 +587,7 @@ impl Intake {
             }
         }
         if !sheets.is_empty() {
-            self.send(to, Message::Sheets(sheets));
+            self.send(to, IntakeMessage::Sheets(sheets));
         }
     }
 
@@ -692,7 +692,7 @@ impl Intake {
             let limit = copy.limit();
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
                 let start = copy.ids.len() as u32;
-                requests.push((book.author, Message::WantPage { book, start }));
+                requests.push((book.author, IntakeMessage::WantPage { book, start }));
             }
             let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else {
                 continue;
@@ -720,14 +720,14 @@ impl Intake {
                 for id in ids.iter() {
                     *asked_for.entry(*id).or_default() |= copy.is_logged();
                 }
-                requests.push((source, Message::WantSheets(ids.clone())));
+                requests.push((source, IntakeMessage::WantSheets(ids.clone())));
             }
         }
         for (&book, Search { target, lists }) in searches {
             for (&source, (list, retry)) in lists {
                 if list.len() < target.sheets as usize && retry.is_due(self.ticks) {
                     let start = list.len() as u32;
-                    requests.push((source, Message::WantPage { book, start }));
+                    requests.push((source, IntakeMessage::WantPage { book, start }));
                 }
             }
         }
@@ -741,9 +741,9 @@ impl Intake {
     }
 }
 
-fn page(book: BookName, list: &[SheetId], start: usize) -> Message {
+fn page(book: BookName, list: &[SheetId], start: usize) -> IntakeMessage {
     let ids = list[start..].iter().take(PAGE_IDS).copied().collect();
-    Message::Page {
+    IntakeMessage::Page {
         book,
         start: start as u32,
         ids,

@@ -23,7 +23,7 @@ pub struct BookName {
 /// Only sightings, seals, acks, answers to appeals and reports of an outage are signed. The rest is believed as far as its sender
 /// is, or is checked against a seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
+pub enum IntakeMessage {
     /// Part of a book that is `sheets` long so far.
     Page {
         book: BookName,
@@ -46,7 +46,7 @@ pub enum Message {
         /// The asker's own count of ticks, which the answer repeats.
         tick: u64,
     },
-    Report(Report),
+    Report(BookReport),
     Heartbeat(Heartbeat),
     /// "These sheets came in time."
     Sighting(GroupSighting),
@@ -74,7 +74,7 @@ pub enum Lane {
     Sheets,
 }
 
-impl Message {
+impl IntakeMessage {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Heartbeat(_) | Self::Sealed(_) | Self::Ack(_) => Lane::Close,
@@ -98,7 +98,7 @@ impl Message {
 /// "Any receipt that I have given without showing your new incarnation is for a sheet in this much
 /// of my book."
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
+pub struct BookReport {
     pub your_incarnation: Incarnation,
     /// When, by the asker's ticks, it put the question that this answers.
     pub asked_tick: u64,
@@ -115,7 +115,7 @@ pub struct Report {
     pub closed: bool,
 }
 
-impl Report {
+impl BookReport {
     /// Whether the book may lack a sheet that its author has given a receipt for.
     pub(crate) fn is_behind(&self) -> bool {
         self.rebuilding || self.recovering

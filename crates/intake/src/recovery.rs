@@ -25,7 +25,7 @@
 //!
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
-use crate::{BookName, Effect, Intake, Message, Report, quota::Allowance};
+use crate::{BookName, BookReport, Effect, Intake, IntakeMessage, quota::Allowance};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger, timing};
 use std::{collections::BTreeMap, time::Duration};
@@ -68,7 +68,7 @@ pub(crate) struct Recovery {
 /// A peer's latest report.
 #[derive(Clone)]
 struct Heard {
-    report: Report,
+    report: BookReport,
     /// The tick at which we first had a report from the same incarnation of that peer.
     first_tick: u64,
 }
@@ -208,7 +208,7 @@ impl Intake {
         for peer in self.peers(ledger).filter(is_wanted).collect::<Vec<_>>() {
             self.send(
                 peer,
-                Message::WantReport {
+                IntakeMessage::WantReport {
                     incarnation: self.seat.incarnation,
                     tick: self.ticks,
                 },
@@ -230,7 +230,7 @@ impl Intake {
             return;
         }
         let start = self.recovery.as_ref().map(|recovery| recovery.start);
-        let report = Report {
+        let report = BookReport {
             your_incarnation: incarnation,
             asked_tick,
             my_incarnation: self.seat.incarnation,
@@ -243,10 +243,10 @@ impl Intake {
         // The report counts sheets that may not be synced yet, so it waits for their commit.
         self.next_commit
             .effects
-            .push(Effect::ToPeer(to, Message::Report(report)));
+            .push(Effect::ToPeer(to, IntakeMessage::Report(report)));
     }
 
-    pub(crate) fn take_report(&mut self, from: OperatorId, report: Report, ledger: &Ledger) {
+    pub(crate) fn take_report(&mut self, from: OperatorId, report: BookReport, ledger: &Ledger) {
         let book = self.book_of(from, ledger);
         let Some(recovery) = &mut self.recovery else {
             return;
@@ -334,7 +334,7 @@ impl Intake {
     fn reported_books<'a>(&'a self, recovery: &'a Recovery) -> Vec<ReportedBook<'a>> {
         let mut books = Vec::new();
         for (&author, heard) in &recovery.heard {
-            let Report {
+            let BookReport {
                 my_incarnation,
                 my_sheets,
                 ..
@@ -361,13 +361,13 @@ impl Intake {
         recovery: &Recovery,
         reported: &[ReportedBook],
         ledger: &Ledger,
-    ) -> Option<(Grounds, Vec<Report>)> {
+    ) -> Option<(Grounds, Vec<BookReport>)> {
         // If some reports share a moment, the one at which the last of them was first heard is such
         // a moment.
         let first_ticks = reported.iter().map(|book| book.heard.first_tick);
         for moment in first_ticks.chain([self.ticks]) {
             let true_then = reported.iter().filter(|book| book.heard.is_true_at(moment));
-            let reports: Vec<Report> = true_then.map(|book| book.heard.report).collect();
+            let reports: Vec<BookReport> = true_then.map(|book| book.heard.report).collect();
             if let Some(grounds) = self.grounds_to_go_on(recovery, &reports, ledger) {
                 return Some((grounds, reports));
             }
@@ -394,7 +394,7 @@ impl Intake {
     fn grounds_to_go_on(
         &self,
         recovery: &Recovery,
-        reports: &[Report],
+        reports: &[BookReport],
         ledger: &Ledger,
     ) -> Option<Grounds> {
         let committee = ledger.roster().committee();

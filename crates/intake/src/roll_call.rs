@@ -10,7 +10,7 @@
 //! and one operator that is away can keep an unsaved sheet from counting. So a window with a clock
 //! goes by that alone.
 
-use crate::{Intake, Message, RETRY_TICKS};
+use crate::{Intake, IntakeMessage, RETRY_TICKS};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{incarnation::Incarnation, ledger::Ledger};
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ impl Intake {
             number: self.roll_calls.called,
         };
         for peer in self.peers(ledger) {
-            self.send(peer, Message::WantOpen(call));
+            self.send(peer, IntakeMessage::WantOpen(call));
         }
     }
 
@@ -74,7 +74,7 @@ impl Intake {
     pub(crate) fn answer_roll_call(&mut self, to: OperatorId, call: RollCall) {
         // Until we have recovered, we may not know of a close.
         if self.is_receipting() {
-            self.send(to, Message::Open(call));
+            self.send(to, IntakeMessage::Open(call));
         }
     }
 

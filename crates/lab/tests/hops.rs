@@ -6,8 +6,8 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
-use bulkhead_consensus::{Message as Log, View, leader};
-use bulkhead_intake::Message as Intake;
+use bulkhead_consensus::{LogMessage, View, leader};
+use bulkhead_intake::IntakeMessage;
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, TappedLink},
@@ -71,19 +71,19 @@ impl Meddler for Observer {
         message: Message,
     ) -> Vec<Message> {
         let mut seen = self.0.lock();
-        if matches!(message, Message::Log(Log::Block(_)))
+        if matches!(message, Message::Log(LogMessage::Block(_)))
             && seen.about_to_stall.contains(&insider.me)
         {
             seen.stalling.push(insider.me);
         }
         match &message {
-            Message::Log(Log::Heartbeat(heartbeat)) => {
+            Message::Log(LogMessage::Heartbeat(heartbeat)) => {
                 seen.view = seen.view.max(heartbeat.view.unwrap_or(0))
             }
-            Message::Log(Log::Echo(_)) => {}
+            Message::Log(LogMessage::Echo(_)) => {}
             Message::Log(_) if seen.stalling.contains(&insider.me) => return vec![],
-            Message::Log(Log::Block(block)) => seen.view = seen.view.max(block.view),
-            Message::Note(Note::Intake(window, Intake::WantSheets(_)))
+            Message::Log(LogMessage::Block(block)) => seen.view = seen.view.max(block.view),
+            Message::Note(Note::Intake(window, IntakeMessage::WantSheets(_)))
                 if window.round == ROUND && !seen.faulty.contains(&insider.me) =>
             {
                 seen.fetches.push(insider.host.wall_clock());

@@ -2,8 +2,8 @@
 //! the simulator's time.
 #![allow(clippy::unwrap_used)]
 
-use bulkhead_consensus::Message as Log;
-use bulkhead_control::message::Message as Control;
+use bulkhead_consensus::LogMessage;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
@@ -41,7 +41,7 @@ impl Meddler for Observer {
 #[test]
 fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
     assert_rests(
-        |message| matches!(message, Message::Log(Log::Heartbeat(_))),
+        |message| matches!(message, Message::Log(LogMessage::Heartbeat(_))),
         |_| true,
         48,
         2,
@@ -51,7 +51,7 @@ fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
 #[test]
 fn control_nodes_rest_only_while_all_shards_are_served_and_the_close_is_far() {
     let is_standing =
-        |message: &Message| matches!(message, Message::Control(Control::Standing(..)));
+        |message: &Message| matches!(message, Message::Control(ControlMessage::Standing(..)));
     assert_rests(is_standing, |node| node.worker.is_some(), 50, 5);
 }
 

@@ -4,7 +4,7 @@
 
 use bulkhead_client::Fate;
 use bulkhead_devnet::local::Node;
-use bulkhead_intake::Message as Intake;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, TappedLink},
@@ -98,7 +98,7 @@ struct Forgetful;
 
 impl Meddler for Forgetful {
     fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, mut it: Message) -> Vec<Message> {
-        if let Message::Note(Note::Intake(_, Intake::Report(report))) = &mut it
+        if let Message::Note(Note::Intake(_, IntakeMessage::Report(report))) = &mut it
             && CHEATERS.contains(&insider.me)
         {
             report.your_sheets = 0;

@@ -10,7 +10,7 @@ use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Scenario, stage},
 };
-use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_workload::Arbitrary;
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
@@ -66,7 +66,7 @@ impl EmptyPools {
 
 impl Meddler for EmptyPools {
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
-        self.has_begun |= matches!(message, Message::Mpc(_, Mpc::Vector { .. }));
+        self.has_begun |= matches!(message, Message::Mpc(_, MpcMessage::Vector { .. }));
         vec![message]
     }
 
@@ -76,7 +76,7 @@ impl Meddler for EmptyPools {
         _: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        let is_block = matches!(message, Message::Mpc(_, Mpc::Block { .. }));
+        let is_block = matches!(message, Message::Mpc(_, MpcMessage::Block { .. }));
         if is_block && insider.me.0 < self.operators && !self.has_begun {
             Vec::new()
         } else {

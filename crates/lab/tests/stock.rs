@@ -12,7 +12,7 @@ use bulkhead_lab::{
     simulate::{Cluster, Member, Scenario, stage},
 };
 use bulkhead_mpc_core::StockCursor;
-use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{feed::Report, ledger::Entry, stock::Continuation};
 use bulkhead_simulator::Machine;
@@ -47,13 +47,13 @@ impl Meddler for Watch {
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         let mut seen = self.0.lock();
         match &message {
-            Message::Mpc(address, Mpc::Vector { .. }) => {
+            Message::Mpc(address, MpcMessage::Vector { .. }) => {
                 seen.founders
                     .entry(address.shard.window.round)
                     .or_default()
                     .insert(address.founder.round);
             }
-            Message::Mpc(address, Mpc::Block { .. })
+            Message::Mpc(address, MpcMessage::Block { .. })
                 if seen.founders.contains_key(&address.shard.window.round) =>
             {
                 seen.made_late.insert(address.shard.window.round);

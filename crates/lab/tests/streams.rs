@@ -11,7 +11,7 @@ use bulkhead_lab::{
     simulate::{Scenario, Staged, stage},
 };
 use bulkhead_mpc_core::TripleLayout;
-use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{
@@ -34,7 +34,7 @@ struct Watch(Arc<Mutex<StreamsByRound>>);
 
 impl Meddler for Watch {
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
-        if let Message::Mpc(_, Mpc::Vector { name, .. }) = &message {
+        if let Message::Mpc(_, MpcMessage::Vector { name, .. }) = &message {
             self.0
                 .lock()
                 .entry(name.shard.window.round)

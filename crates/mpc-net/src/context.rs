@@ -3,7 +3,7 @@
 use crate::{
     Config, Network, Sink,
     per_operator::PerOperator,
-    wire::{Message, Series},
+    wire::{MpcMessage, Series},
 };
 use bulkhead_host::{DiskError, Host, Spool};
 use bulkhead_mpc_core::{
@@ -126,21 +126,21 @@ impl Context {
         Signed::new(statement, &self.roster, self.me, &self.key)
     }
 
-    pub fn frame(&self, message: &Message) -> Bytes {
+    pub fn frame(&self, message: &MpcMessage) -> Bytes {
         message.encode(&self.prefix)
     }
 
-    pub fn send(&self, to: OperatorId, message: &Message) {
+    pub fn send(&self, to: OperatorId, message: &MpcMessage) {
         self.sink.send(to, self.frame(message));
     }
 
     /// Returns the frame.
-    pub fn broadcast(&self, message: &Message) -> Bytes {
+    pub fn broadcast(&self, message: &MpcMessage) -> Bytes {
         self.multicast(message, |_| true)
     }
 
     /// The peers that are left out may still ask for it.
-    pub fn multicast(&self, message: &Message, is_for: impl Fn(OperatorId) -> bool) -> Bytes {
+    pub fn multicast(&self, message: &MpcMessage, is_for: impl Fn(OperatorId) -> bool) -> Bytes {
         let frame = self.frame(message);
         // Each operator starts with its next neighbour, so that nobody is always served last.
         let earlier = self.peers().filter(|&peer| peer < self.me);

@@ -1,6 +1,8 @@
 //! The vectors of one stream: those that we sent, and those that wait to be opened or audited.
 
-use crate::{context::Context, per_operator::PerOperator, retry_timer::RetryTimer, wire::Message};
+use crate::{
+    context::Context, per_operator::PerOperator, retry_timer::RetryTimer, wire::MpcMessage,
+};
 use bulkhead_host::Spooled;
 use bulkhead_mpc_core::{
     folding::Unfolder,
@@ -258,7 +260,7 @@ impl Exchange {
             peer.asked = first + u32::from(count);
             context.send(
                 from,
-                &Message::WantVectors {
+                &MpcMessage::WantVectors {
                     stream: self.stream,
                     first,
                     count,
@@ -308,7 +310,7 @@ impl Exchange {
                 } else if !self.peers[peer].ahead.contains_key(&self.next) {
                     context.send(
                         peer,
-                        &Message::ProbeVectors {
+                        &MpcMessage::ProbeVectors {
                             stream: self.stream,
                         },
                     );

@@ -1,15 +1,15 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
-use crate::wire::Message;
+use crate::wire::MpcMessage;
 use bulkhead_primitives::golden::{Vectors, sample};
 use bytes::Bytes;
 
 #[test]
 fn golden_vectors_are_unchanged() {
     let mut vectors = Vectors::default();
-    vectors.encodings::<Message>("message");
+    vectors.encodings::<MpcMessage>("message");
 
-    let vector = Message::Vector {
+    let vector = MpcMessage::Vector {
         name: sample(),
         signature: sample(),
         shares: Bytes::from_static(b"bulk"),

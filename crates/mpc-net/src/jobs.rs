@@ -3,7 +3,7 @@
 use crate::{
     context::Context,
     sent::Sent,
-    wire::{Message, Part, Series},
+    wire::{MpcMessage, Part, Series},
 };
 use bulkhead_mpc_core::{
     Evidence,
@@ -43,7 +43,7 @@ impl Job {
     pub fn run(self, context: &Context, series: Series, index: u32, sent: &mut Sent) -> Done {
         let block = || context.block(series, index);
         let mut broadcast = |part: Part| {
-            context.broadcast(&Message::Block {
+            context.broadcast(&MpcMessage::Block {
                 series,
                 index,
                 part: part.clone(),

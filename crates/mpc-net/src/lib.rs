@@ -65,7 +65,7 @@ use parking_lot::Mutex;
 use pool::TriplePool;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
-use wire::{Message, Part, Series, Want};
+use wire::{MpcMessage, Part, Series, Want};
 
 /// How often we look for what is overdue.
 const RETRY_TICK: Duration = Duration::from_millis(100);
@@ -171,7 +171,7 @@ impl Computation {
         tasks.push(host.spawn(pool::time_out_stragglers(shared.clone())));
         tasks.push(host.spawn(pool::pace(shared.clone())));
         tasks.push(host.spawn(retry(shared.clone())));
-        shared.context.broadcast(&Message::Hello);
+        shared.context.broadcast(&MpcMessage::Hello);
         // A peer may have inherited fewer blocks than we have.
         for peer in shared.context.peers() {
             shared.start_afresh(peer);
@@ -201,7 +201,7 @@ impl Computation {
     pub fn deliver(&self, from: OperatorId, frame: Bytes) {
         let context = &self.shared.context;
         if context.peers().any(|peer| peer == from)
-            && let Ok(message) = Message::decode(frame)
+            && let Ok(message) = MpcMessage::decode(frame)
             && message.fits(from, context.shard, context.shape)
         {
             self.shared.receive(from, message);
@@ -211,7 +211,7 @@ impl Computation {
     /// Says that the link to a peer is new, so that both ask at once for the vectors that the old
     /// one lost.
     pub fn reconnected(&self, to: OperatorId) {
-        self.shared.context.send(to, &Message::Hello);
+        self.shared.context.send(to, &MpcMessage::Hello);
         self.shared.start_afresh(to);
     }
 
@@ -307,14 +307,14 @@ impl Shared {
         &self.streams[usize::from(stream)]
     }
 
-    fn receive(&self, from: OperatorId, message: Message) {
+    fn receive(&self, from: OperatorId, message: MpcMessage) {
         let context = &self.context;
         if message.is_request() && !context.admit_request(from) {
             return;
         }
         match message {
-            Message::Hello => self.start_afresh(from),
-            Message::Progress {
+            MpcMessage::Hello => self.start_afresh(from),
+            MpcMessage::Progress {
                 stream,
                 blocks,
                 vectors,
@@ -329,7 +329,7 @@ impl Shared {
                     .lock()
                     .note_missed(context, from, vectors);
             }
-            Message::Block {
+            MpcMessage::Block {
                 series,
                 index,
                 part,
@@ -340,7 +340,7 @@ impl Shared {
                     self.tell_progress(from, series.stream);
                 }
             }
-            Message::Vector {
+            MpcMessage::Vector {
                 name,
                 signature,
                 shares,
@@ -355,7 +355,7 @@ impl Shared {
                     channel.arrived.notify_one();
                 }
             }
-            Message::WantVectors {
+            MpcMessage::WantVectors {
                 stream,
                 first,
                 count,
@@ -366,11 +366,11 @@ impl Shared {
                     .resend(context, from, first, count);
                 self.tell_progress(from, stream);
             }
-            Message::ProbeVectors { stream } => {
+            MpcMessage::ProbeVectors { stream } => {
                 let vectors = self.channel(stream).exchange.lock().sent_vectors();
                 context.send(
                     from,
-                    &Message::Progress {
+                    &MpcMessage::Progress {
                         stream,
                         blocks: Vec::new(),
                         vectors,
@@ -398,7 +398,7 @@ impl Shared {
         if !blocks.is_empty() || vectors > 0 {
             self.context.send(
                 to,
-                &Message::Progress {
+                &MpcMessage::Progress {
                     stream,
                     blocks,
                     vectors,

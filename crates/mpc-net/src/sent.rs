@@ -2,7 +2,7 @@
 
 use crate::{
     context::Context,
-    wire::{Message, Part, Series, Want},
+    wire::{MpcMessage, Part, Series, Want},
 };
 use bulkhead_host::{DiskError, Spool, Spooled};
 use bulkhead_primitives::{OperatorId, codec};
@@ -80,7 +80,7 @@ impl Sent {
         };
         let sent = self.clone();
         context.resend(to, bytes, self.is_on_disk(), move |prefix| {
-            Ok(Message::Block {
+            Ok(MpcMessage::Block {
                 series,
                 index,
                 part: sent.read(want)?,

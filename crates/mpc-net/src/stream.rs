@@ -4,7 +4,7 @@ use crate::{
     Shared,
     audit::audit,
     exchange::{Own, Received, window},
-    wire::{Message, Series},
+    wire::{MpcMessage, Series},
 };
 use bulkhead_mpc_core::{
     CarryPads, GROUP_BITS, Gates, Layer, MpcBackend, Outcome, PadCache, Positions, RandomBits,
@@ -266,7 +266,7 @@ impl Stream {
         let signature = context.sign(Vector::of(name, &shares)).signature;
         let length = shares.len();
         let exchange = &self.shared.channel(self.number).exchange;
-        let message = Message::Vector {
+        let message = MpcMessage::Vector {
             name,
             signature,
             shares: Bytes::from(shares),

@@ -18,7 +18,7 @@ use crate::{
     per_operator::PerOperator,
     retry_timer::RetryTimer,
     sent::Sent,
-    wire::{Message, Part, Series, Want},
+    wire::{MpcMessage, Part, Series, Want},
 };
 use bulkhead_host::Spool;
 use bulkhead_mpc_core::{
@@ -193,8 +193,8 @@ impl TripleBlock {
         block
     }
 
-    fn message(&self, part: Part) -> Message {
-        Message::Block {
+    fn message(&self, part: Part) -> MpcMessage {
+        MpcMessage::Block {
             series: self.series,
             index: self.index,
             part,

@@ -27,7 +27,7 @@ pub struct Series {
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
+pub enum MpcMessage {
     /// "I have just started, or my link to you has. Expect no answer to what you asked before."
     Hello,
     /// "I have started so many blocks and sent so many vectors; if you lack any, ask."
@@ -56,7 +56,7 @@ pub enum Message {
         first: u32,
         count: u8,
     },
-    /// "How many vectors have you sent?" The answer is a [`Message::Progress`] that names no
+    /// "How many vectors have you sent?" The answer is a [`MpcMessage::Progress`] that names no
     /// blocks.
     ProbeVectors {
         stream: u8,
@@ -94,7 +94,7 @@ pub enum Want {
     },
 }
 
-impl Message {
+impl MpcMessage {
     /// The frame, behind `prefix`.
     pub fn encode(&self, prefix: &[u8]) -> Bytes {
         let bulk = match self {

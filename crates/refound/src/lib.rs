@@ -33,5 +33,5 @@ pub use consent::Consent;
 pub use data_folder::{ORIGINALS, check_is_not_halfway};
 pub use node_folders::is_in_format_11;
 pub use plan::Plan;
-pub use report::{Report, Rule};
+pub use report::{Rule, SiteReport};
 pub use site::Site;

@@ -1,7 +1,7 @@
 //! What is carried over: rule G2. It is a pure function of the reports, and believes none of them.
 
 use crate::{
-    Report, Site,
+    Site, SiteReport,
     eleven::{self, compiled},
     history::readdress,
 };
@@ -43,7 +43,7 @@ impl Plan {
     /// false, and so left out.
     pub fn of(
         site: &Site,
-        reports: Vec<Signed<Report>>,
+        reports: Vec<Signed<SiteReport>>,
         compiled: impl Fn(Digest) -> Result<Vec<u8>>,
         mut ignore: impl FnMut(OperatorId, anyhow::Error),
     ) -> Result<Self> {
@@ -239,7 +239,7 @@ pub(crate) fn tree(shards: &[ShardResult]) -> merkle::Tree {
 
 fn published_windows(
     old: &eleven::Ledger,
-    reports: &BTreeMap<OperatorId, Report>,
+    reports: &BTreeMap<OperatorId, SiteReport>,
 ) -> Result<BTreeMap<Window, (Head, Vec<ShardResult>)>> {
     let mut backers = BTreeMap::<_, BTreeSet<_>>::new();
     let mut vouched = BTreeMap::new();
@@ -292,7 +292,7 @@ fn is_struck(old: &eleven::Ledger, sheet: &Sheet, id: &SheetId) -> bool {
 fn open_books(
     old: &eleven::Ledger,
     new: &Ledger,
-    reports: &BTreeMap<OperatorId, Report>,
+    reports: &BTreeMap<OperatorId, SiteReport>,
 ) -> BTreeMap<Shard, BTreeMap<SheetId, Sheet>> {
     let random = &mut rand::rng();
     let mut books = BTreeMap::<_, BTreeMap<_, _>>::new();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Report {
+pub struct SiteReport {
     pub(crate) log: Vec<Final>,
     /// The books of the open windows, as they were addressed and sighted in the old cluster.
     pub(crate) sheets: Vec<SightedSheet>,
@@ -15,7 +15,7 @@ pub struct Report {
     pub(crate) windows: Vec<Vec<ShardResult>>,
 }
 
-impl Statement for Report {
+impl Statement for SiteReport {
     const DOMAIN: &'static str = "refounding report";
 }
 

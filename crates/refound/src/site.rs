@@ -1,7 +1,7 @@
 //! One operator's steps, on its own folders: rules G1, G3 and G4. Each may be killed and repeated.
 
 use crate::{
-    Consent, Plan, Report, Rule,
+    Consent, Plan, Rule, SiteReport,
     consent::Certified,
     data_folder::ORIGINALS,
     eleven::{
@@ -59,7 +59,7 @@ impl<'a> Site<'a> {
     }
 
     /// Changes nothing.
-    pub fn report(&self) -> Result<(Signed<Report>, Vec<Rule>)> {
+    pub fn report(&self) -> Result<(Signed<SiteReport>, Vec<Rule>)> {
         let log = self.folders.control.log()?;
         let ledger = eleven::Ledger::replay(&self.genesis, &log)
             .with_context(|| format!("{} is damaged", self.folders.control))?;
@@ -83,7 +83,7 @@ impl<'a> Site<'a> {
             .into_iter()
             .flat_map(|(_, book)| book.sheets)
             .collect();
-        let report = Report {
+        let report = SiteReport {
             log,
             sheets,
             windows,

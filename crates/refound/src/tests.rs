@@ -1,6 +1,6 @@
 //! The traps of a refounding, on copies of the cluster in `verify/formats/11`.
 
-use crate::{Plan, Report, Site, eleven};
+use crate::{Plan, Site, SiteReport, eleven};
 use anyhow::Result;
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{OperatorId, SecretKey, Signed};
@@ -77,7 +77,7 @@ impl Cluster {
     }
 
     /// The reports of operators 0 to 4, of which the first `liars` are altered.
-    fn reports(&self, liars: u8, alter: impl Fn(&mut Report)) -> Vec<Signed<Report>> {
+    fn reports(&self, liars: u8, alter: impl Fn(&mut SiteReport)) -> Vec<Signed<SiteReport>> {
         let report = |operator| {
             let site = self.site(operator);
             let mut report = site.report().unwrap().0.statement;
@@ -95,7 +95,7 @@ impl Cluster {
         (0..5).map(report).collect()
     }
 
-    fn plan_of(&self, reports: Vec<Signed<Report>>) -> Result<Plan> {
+    fn plan_of(&self, reports: Vec<Signed<SiteReport>>) -> Result<Plan> {
         let compiled = |hash| {
             Ok(fs::read(
                 fixtures().join(format!("compiled/{hash}.compiled")),
@@ -118,7 +118,7 @@ fn two_cheaters_neither_stop_a_plan_nor_change_it() {
         14
     );
     let accomplice = cluster.key("bidders/lane/carrier-0");
-    let lies: [&dyn Fn(&mut Report); 7] = [
+    let lies: [&dyn Fn(&mut SiteReport); 7] = [
         &|report| report.sheets.clear(),
         &|report| report.log.truncate(10),
         &|report| report.windows.clear(),

@@ -132,7 +132,7 @@ impl Greeting {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
-    Intake(Window, bulkhead_intake::Message),
+    Intake(Window, bulkhead_intake::IntakeMessage),
     Vote(Signed<ShardResult>),
     WantPiece(Window, u32),
     Piece(Piece),
@@ -149,7 +149,7 @@ pub enum Note {
         nonce: u64,
         page: GrantPage,
     },
-    Vouching(Window, crate::shard::records::vouching::Message),
+    Vouching(Window, crate::shard::records::vouching::VouchingMessage),
     WantVoucherPage(Window, u32),
     /// `None` if the sender lacks the voucher, or that page.
     VoucherPage(Window, Option<VoucherPage>),

@@ -11,7 +11,7 @@ use bulkhead_client::Admin;
 use bulkhead_devnet::{
     local,
     play::{Happening, Hiring, Play, PlayedRound, Script, clients_max, play},
-    report::Report,
+    report::RunReport,
     run::client_threads,
     slice::{Load, Slice, SliceReport, Traffic},
     staffing::{Demand, Workers},
@@ -256,7 +256,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         .into_iter()
         .map(|round| round.figures)
         .collect();
-    crate::print_line(Report::of(&figures).with_cost(report.cost))?;
+    crate::print_line(RunReport::of(&figures).with_cost(report.cost))?;
     eprintln!(
         "The results are not checked until `bulkhead merge` has the reports of all {of} slices."
     );

@@ -5,7 +5,7 @@ use crate::{
     run::{central, lines, small},
     success,
 };
-use bulkhead_devnet::report::Report;
+use bulkhead_devnet::report::RunReport;
 use bulkhead_primitives::Party;
 use bulkhead_workload::{ResultRow, Tidewater, Workload, evaluate};
 use serde_json::{Value as Json, json};
@@ -171,7 +171,7 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
             format!("load {{}} --cluster {{}} --name load --slice {slice}/2 --out {{}} {sizes}");
         bulkhead(&words, &[&lane, &cluster, &reports[slice]])
     }));
-    let merged: Report =
+    let merged: RunReport =
         serde_json::from_str(&bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds())
             .unwrap();
     assert_eq!(merged.auctions, 18);
@@ -188,7 +188,7 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
         bulkhead(&words, &[&lane, &cluster, &reports[slice]])
     }));
     let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
-    let merged: Report = serde_json::from_str(&merged).unwrap();
+    let merged: RunReport = serde_json::from_str(&merged).unwrap();
     assert_eq!(merged.auctions, 30);
 
     // With so few open files, each slice needs other processes to play its parties.
@@ -206,7 +206,7 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
         limited
     }));
     let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
-    let merged: Report = serde_json::from_str(&merged).unwrap();
+    let merged: RunReport = serde_json::from_str(&merged).unwrap();
     let whole = Workload::read(&crowded, &small("lane").interface).unwrap();
     assert_eq!(merged.auctions, 80);
     assert_eq!(merged.bids_sent, whole.rows.len() as u64);

@@ -2,7 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use crate::{Expect, Running, Turn, bulkhead, example, processes::until};
-use bulkhead_devnet::report::Report;
+use bulkhead_devnet::report::RunReport;
 use std::{
     fs,
     process::{self, Command, Stdio},
@@ -129,7 +129,7 @@ fn a_key_is_rotated_and_an_operator_replaced_while_bidders_keep_their_file() {
     // Every quorum now has both new keys.
     drop(nodes.drain(..2));
     assert!(playing.0.wait().unwrap().success());
-    let report: Report = serde_json::from_str(&site.read("out/report.json")).unwrap();
+    let report: RunReport = serde_json::from_str(&site.read("out/report.json")).unwrap();
     eprintln!("{report:?}");
     assert!(report.rounds.iter().all(|round| round.bids_saved > 0));
     assert!(report.blamed.is_empty());

@@ -5,7 +5,7 @@ use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order, Post};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, backend::Connection};
 use bulkhead_mpc_core::TripleLayout;
-use bulkhead_primitives::{Committee, OperatorId, Party, PublicKey, SecretKey, Window, codec};
+use bulkhead_primitives::{Committee, OperatorId, Party, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::Phase,
     bidder::Reply,

@@ -7,7 +7,7 @@ use super::{
 use crate::{
     block::{Block, BlockRef, Final},
     mempool::entry_digest,
-    message::Message,
+    message::LogMessage,
 };
 use bulkhead_primitives::{
     Committee, OperatorId, Roster,
@@ -23,7 +23,7 @@ use commonware_consensus::{
 #[test]
 fn golden_vectors_are_unchanged() {
     let mut vectors = Vectors::default();
-    vectors.encodings::<Message>("message");
+    vectors.encodings::<LogMessage>("message");
     vectors.encodings::<Block>("pending block");
     vectors.encodings::<Final>("final blocks");
     vectors.encodings::<crate::Position>("start of a volume");

@@ -10,7 +10,7 @@ use super::{
     calls::Caller,
     gate::{Gate, Output},
 };
-use crate::{Channel, ConsensusEpoch, Message};
+use crate::{Channel, ConsensusEpoch, LogMessage};
 use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, codec};
 use bulkhead_simulator::{Simulation, World};
 use bytes::Bytes;
@@ -36,7 +36,7 @@ impl Watch {
     fn see(&mut self, output: Output) {
         match output {
             Output::Frame(to, frame) => {
-                let Ok(Message::Engine(_, channel, frame)) = codec::decode(&frame) else {
+                let Ok(LogMessage::Engine(_, channel, frame)) = codec::decode(&frame) else {
                     return;
                 };
                 if channel == Channel::Votes

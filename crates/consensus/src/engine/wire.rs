@@ -4,7 +4,7 @@ use super::{
     Call, Rules,
     gate::{Gate, Output},
 };
-use crate::{Channel, Message};
+use crate::{Channel, LogMessage};
 use bulkhead_primitives::{
     OperatorId, codec,
     work::{self, Work},
@@ -130,7 +130,7 @@ impl CheckedSender for Addressed<'_> {
             gate,
             channel,
         } = self.outbound;
-        let frame = codec::encode(&Message::Engine(
+        let frame = codec::encode(&LogMessage::Engine(
             rules.epoch(),
             *channel,
             message.into().coalesce().into(),

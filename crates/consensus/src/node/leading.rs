@@ -1,8 +1,8 @@
 //! Our turn to lead: when to propose, and what.
 
-use super::Node;
+use super::LogNode;
 use crate::{
-    Block, Effect, Message, View, allowance::Bill, chain::Ancestors, engine::Turn,
+    Block, Effect, LogMessage, View, allowance::Bill, chain::Ancestors, engine::Turn,
     pending_blocks::StoreRequest,
 };
 use bulkhead_primitives::{Digest, Instant};
@@ -41,7 +41,7 @@ pub(super) struct Offer {
     expires: Instant,
 }
 
-impl Node {
+impl LogNode {
     pub(super) fn take_offer(&mut self, mut entries: Vec<Bytes>) {
         let now = self.host.now();
         if let Some(earlier) = self.offer.take()
@@ -173,7 +173,7 @@ impl Node {
         let block_ref = block.block_ref();
         self.allowances
             .back(block_ref, block.weight(), bill, self.host.now());
-        self.broadcast(&Message::Block(block.clone()));
+        self.broadcast(&LogMessage::Block(block.clone()));
         turn.propose(block_ref.digest);
         self.disk
             .pending_blocks

@@ -1,8 +1,8 @@
 //! Answering the engine's questions about blocks, and so deciding which blocks get our vote.
 
-use super::Node;
+use super::LogNode;
 use crate::{
-    Block, BlockRef, Message,
+    Block, BlockRef, LogMessage,
     allowance::{Bill, FREE_EMPTY_BLOCKS},
     chain::Ancestors,
     leader,
@@ -38,7 +38,7 @@ enum Verdict {
     Lacking(BlockRef),
 }
 
-impl Node {
+impl LogNode {
     /// Answers the engine if we have the blocks that it takes, and otherwise sends for them.
     pub(super) fn ask(&mut self, block_ref: BlockRef, question: Question) {
         let Some(block) = self.chain.candidate(&block_ref).cloned() else {
@@ -158,7 +158,7 @@ impl Node {
     }
 
     pub(super) fn want(&self, block_ref: BlockRef) {
-        self.broadcast(&Message::Want {
+        self.broadcast(&LogMessage::Want {
             block_ref,
             tip: self.chain.tip().view,
         });
@@ -167,7 +167,7 @@ impl Node {
     /// Sends for a block that a certificate vouches for, and for those below it.
     pub(super) fn want_ancestor(&mut self, block_ref: BlockRef) {
         if self.wanted_ancestors.insert(block_ref) {
-            self.broadcast(&Message::WantAncestors {
+            self.broadcast(&LogMessage::WantAncestors {
                 block_ref,
                 tip: self.chain.tip().view,
             });

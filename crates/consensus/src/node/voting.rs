@@ -1,12 +1,12 @@
 //! Starting and stopping the engine, once for each consensus epoch.
 
-use super::Node;
+use super::LogNode;
 use crate::{
     ConsensusEpoch, Error,
     engine::{Engine, Memory, Store},
 };
 
-impl Node {
+impl LogNode {
     pub(super) fn allow_voting(&mut self, epoch: ConsensusEpoch) {
         // We may be epochs ahead of the caller, and this one may belong to our successor.
         if epoch != self.epoch.rules.epoch() {

@@ -1,7 +1,7 @@
 //! Both sides of [wary voting](crate::Wariness): asking and holding votes back, and answering.
 
-use super::Node;
-use crate::{Channel, ConsensusEpoch, LastVote, Message, View, Vote, Wariness};
+use super::LogNode;
+use crate::{Channel, ConsensusEpoch, LastVote, LogMessage, View, Vote, Wariness};
 use bulkhead_primitives::{OperatorId, codec};
 use bytes::Bytes;
 use rand::RngExt;
@@ -39,7 +39,7 @@ impl OwnVotes {
     }
 }
 
-impl Node {
+impl LogNode {
     pub(super) fn allow_wary_voting(&mut self, epoch: ConsensusEpoch) {
         let has_begun = self.engine.is_some() || self.vote_from.is_some();
         if epoch != self.epoch.rules.epoch() || has_begun {
@@ -104,7 +104,7 @@ impl Node {
             return;
         };
         if !wary.wariness.is_over_in(self.pacemaker.view()) {
-            self.broadcast(&Message::WantLastVote {
+            self.broadcast(&LogMessage::WantLastVote {
                 epoch: self.epoch.rules.epoch(),
                 nonce: wary.nonce,
             });
@@ -116,7 +116,7 @@ impl Node {
         if epoch == self.epoch.rules.epoch()
             && let Some(vote) = self.own_votes.last()
         {
-            self.send(to, &Message::LastVote { nonce, vote });
+            self.send(to, &LogMessage::LastVote { nonce, vote });
         }
     }
 
@@ -158,7 +158,7 @@ impl Node {
 
 fn vote_in(message: &Bytes) -> Option<Bytes> {
     match codec::decode(message) {
-        Ok(Message::Engine(_, Channel::Votes, frame)) => Some(frame),
+        Ok(LogMessage::Engine(_, Channel::Votes, frame)) => Some(frame),
         _ => None,
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     epochs::finalizes,
     millis, simulate,
 };
-use bulkhead_consensus::Message;
+use bulkhead_consensus::LogMessage;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -19,7 +19,7 @@ async fn leaders_who_succeed(cluster: &Cluster) -> BTreeSet<usize> {
     let seen = leaders.clone();
     cluster.lose(move |from, _, sent| {
         if CHEATERS.contains(&from) {
-            return matches!(sent, Message::Engine(..) | Message::Block(_));
+            return matches!(sent, LogMessage::Engine(..) | LogMessage::Block(_));
         }
         seen.lock()
             .extend(finalizes(sent).map(|view| view as usize % SIZE));

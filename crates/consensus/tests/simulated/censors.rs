@@ -8,7 +8,7 @@ use crate::{
     cluster::{Cluster, SIZE, key, roster},
     millis, simulate,
 };
-use bulkhead_consensus::{Channel, Heartbeat, Message, View};
+use bulkhead_consensus::{Channel, Heartbeat, LogMessage, View};
 use bulkhead_primitives::Digest;
 use bulkhead_simulator::LinkConditions;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
@@ -38,13 +38,13 @@ fn is_led_by_a_censor(view: View) -> bool {
     CENSORS.contains(&(view as usize % SIZE))
 }
 
-fn backs_an_honest_block(message: &Message) -> bool {
+fn backs_an_honest_block(message: &LogMessage) -> bool {
     let view = match message {
-        Message::Engine(_, Channel::Votes, frame) => match Vote::decode(frame.clone()) {
+        LogMessage::Engine(_, Channel::Votes, frame) => match Vote::decode(frame.clone()) {
             Ok(Vote::Notarize(vote)) => vote.view(),
             _ => return false,
         },
-        Message::Engine(_, Channel::Certificates, frame) => {
+        LogMessage::Engine(_, Channel::Certificates, frame) => {
             match Certificate::decode_cfg(frame.clone(), &SIZE) {
                 Ok(Certificate::Notarization(notarization)) => notarization.view(),
                 _ => return false,
@@ -61,15 +61,15 @@ fn backs_an_honest_block(message: &Message) -> bool {
 fn censor(cluster: &Cluster, feigns_absence: Option<usize>) {
     let signers: Vec<Scheme> = (0..SIZE).map(signer).collect();
     cluster.rewrite(move |from, to, sent| match sent {
-        Message::Entry { .. } if CENSORS.contains(&from) || CENSORS.contains(&to) => Vec::new(),
+        LogMessage::Entry { .. } if CENSORS.contains(&from) || CENSORS.contains(&to) => Vec::new(),
         _ if CENSORS.contains(&to) && backs_an_honest_block(&sent) => Vec::new(),
-        Message::Heartbeat(heartbeat) if feigns_absence == Some(from) => {
-            vec![Message::Heartbeat(Heartbeat {
+        LogMessage::Heartbeat(heartbeat) if feigns_absence == Some(from) => {
+            vec![LogMessage::Heartbeat(Heartbeat {
                 view: None,
                 ..heartbeat
             })]
         }
-        Message::Engine(epoch, Channel::Votes, ref frame) if CENSORS.contains(&from) => {
+        LogMessage::Engine(epoch, Channel::Votes, ref frame) if CENSORS.contains(&from) => {
             let view = Vote::decode(frame.clone()).unwrap().view().get();
             let mut messages = Vec::new();
             for view in [view, view + 1] {
@@ -77,7 +77,7 @@ fn censor(cluster: &Cluster, feigns_absence: Option<usize>) {
                     let round = Round::new(Epoch::new(0), EngineView::new(view));
                     let vote =
                         types::Nullify::sign::<blake3::Digest>(&signers[from], round).unwrap();
-                    messages.push(Message::Engine(
+                    messages.push(LogMessage::Engine(
                         epoch,
                         Channel::Votes,
                         Vote::Nullify(vote).encode(),

@@ -3,7 +3,7 @@
 
 use crate::filter::{self, Filter};
 use bulkhead_consensus::{
-    Block, Bulk, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, Message, Position,
+    Block, Bulk, Config, ConsensusEpoch, Effect, Final, Judge, LIMITS, Log, LogMessage, Position,
     Status, Timing, Trial, Verifier,
 };
 use bulkhead_host::{Host, Mesh, Tasks};
@@ -187,7 +187,10 @@ impl Cluster {
     }
 
     /// From now on, a message from one machine to another is lost if this says so.
-    pub fn lose(&self, mut is_lost: impl FnMut(usize, usize, &Message) -> bool + Send + 'static) {
+    pub fn lose(
+        &self,
+        mut is_lost: impl FnMut(usize, usize, &LogMessage) -> bool + Send + 'static,
+    ) {
         self.rewrite(move |from, to, sent| {
             if is_lost(from, to, &sent) {
                 Vec::new()
@@ -200,7 +203,7 @@ impl Cluster {
     /// From now on, what this gives travels in place of a message from one machine to another.
     pub fn rewrite(
         &self,
-        rewrite: impl FnMut(usize, usize, Message) -> Vec<Message> + Send + 'static,
+        rewrite: impl FnMut(usize, usize, LogMessage) -> Vec<LogMessage> + Send + 'static,
     ) {
         *self.filter.lock() = Some(Box::new(rewrite));
     }

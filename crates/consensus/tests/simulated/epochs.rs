@@ -6,7 +6,7 @@ use crate::{
     millis, next_two_leaders, simulate,
 };
 use bulkhead_consensus::{
-    Channel, ConsensusEpoch, ENTRY_BYTES_MAX, Final, Message, Timing, Unproven, Verifier, View,
+    Channel, ConsensusEpoch, ENTRY_BYTES_MAX, Final, LogMessage, Timing, Unproven, Verifier, View,
 };
 use bulkhead_simulator::LinkConditions;
 use bytes::Bytes;
@@ -24,8 +24,8 @@ use std::sync::{
 const NONCE: [u8; 16] = [7; 16];
 
 /// The view of the first epoch that this message votes to finalize, if it does.
-pub fn finalizes(message: &Message) -> Option<View> {
-    let Message::Engine(ConsensusEpoch::FIRST, Channel::Votes, frame) = message else {
+pub fn finalizes(message: &LogMessage) -> Option<View> {
+    let LogMessage::Engine(ConsensusEpoch::FIRST, Channel::Votes, frame) = message else {
         return None;
     };
     match Vote::<Scheme, blake3::Digest>::decode(frame.clone()).unwrap() {
@@ -39,13 +39,13 @@ pub fn finalizes(message: &Message) -> Option<View> {
 async fn end_with_a_child(
     cluster: &Cluster,
     entries: &[Bytes],
-    is_lost: impl Fn(usize, usize, &Message) -> bool + Send + 'static,
+    is_lost: impl Fn(usize, usize, &LogMessage) -> bool + Send + 'static,
 ) {
     let [leader, next_leader] = next_two_leaders(cluster);
     let proposed = Arc::new(AtomicU64::new(0));
     let seen = proposed.clone();
     cluster.lose(move |from, to, message| {
-        if let Message::Block(block) = message {
+        if let LogMessage::Block(block) = message {
             seen.fetch_max(block.view, SeqCst);
         }
         is_lost(from, to, message)
@@ -63,7 +63,7 @@ fn an_epoch_ends_at_the_same_block_whichever_certificate_an_operator_sees() {
     simulate(5, async |cluster| {
         let last = cluster.status(0).view;
         let seal = Bytes::from("a seal");
-        let is_lost = move |from, to, message: &Message| {
+        let is_lost = move |from, to, message: &LogMessage| {
             from == 0 || (to != 0 && finalizes(message) == Some(last))
         };
         end_with_a_child(&cluster, std::slice::from_ref(&seal), is_lost).await;
@@ -141,8 +141,8 @@ fn a_voter_that_is_epochs_behind_is_not_taken_for_a_cheater_and_is_needed_at_onc
     simulate(3, async |cluster| {
         // It hears no proof that its epoch is over, but its engine's frames and its peers' get
         // through.
-        let is_withheld = |_, to, message: &Message| match message {
-            Message::Finals(_) | Message::Engine(ConsensusEpoch::FIRST, ..) => to == 6,
+        let is_withheld = |_, to, message: &LogMessage| match message {
+            LogMessage::Finals(_) | LogMessage::Engine(ConsensusEpoch::FIRST, ..) => to == 6,
             _ => false,
         };
         cluster.lose(is_withheld);
@@ -167,8 +167,9 @@ fn a_laggard_gets_the_proof_of_an_epochs_end_even_if_no_frame_can_hold_it() {
         let last = cluster.status(0).view;
         let large = [1, 2, 3].map(|fill| Bytes::from(vec![fill; ENTRY_BYTES_MAX]));
         cluster.machine(6).crash();
-        let is_lost =
-            move |_, _, message: &Message| finalizes(message).is_some_and(|view| view <= last + 2);
+        let is_lost = move |_, _, message: &LogMessage| {
+            finalizes(message).is_some_and(|view| view <= last + 2)
+        };
         end_with_a_child(&cluster, &large, is_lost).await;
         let proof = &cluster.endings(3)[0].descendants;
         assert!(
@@ -233,7 +234,7 @@ fn announcements_that_the_ledger_rejects_end_no_epoch() {
 fn a_cheater_that_ends_the_epoch_whenever_it_leads_does_not_lead_first_in_the_next() {
     simulate(3, async |cluster| {
         cluster.lose(|from, to, message| {
-            matches!(message, Message::Entry { .. }) && (from == 1 || to == 1)
+            matches!(message, LogMessage::Entry { .. }) && (from == 1 || to == 1)
         });
         let cheat = async {
             for incarnation in 1.. {
@@ -295,7 +296,7 @@ fn an_operator_that_starts_an_epoch_late_still_hears_what_was_said_in_it() {
         // A heartbeat that falls between two epochs says that its sender does not vote. If that
         // is the next leader, its view is given up for a reason that is not this test's.
         cluster.lose(|_, _, message| {
-            matches!(message, Message::Heartbeat(heartbeat) if heartbeat.view.is_none())
+            matches!(message, LogMessage::Heartbeat(heartbeat) if heartbeat.view.is_none())
         });
         cluster.submit(leader, announcement(1, 1, NONCE));
         cluster.until(|| !cluster.endings(slow).is_empty()).await;

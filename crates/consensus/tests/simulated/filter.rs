@@ -1,6 +1,6 @@
 //! A network that loses or rewrites the very messages that a test picks.
 
-use bulkhead_consensus::Message;
+use bulkhead_consensus::LogMessage;
 use bulkhead_host::{Host, backend::Connection};
 use bulkhead_primitives::codec;
 use bulkhead_simulator::tap::{self, Dial, Tap};
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::{io, sync::Arc};
 
 /// Says what travels in place of a message from one machine to another.
-type Rewrite = Box<dyn FnMut(usize, usize, Message) -> Vec<Message> + Send>;
+type Rewrite = Box<dyn FnMut(usize, usize, LogMessage) -> Vec<LogMessage> + Send>;
 pub type Filter = Arc<Mutex<Option<Rewrite>>>;
 
 /// A mesh sends only on the links that it dials, so those are the ones to filter.

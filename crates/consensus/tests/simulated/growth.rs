@@ -7,7 +7,7 @@ use crate::{
     epochs::finalizes,
     millis, simulate,
 };
-use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, Message};
+use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, LogMessage};
 use bulkhead_simulator::LinkConditions;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -29,7 +29,7 @@ fn megabyte(number: usize) -> Bytes {
 
 fn finalize_nothing(cluster: &Cluster) {
     cluster.lose(
-        |_, _, sent| matches!(sent, Message::Engine(_, Channel::Votes, vote) if vote[0] == FINALIZE),
+        |_, _, sent| matches!(sent, LogMessage::Engine(_, Channel::Votes, vote) if vote[0] == FINALIZE),
     );
 }
 
@@ -91,7 +91,7 @@ fn a_voter_that_lacks_room_for_a_moment_costs_no_view() {
     #[derive(Default)]
     struct Seen {
         last_block: u64,
-        withheld: Option<Message>,
+        withheld: Option<LogMessage>,
         is_released: bool,
         finalized: BTreeSet<u64>,
     }
@@ -112,12 +112,12 @@ fn a_voter_that_lacks_room_for_a_moment_costs_no_view() {
                 return seen.withheld.take().into_iter().chain([sent]).collect();
             }
             match &sent {
-                Message::Block(block) => seen.last_block = block.view,
-                Message::Finals(_) => return Vec::new(),
-                Message::Engine(_, Channel::Votes, vote) if vote[0] == FINALIZE => {
+                LogMessage::Block(block) => seen.last_block = block.view,
+                LogMessage::Finals(_) => return Vec::new(),
+                LogMessage::Engine(_, Channel::Votes, vote) if vote[0] == FINALIZE => {
                     return Vec::new();
                 }
-                Message::Engine(_, Channel::Certificates, proof) if proof[0] == FINALIZE => {
+                LogMessage::Engine(_, Channel::Certificates, proof) if proof[0] == FINALIZE => {
                     seen.withheld = Some(sent);
                     return Vec::new();
                 }
@@ -202,7 +202,7 @@ fn nor_if_a_cheater_is_quick_to_hand_it_one_block_at_a_time() {
             }));
         }
         cluster.rewrite(|from, _, mut sent| {
-            if let (CHEATER, Message::Ancestors(blocks)) = (from, &mut sent) {
+            if let (CHEATER, LogMessage::Ancestors(blocks)) = (from, &mut sent) {
                 blocks.truncate(1);
             }
             vec![sent]
@@ -233,9 +233,11 @@ fn a_peer_that_asks_for_old_blocks_again_and_again_gets_an_eighth_of_the_time() 
         let reads = Arc::new(AtomicUsize::new(0));
         let counter = reads.clone();
         cluster.rewrite(move |from, to, sent| match (from, to, &sent) {
-            (CHEATER, VICTIM, Message::Entry { .. }) => vec![Message::Since(0)],
-            (CHEATER, _, Message::Entry { .. }) | (_, CHEATER, _) if from != VICTIM => Vec::new(),
-            (VICTIM, CHEATER, Message::Finals(_)) => {
+            (CHEATER, VICTIM, LogMessage::Entry { .. }) => vec![LogMessage::Since(0)],
+            (CHEATER, _, LogMessage::Entry { .. }) | (_, CHEATER, _) if from != VICTIM => {
+                Vec::new()
+            }
+            (VICTIM, CHEATER, LogMessage::Finals(_)) => {
                 counter.fetch_add(1, SeqCst);
                 Vec::new()
             }
@@ -258,7 +260,7 @@ async fn every_lot(cluster: &Cluster) -> Vec<Final> {
     let lots = Arc::new(Mutex::new(BTreeMap::new()));
     let seen = lots.clone();
     cluster.lose(move |from, _, sent| {
-        let Message::Finals(finals) = sent else {
+        let LogMessage::Finals(finals) = sent else {
             return false;
         };
         if from == 0 {
@@ -292,22 +294,22 @@ fn a_cheater_cannot_make_a_laggard_hold_the_whole_log_in_memory() {
 
         let mut script = Vec::new();
         for run in lots[1..].rchunks(10) {
-            script.push(Message::Finals(vec![run.last().unwrap().clone()]));
+            script.push(LogMessage::Finals(vec![run.last().unwrap().clone()]));
             let blocks = run.iter().flat_map(|lot| lot.blocks.clone());
-            script.push(Message::Ancestors(blocks.rev().collect()));
+            script.push(LogMessage::Ancestors(blocks.rev().collect()));
         }
         // A node answers these from its memory.
         for block in lots.iter().flat_map(|lot| &lot.blocks) {
             let block_ref = block.block_ref();
-            script.push(Message::Want { block_ref, tip: 0 });
+            script.push(LogMessage::Want { block_ref, tip: 0 });
         }
         let heartbeats = script.len() as u64;
         let mut script = script.into_iter();
         let held = Arc::new(Mutex::new(BTreeSet::new()));
         let shown = held.clone();
         cluster.rewrite(move |from, to, sent| match (from, to, &sent) {
-            (CHEATER, LAGGARD, Message::Heartbeat(_)) => script.next().into_iter().collect(),
-            (LAGGARD, CHEATER, Message::Block(block)) if block.entries.len() == 30 => {
+            (CHEATER, LAGGARD, LogMessage::Heartbeat(_)) => script.next().into_iter().collect(),
+            (LAGGARD, CHEATER, LogMessage::Block(block)) if block.entries.len() == 30 => {
                 shown.lock().insert(block.view);
                 Vec::new()
             }

@@ -1,7 +1,7 @@
 //! A worker submits an entry again and again until its ledger has it.
 
 use crate::{millis, simulate};
-use bulkhead_consensus::Message;
+use bulkhead_consensus::LogMessage;
 use bytes::Bytes;
 use std::sync::{
     Arc,
@@ -16,9 +16,9 @@ fn a_long_entry_that_is_submitted_again_and_again_does_not_fill_the_line() {
         let copies = Arc::new(AtomicUsize::new(0));
         let counter = copies.clone();
         cluster.lose(move |from, to, sent| {
-            let is_entry = matches!(sent, Message::Entry { .. });
+            let is_entry = matches!(sent, LogMessage::Entry { .. });
             counter.fetch_add(usize::from(is_entry && (from, to) == (0, 1)), SeqCst);
-            is_entry || matches!(sent, Message::Engine(..))
+            is_entry || matches!(sent, LogMessage::Engine(..))
         });
         for _ in 0..20 {
             cluster.submit(0, list.clone());

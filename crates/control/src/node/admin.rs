@@ -1,6 +1,6 @@
 //! What the administrator may ask.
 
-use super::{Node, publishing::Series};
+use super::{ControlNode, publishing::Series};
 use crate::Error;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Time, Window, codec};
@@ -13,7 +13,7 @@ use bulkhead_protocol::{
 /// How many rounds that are not open yet can be closed in advance.
 const CLOSED_AHEAD_MAX: u64 = 16;
 
-impl Node {
+impl ControlNode {
     pub(super) async fn obey(&mut self, request: Request, admin: Sender) -> Result<(), Error> {
         let reply = match request {
             Request::Status | Request::Found(_) => Some(Reply::Status(self.status().into())),

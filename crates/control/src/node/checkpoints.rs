@@ -3,8 +3,8 @@
 //! An image follows from the log alone, so signing its summary needs no memory: a node that has
 //! lost everything signs the same again.
 
-use super::Node;
-use crate::{Error, message::Message, snapshot_fetch::Fetch, snapshot_store::Certified};
+use super::ControlNode;
+use crate::{Error, message::ControlMessage, snapshot_fetch::Fetch, snapshot_store::Certified};
 use bulkhead_consensus::BlockRef;
 use bulkhead_host::Task;
 use bulkhead_primitives::{Certificate, Digest, OperatorId, Signed};
@@ -78,12 +78,13 @@ impl Checkpoints {
     }
 }
 
-impl Node {
+impl ControlNode {
     pub(super) async fn keep_up_checkpoints(&mut self) -> Result<(), Error> {
         if self.is_checkpoint_due() {
             let serial = self.ledger.checkpoints() + 1;
             let call = self.sign(Checkpoint { serial });
-            self.endpoint.broadcast(&Message::Checkpoint(call.clone()));
+            self.endpoint
+                .broadcast(&ControlMessage::Checkpoint(call.clone()));
             self.count_call(call);
         }
         self.vote_for_snapshot().await?;
@@ -166,7 +167,7 @@ impl Node {
         }
         let vote = self.sign(*summary);
         self.endpoint
-            .broadcast(&Message::SnapshotVote(vote.clone()));
+            .broadcast(&ControlMessage::SnapshotVote(vote.clone()));
         self.count_vote(vote).await
     }
 
@@ -226,7 +227,8 @@ impl Node {
     pub(super) fn offer_snapshot(&self, to: OperatorId) {
         if let Some(latest) = self.checkpoints.latest() {
             self.tell_roster(to);
-            self.endpoint.send(to, &Message::Snapshot(latest.clone()));
+            self.endpoint
+                .send(to, &ControlMessage::Snapshot(latest.clone()));
         }
     }
 
@@ -268,7 +270,7 @@ impl Node {
 
     pub(super) fn supply_piece(&self, to: OperatorId, image: Digest, number: u32) {
         if let Some(piece) = self.checkpoints.piece(image, number) {
-            self.endpoint.send(to, &Message::Piece(piece));
+            self.endpoint.send(to, &ControlMessage::Piece(piece));
         }
     }
 

@@ -3,10 +3,10 @@
 //! The log looks after its own blocks. Here, old volumes of results go to the store and are read
 //! from it. Tasks do all the waiting, so a store that hangs holds up nothing else.
 
-use super::Node;
+use super::ControlNode;
 use crate::{
     Error,
-    message::{Message, Published},
+    message::{ControlMessage, Published},
     result_store::VOLUME_WINDOWS,
 };
 use bulkhead_cold_store::{ColdSeries, Contents, Failure, LOOK_PERIOD, Retention};
@@ -99,7 +99,7 @@ pub(crate) async fn download(
         .await
 }
 
-impl Node {
+impl ControlNode {
     /// Call this once a snapshot is on the disk.
     pub(super) fn release_old_blocks(&self) {
         if let Some(cold) = &self.cold
@@ -226,7 +226,9 @@ impl Node {
     fn supply_cold_results(&mut self, asker: Asker, windows: Vec<Published>) {
         match asker {
             Asker::Peer(_) if windows.is_empty() => {}
-            Asker::Peer(peer) => self.endpoint.send(peer, &Message::Published(windows)),
+            Asker::Peer(peer) => self
+                .endpoint
+                .send(peer, &ControlMessage::Published(windows)),
             Asker::Worker(id, index) => {
                 // Our workers believe us, so whoever can write to the store must not speak for us.
                 let certified = windows

@@ -10,8 +10,8 @@
 //! asked, and each command asks once more before it reports. This is the write-back of an atomic
 //! register (Attiya, Bar-Noy and Dolev, 1995).
 
-use super::Node;
-use crate::message::Message;
+use super::ControlNode;
+use crate::message::ControlMessage;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{OperatorId, codec};
 use bulkhead_protocol::admin::Reply;
@@ -40,7 +40,7 @@ impl Surveys {
     }
 }
 
-impl Node {
+impl ControlNode {
     /// The administrator repeats its request, which makes up for lost messages.
     pub(super) fn survey_heights(&mut self, nonce: u64, admin: Sender) {
         if let Some(survey) = self.surveys.find(nonce) {
@@ -55,14 +55,16 @@ impl Node {
             });
             self.surveys.0.truncate(SURVEYS_MAX);
         }
-        self.endpoint.broadcast(&Message::WantHeight { nonce });
+        self.endpoint
+            .broadcast(&ControlMessage::WantHeight { nonce });
     }
 
     pub(super) fn tell_height(&self, to: OperatorId, nonce: u64) {
         // An old disk may lack a change that an earlier process has seen.
         if self.rejoin.is_caught_up() {
             let height = self.ledger.height();
-            self.endpoint.send(to, &Message::Height { nonce, height });
+            self.endpoint
+                .send(to, &ControlMessage::Height { nonce, height });
         }
     }
 

@@ -1,7 +1,7 @@
 //! Answering questions about the log's past: the administrator's, and those that our gateways pass
 //! on for parties.
 
-use super::Node;
+use super::ControlNode;
 use crate::endpoint::GatewayQuestion;
 use bulkhead_consensus::BlockRef;
 use bulkhead_host::Sender;
@@ -25,7 +25,7 @@ const REST_MAX: Duration = Duration::from_secs(5);
 // A question that waits out one rest is still answered.
 const _: () = assert!(2 * REST_MAX.as_secs() <= timing::LOG_ANSWER_TIMEOUT.as_secs());
 
-impl Node {
+impl ControlNode {
     pub(super) fn read_log_for_admin(&mut self, question: Question, admin: Sender) {
         self.admin_readers.retain(|reader| !reader.is_finished());
         if self.admin_readers.len() < ADMIN_READERS_MAX

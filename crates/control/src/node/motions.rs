@@ -8,8 +8,8 @@
 //! What a node answers stays true. It *refuses* only while no approval of its own stands. Once it
 //! has signed, it *declines* only for a reason that no later entry can undo, and else keeps waiting.
 
-use super::{Node, proposals::Wanted, publishing::SHARDS_IN_A_FRAME};
-use crate::{message::Message, room::Room};
+use super::{ControlNode, proposals::Wanted, publishing::SHARDS_IN_A_FRAME};
+use crate::{message::ControlMessage, room::Room};
 use bulkhead_host::{Sender, Task};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
@@ -218,7 +218,7 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
     Ok(())
 }
 
-impl Node {
+impl ControlNode {
     /// Gives the answer if there is one already.
     pub(super) fn approve(
         &mut self,
@@ -294,7 +294,8 @@ impl Node {
         }
         let approval = Signed::new(statement, self.ledger.roster(), me, &self.context.key);
         pending.approvals.insert(me, approval.clone());
-        self.endpoint.broadcast(&Message::Approvals(vec![approval]));
+        self.endpoint
+            .broadcast(&ControlMessage::Approvals(vec![approval]));
     }
 
     pub(super) fn judged(&mut self, id: Digest, verdict: Verdict) {
@@ -415,7 +416,7 @@ impl Node {
             }
         }
         if !ours.is_empty() {
-            self.endpoint.broadcast(&Message::Approvals(ours));
+            self.endpoint.broadcast(&ControlMessage::Approvals(ours));
             self.press_motions();
         }
     }

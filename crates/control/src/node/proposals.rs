@@ -3,8 +3,8 @@
 //! A motion is fetched only when our administrator asks for it, and is passed on unread. So no peer can make this
 //! node compile or store one, and it is approved only if the administrator hands it back.
 
-use super::Node;
-use crate::message::Message;
+use super::ControlNode;
+use crate::message::ControlMessage;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Digest, OperatorId, codec};
 use bulkhead_protocol::admin::Reply;
@@ -24,7 +24,7 @@ struct Question {
     unanswered: BTreeSet<OperatorId>,
 }
 
-impl Node {
+impl ControlNode {
     /// Gives the answer if we have approved the motion ourselves.
     pub(super) fn fetch_motion(&mut self, motion: Digest, admin: &Sender) -> Option<Reply> {
         if let Some(encoded) = self.motions.encoded(&motion) {
@@ -32,7 +32,8 @@ impl Node {
         }
         let unanswered = self.motions.heard_approvers(&motion);
         for peer in &unanswered {
-            self.endpoint.send(*peer, &Message::WantMotion(motion));
+            self.endpoint
+                .send(*peer, &ControlMessage::WantMotion(motion));
         }
         let wanted = &mut self.motions.wanted.0;
         wanted.retain(|it| it.motion != motion || !it.admin.is_same(admin));
@@ -48,7 +49,7 @@ impl Node {
     pub(super) fn supply_motion(&self, peer: OperatorId, motion: Digest) {
         if let Some(encoded) = self.motions.encoded(&motion) {
             self.endpoint
-                .send(peer, &Message::Motion { motion, encoded });
+                .send(peer, &ControlMessage::Motion { motion, encoded });
         }
     }
 

@@ -10,10 +10,10 @@
 //! workers then stop offering their results and replace what they computed from by the window's
 //! record.
 
-use super::{Node, cold::Asker};
+use super::{ControlNode, cold::Asker};
 use crate::{
     Error,
-    message::{LIMITS, Message, Published},
+    message::{ControlMessage, LIMITS, Published},
     result_store::{ResultStore, tree},
 };
 use bulkhead_primitives::{Certificate, DeploymentId, Instant, OperatorId, Shard, Signed, Window};
@@ -151,7 +151,7 @@ fn window_after(deployment: &Deployment, skipped: u64) -> Window {
     }
 }
 
-impl Node {
+impl ControlNode {
     pub(super) fn open_series(&mut self) {
         for Deployment { id, .. } in self.ledger.deployments() {
             self.series
@@ -223,7 +223,8 @@ impl Node {
             return Ok(());
         };
         series.keep_certified(me, certificate.statement.clone());
-        self.endpoint.broadcast(&Message::Cleared(certificate));
+        self.endpoint
+            .broadcast(&ControlMessage::Cleared(certificate));
         self.publish(shard.window.deployment).await
     }
 
@@ -278,7 +279,7 @@ impl Node {
     async fn publish(&mut self, id: DeploymentId) -> Result<(), Error> {
         while let Some(published) = self.certify(id) {
             self.endpoint
-                .broadcast(&Message::Published(vec![published.clone()]));
+                .broadcast(&ControlMessage::Published(vec![published.clone()]));
             self.record(published).await?;
         }
         Ok(())
@@ -345,7 +346,7 @@ impl Node {
         let feed = |index| Some(Feed::Attested(attestation(index)?.into()));
         self.workers
             .feed_shards(&self.vault.contents.layout, id, feed);
-        self.endpoint.broadcast(&Message::Head(vote));
+        self.endpoint.broadcast(&ControlMessage::Head(vote));
         Some(window)
     }
 
@@ -380,7 +381,7 @@ impl Node {
             .flat_map(|series| series.votes.values())
             .filter_map(|votes| votes.get(&self.context.me));
         for vote in ours {
-            self.endpoint.broadcast(&Message::Head(vote.clone()));
+            self.endpoint.broadcast(&ControlMessage::Head(vote.clone()));
         }
     }
 
@@ -432,7 +433,7 @@ impl Node {
         let peers: Vec<_> = self.context.committee.peers(self.context.me).collect();
         let asked = self.upkeep.asked;
         if let Some(index) = (asked / peers.len()).checked_rem(wanted.len()) {
-            let question = Message::WantPublished(wanted[index]);
+            let question = ControlMessage::WantPublished(wanted[index]);
             self.endpoint.send(peers[asked % peers.len()], &question);
             self.upkeep.asked += 1;
         }
@@ -492,7 +493,7 @@ impl Node {
         let spent_micros = end.since(start).as_micros() as usize;
         _ = self.reading.take(end, to, spent_micros, READING_MICROS_MAX);
         if !windows.is_empty() {
-            self.endpoint.send(to, &Message::Published(windows));
+            self.endpoint.send(to, &ControlMessage::Published(windows));
         }
         Ok(())
     }
@@ -545,7 +546,8 @@ impl Node {
             adopted = Some(window.deployment);
         }
         if let Some(window) = next_repair {
-            self.endpoint.send(from, &Message::WantPublished(window));
+            self.endpoint
+                .send(from, &ControlMessage::WantPublished(window));
         }
         let Some(deployment) = adopted.and_then(|id| self.ledger.deployment(id)) else {
             return Ok(());
@@ -555,8 +557,10 @@ impl Node {
                 path = "results-fetched",
                 "took published windows from a peer"
             );
-            self.endpoint
-                .send(from, &Message::WantPublished(self.unpublished(deployment)));
+            self.endpoint.send(
+                from,
+                &ControlMessage::WantPublished(self.unpublished(deployment)),
+            );
         }
         self.publish(deployment.id).await
     }

@@ -1,9 +1,9 @@
 //! Tells the log which release this operator runs (rule I1).
 
-use super::Node;
+use super::ControlNode;
 use bulkhead_protocol::{ledger::Entry, release::Release};
 
-impl Node {
+impl ControlNode {
     /// Its bytes are the same each time, so the log's pool keeps one.
     pub(super) fn announce_release(&self) {
         if !self.rejoin.is_caught_up() {

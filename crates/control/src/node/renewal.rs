@@ -9,12 +9,12 @@
 //! of those has ended. So we sign once for each attempt, and may drop the seeds of the attempt
 //! before it that had the same participants.
 
-use super::Node;
+use super::ControlNode;
 use crate::{
     Error,
     ceremony::{Ceremony, Draw},
     endpoint::Endpoint,
-    message::{Message, Part},
+    message::{ControlMessage, Part},
 };
 use bulkhead_mpc_core::Holders;
 use bulkhead_primitives::{Digest, Instant, OperatorId, SeedEpoch, Statement};
@@ -85,7 +85,7 @@ impl Renewal {
 impl Attempt {
     fn tell_peers(&self, name: Digest, endpoint: &Endpoint) {
         for peer in self.ceremony.peers() {
-            let message = Message::Renewing {
+            let message = ControlMessage::Renewing {
                 attempt: name,
                 part: self.ceremony.part_for(peer),
             };
@@ -94,7 +94,7 @@ impl Attempt {
     }
 }
 
-impl Node {
+impl ControlNode {
     pub(super) fn epoch_began(&mut self, epoch: SeedEpoch) {
         tracing::info!(path = "new-epoch", epoch, "the log has fixed new seeds");
         self.renewal.began = self.context.host.now();

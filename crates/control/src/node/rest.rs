@@ -4,12 +4,12 @@
 //! The period is worked out anew after every event, so trouble ends a rest at once. A cheater can
 //! keep its peers from resting. That costs them what they spend near a close, and no more.
 
-use super::Node;
+use super::ControlNode;
 use crate::message::DeploymentProgress;
 use bulkhead_protocol::timing;
 use std::time::Duration;
 
-impl Node {
+impl ControlNode {
     /// From one heartbeat to the next, as things stand.
     pub(super) fn heartbeat_period(&self) -> Duration {
         if self.is_at_rest() {

@@ -2,8 +2,8 @@
 //!
 //! What is to be signed follows from the ledger alone, so none of this needs a disk.
 
-use super::Node;
-use crate::{Error, message::Message};
+use super::ControlNode;
+use crate::{Error, message::ControlMessage};
 use bulkhead_host::Task;
 use bulkhead_primitives::{Certificate, Instant, OperatorId, Roster, Signed, codec};
 use bulkhead_protocol::{
@@ -41,7 +41,7 @@ impl Rosters {
     }
 }
 
-impl Node {
+impl ControlNode {
     /// It must come before anything is sent on account of a new ledger.
     pub(super) async fn follow_roster(&mut self) -> Result<(), Error> {
         self.endpoint.roster_desk.follow(&self.ledger);
@@ -132,7 +132,7 @@ impl Node {
 
     pub(super) fn tell_roster(&self, peer: OperatorId) {
         if let Some(history) = self.endpoint.roster_desk.history() {
-            self.endpoint.send(peer, &Message::Roster(history));
+            self.endpoint.send(peer, &ControlMessage::Roster(history));
         }
     }
 
@@ -158,7 +158,7 @@ impl Node {
         {
             let vote = self.sign(change.clone());
             self.endpoint
-                .broadcast(&Message::KeyChange(vote.clone().into()));
+                .broadcast(&ControlMessage::KeyChange(vote.clone().into()));
             self.count_key_change(vote);
         }
     }

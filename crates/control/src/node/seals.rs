@@ -2,7 +2,7 @@
 //!
 //! Their authors submit them too, so all of this may be lost at the price of one hop.
 
-use super::Node;
+use super::ControlNode;
 use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{
     ledger::{Entry, Ledger, WindowState},
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(super) struct AssembledSeals(BTreeMap<Shard, Vec<CertifiedSeal>>);
 
-impl Node {
+impl ControlNode {
     /// Offers a window's seals to the log once they would fill every shard. A block with only some
     /// of them would leave the rest to the next leader, two hops later.
     pub(super) fn take_seals(&mut self, seals: Vec<CertifiedSeal>) {

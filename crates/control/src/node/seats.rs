@@ -5,7 +5,7 @@
 //! seat on a worker's behalf. Its call may be the late word of a process that is dead, which would
 //! then retire its own successor.
 
-use super::Node;
+use super::ControlNode;
 use crate::{Error, endpoint::WorkerLink};
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Digest, codec};
@@ -59,7 +59,7 @@ impl Caller {
     }
 }
 
-impl Node {
+impl ControlNode {
     pub(super) fn welcome(
         &mut self,
         WorkerLink {

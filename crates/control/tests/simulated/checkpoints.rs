@@ -4,8 +4,8 @@ use crate::{
     cluster::{ALL, Cluster},
     simulate,
 };
-use bulkhead_consensus::{Message as LogMessage, Offered, Verifier};
-use bulkhead_control::message::{Greeting, LIMITS, Message};
+use bulkhead_consensus::{LogMessage, Offered, Verifier};
+use bulkhead_control::message::{ControlMessage, Greeting, LIMITS};
 use bulkhead_primitives::{Certificate, Digest, OperatorId, codec};
 use bulkhead_protocol::{
     admin::{Phase, Reply, Request},
@@ -257,11 +257,11 @@ fn two_cheaters_cannot_give_a_node_their_own_ledger() {
             .await
             .unwrap();
         link.sender.send(codec::encode(&Greeting::Control));
-        let summary = Message::Snapshot(Certificate {
+        let summary = ControlMessage::Snapshot(Certificate {
             statement,
             signatures,
         });
-        for message in [summary, Message::Piece(image.piece(0).unwrap())] {
+        for message in [summary, ControlMessage::Piece(image.piece(0).unwrap())] {
             link.sender.send(codec::encode(&message));
             cluster.pass(1).await;
         }

@@ -6,7 +6,7 @@ use crate::{
     simulate,
 };
 use bulkhead_cold_store::fixtures::{Conduct, Memory};
-use bulkhead_consensus::Message as LogMessage;
+use bulkhead_consensus::LogMessage;
 use bulkhead_protocol::admin::Phase;
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};

@@ -1,13 +1,13 @@
 //! A network that loses those of the log's messages that a test picks.
 
-use bulkhead_consensus::Message;
+use bulkhead_consensus::LogMessage;
 use bulkhead_host::{Host, LinkKind, backend::Connection};
 use bulkhead_primitives::codec;
 use bulkhead_simulator::tap::{self, Dial, Tap};
 use parking_lot::Mutex;
 use std::{io, sync::Arc};
 
-pub type IsLost = Arc<Mutex<Box<dyn Fn(&Message) -> bool + Send>>>;
+pub type IsLost = Arc<Mutex<Box<dyn Fn(&LogMessage) -> bool + Send>>>;
 
 /// A mesh sends only on the links that it dials, so those are the ones to watch.
 pub fn inflict(host: &Host, is_lost: &IsLost) -> Host {

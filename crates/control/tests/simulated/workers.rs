@@ -3,7 +3,7 @@ use crate::{
     simulate,
     stand_in::Conduct,
 };
-use bulkhead_control::message::{DeploymentProgress, Greeting, LIMITS, Message};
+use bulkhead_control::message::{ControlMessage, DeploymentProgress, Greeting, LIMITS};
 use bulkhead_primitives::{OperatorId, Window, codec};
 use bulkhead_protocol::{
     admin::Request,
@@ -567,7 +567,7 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
                 motions_followed: 0,
             };
             link.sender
-                .send(codec::encode(&Message::Standing(0, vec![standing])));
+                .send(codec::encode(&ControlMessage::Standing(0, vec![standing])));
         };
 
         cluster.pass(1).await;

@@ -1,7 +1,7 @@
 //! Other processes that play a run's parties, when they are too many for the open files of one.
 //!
 //! The run admits every party, and writes a [`Job`] for each player. A player has a [`Crowd`] like
-//! the run's own, and learns the schedule as any bidder does. It reports in [`Message`]s, one to a
+//! the run's own, and learns the schedule as any bidder does. It reports in [`PlayerMessage`]s, one to a
 //! line of its standard output, and the run collates them as if it had heard them itself. A player
 //! ends when its standard input closes, so none outlives its run.
 
@@ -67,7 +67,7 @@ pub struct Job {
 
 /// What a player says, in this order.
 #[derive(Serialize, Deserialize)]
-enum Message {
+enum PlayerMessage {
     /// Its parties are connected, and know the first round. If they post auctions, it says this
     /// once before, when the first round's are saved.
     Ready,
@@ -182,7 +182,7 @@ impl Hiring {
 impl Players {
     pub async fn await_ready(&mut self) -> Result<()> {
         for player in &mut self.0 {
-            let Message::Ready = player.next().await? else {
+            let PlayerMessage::Ready = player.next().await? else {
                 bail!("a player has not said that it is ready");
             };
         }
@@ -193,7 +193,7 @@ impl Players {
     pub async fn parts(&mut self) -> Result<Vec<Part>> {
         let mut parts = Vec::new();
         for player in &mut self.0 {
-            let Message::Played(part) = player.next().await? else {
+            let PlayerMessage::Played(part) = player.next().await? else {
                 bail!("a player has left out a round");
             };
             parts.push(part);
@@ -205,7 +205,7 @@ impl Players {
     pub async fn finish(mut self) -> Result<Vec<SheetId>> {
         let mut saved = Vec::new();
         for player in &mut self.0 {
-            let Message::Finished(sheets) = player.next().await? else {
+            let PlayerMessage::Finished(sheets) = player.next().await? else {
                 bail!("a player has played too many rounds");
             };
             saved.extend(sheets);
@@ -226,7 +226,7 @@ impl Drop for Players {
 }
 
 impl Player {
-    async fn next(&mut self) -> Result<Message> {
+    async fn next(&mut self) -> Result<PlayerMessage> {
         let line = self.lines.recv().await.context("a player has failed")?;
         serde_json::from_str(&line).context("cannot read what a player says")
     }
@@ -310,7 +310,7 @@ impl Job {
         // while other players' parties still wait for results.
         let _crowd = runtime.block_on(job.play(Arc::new(play)))?;
         writer.finish()?;
-        say(&Message::Finished(std::mem::take(&mut saved.lock())))?;
+        say(&PlayerMessage::Finished(std::mem::take(&mut saved.lock())))?;
         lifeline.join().ok();
         Ok(())
     }
@@ -324,20 +324,20 @@ impl Job {
             crowd
                 .post(first_window(self.deployment), Duration::ZERO)
                 .await?;
-            say(&Message::Ready)?;
+            say(&PlayerMessage::Ready)?;
         }
         let first = crowd.prepare(play.first_round()).await?;
-        say(&Message::Ready)?;
+        say(&PlayerMessage::Ready)?;
         let schedule = play.await_schedule(crowd.first()).await;
         let mut rounds = crowd.clone().play_rounds(first, Some(schedule));
         while let Some(round) = rounds.next().await {
-            say(&Message::Played(round?.part))?;
+            say(&PlayerMessage::Played(round?.part))?;
         }
         Ok(crowd)
     }
 }
 
-fn say(message: &Message) -> Result<()> {
+fn say(message: &PlayerMessage) -> Result<()> {
     let line = serde_json::to_string(message)?;
     Ok(writeln!(io::stdout(), "{line}")?)
 }

@@ -12,7 +12,7 @@ pub use market::Traffic;
 
 use crate::{
     play::{Company, PlayedRound, Round, Script},
-    report::{Figures, Report, Waits},
+    report::{Figures, RunReport, Waits},
 };
 use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_language::ir::Program;
@@ -263,7 +263,7 @@ impl Script for Slice {
 
 impl SliceReport {
     /// Fails if a slice is missing or any result was wrong.
-    pub fn merge(mut reports: Vec<Self>) -> Result<Report> {
+    pub fn merge(mut reports: Vec<Self>) -> Result<RunReport> {
         reports.sort_by_key(|report| report.index);
         let load = reports
             .first()
@@ -307,7 +307,7 @@ impl SliceReport {
             judge.check(round, &parts)?;
             rounds.push(add_figures(&parts));
         }
-        Ok(Report::of(&rounds).with_cost(reports[0].cost))
+        Ok(RunReport::of(&rounds).with_cost(reports[0].cost))
     }
 }
 

@@ -85,17 +85,17 @@ impl Rush {
         let mut asked = 0;
         for (from, to, mut message) in mem::take(&mut self.bench.in_flight) {
             match &mut message {
-                Message::WantGrant(appeal) => {
+                IntakeMessage::WantGrant(appeal) => {
                     asked += 1;
                     self.answer(from, to, appeal);
                     continue;
                 }
-                Message::WantFacts(appeal) => {
+                IntakeMessage::WantFacts(appeal) => {
                     self.state_facts(from, to, *appeal);
                     continue;
                 }
                 // They side with whatever does the most harm.
-                Message::Heartbeat(heartbeat) if from.0 >= 5 => {
+                IntakeMessage::Heartbeat(heartbeat) if from.0 >= 5 => {
                     if self.bench.nodes[0].is_up {
                         heartbeat.unable_for = None;
                     } else {

@@ -23,11 +23,11 @@ fn book(bench: &mut Bench, bidder: u32) -> Vec<SheetId> {
 /// Gives the number of sheets in the answer, and its length.
 fn ask(bench: &mut Bench, peer: OperatorId, ids: &[SheetId]) -> (usize, usize) {
     let intake = &mut bench.nodes[0].intake;
-    let request = Message::WantSheets(ids.to_vec());
+    let request = IntakeMessage::WantSheets(ids.to_vec());
     intake.receive(peer, request, &bench.ledger, &mut bench.random);
     let mut answer = (0, 0);
     for effect in intake.effects() {
-        if let Effect::ToPeer(_, Message::Sheets(sheets)) = effect {
+        if let Effect::ToPeer(_, IntakeMessage::Sheets(sheets)) = effect {
             answer = (sheets.len(), codec::encode(&sheets).len());
         }
     }

@@ -18,14 +18,14 @@ fn ids(bench: &Bench, sheets: &[Sheet]) -> Vec<SheetId> {
     sheets.iter().map(|sheet| bench.id(sheet)).collect()
 }
 
-fn sighting(bench: &Bench, signer: u8, ids: &[SheetId]) -> (OperatorId, Message) {
+fn sighting(bench: &Bench, signer: u8, ids: &[SheetId]) -> (OperatorId, IntakeMessage) {
     let signer = OperatorId(signer);
     let group = fixtures::sighting(&bench.ledger, SHARD, signer, ids).to_group();
-    (signer, Message::Sighting(group))
+    (signer, IntakeMessage::Sighting(group))
 }
 
 /// At operator 0.
-fn beat(bench: &mut Bench, sheets: &[Sheet], messages: Vec<(OperatorId, Message)>) -> Taken {
+fn beat(bench: &mut Bench, sheets: &[Sheet], messages: Vec<(OperatorId, IntakeMessage)>) -> Taken {
     let inspect = |sheet: &Sheet| sheet.clone().inspect(&bench.ledger).unwrap();
     let sheets = sheets.iter().map(inspect).collect();
     let intake = &mut bench.nodes[0].intake;
@@ -37,11 +37,11 @@ fn beat(bench: &mut Bench, sheets: &[Sheet], messages: Vec<(OperatorId, Message)
 /// The sheets that operator 0 hands over, whose sightings must hold.
 fn fetch(bench: &mut Bench, ids: &[SheetId]) -> usize {
     bench.in_flight.clear();
-    let request = (OperatorId(1), Message::WantSheets(ids.to_vec()));
+    let request = (OperatorId(1), IntakeMessage::WantSheets(ids.to_vec()));
     beat(bench, &[], vec![request]);
     let mut count = 0;
     for (_, _, message) in &bench.in_flight {
-        if let Message::Sheets(sheets) = message {
+        if let IntakeMessage::Sheets(sheets) = message {
             let claims = sheets
                 .iter()
                 .map(|it| (bench.id(&it.sheet), &it.sightings[..]));
@@ -165,7 +165,8 @@ fn a_backlog_puts_off_the_request_for_sightings_for_a_second_at_most_and_not_nea
         beat(&mut bench, &[sheet], Vec::new());
         let intake = &mut bench.nodes[0].intake;
         intake.set_time(Instant::default(), clock, &bench.ledger);
-        let is_request = |it: &Effect| matches!(it, Effect::ToPeer(_, Message::WantSightings(_)));
+        let is_request =
+            |it: &Effect| matches!(it, Effect::ToPeer(_, IntakeMessage::WantSightings(_)));
         let asked_at = (1..50).find(|_| {
             intake.note_backlog();
             intake.tick(&bench.ledger);

@@ -151,7 +151,7 @@ fn two_cheaters_cannot_deny_an_outage_by_seeming_far_away_to_one_witness() {
                 };
                 // The others hear of no cheater until operator 0 has measured its round trips.
                 for cheater in CHEATERS.map(|it| OperatorId(it as u8)) {
-                    let message = Message::Heartbeat(heartbeat.clone());
+                    let message = IntakeMessage::Heartbeat(heartbeat.clone());
                     if operator == 0 || elapsed > 3 * SECOND {
                         node.intake
                             .receive(cheater, message, &bench.ledger, &mut bench.random);
@@ -202,7 +202,11 @@ fn an_early_heartbeat_does_not_use_up_the_overtime_of_a_close_that_is_far_off() 
         unable_for: Some(Duration::ZERO),
         outage_status: OutageStatus::NoOutage,
     };
-    let early = (OperatorId(6), OperatorId(0), Message::Heartbeat(heartbeat));
+    let early = (
+        OperatorId(6),
+        OperatorId(0),
+        IntakeMessage::Heartbeat(heartbeat),
+    );
     bench.in_flight.push(early);
     let end = LEAD + close.since(CLOSE);
     let outage = end - 10 * SECOND..end;

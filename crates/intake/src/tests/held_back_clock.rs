@@ -41,7 +41,10 @@ fn run(deceived: &[usize]) -> Bench {
                     unable_for: Some(Duration::ZERO),
                     outage_status: OutageStatus::NoOutage,
                 };
-                let (from, message) = (OperatorId(cheater as u8), Message::Heartbeat(heartbeat));
+                let (from, message) = (
+                    OperatorId(cheater as u8),
+                    IntakeMessage::Heartbeat(heartbeat),
+                );
                 node.intake
                     .receive(from, message, &bench.ledger, &mut bench.random);
             }

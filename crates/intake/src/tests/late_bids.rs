@@ -57,8 +57,8 @@ fn smuggle(bench: &mut Bench, sheet: &Sheet, cheaters: &[usize], third: ThirdSig
         intake.book.push(index, intake.store.at(index));
         let group = fixtures::sighting(&bench.ledger, SHARD, me, &[id]).to_group();
         for peer in intake.peers(&bench.ledger) {
-            intake.send(peer, Message::Sighting(group.clone()));
-            intake.send(peer, Message::WantSightings(vec![id]));
+            intake.send(peer, IntakeMessage::Sighting(group.clone()));
+            intake.send(peer, IntakeMessage::WantSightings(vec![id]));
         }
     }
 }
@@ -178,9 +178,9 @@ fn nor_through_two_that_stay_cut_off_whatever_the_cheaters_answer() {
                 &[bench.id(&late)],
             );
             for message in [
-                Message::Open(call),
-                Message::Sighting(group.to_group()),
-                Message::WantSightings(vec![bench.id(&late)]),
+                IntakeMessage::Open(call),
+                IntakeMessage::Sighting(group.to_group()),
+                IntakeMessage::WantSightings(vec![bench.id(&late)]),
             ] {
                 let addressed = (OperatorId(cheater), OperatorId(honest), message);
                 bench.in_flight.push(addressed);
@@ -213,10 +213,16 @@ fn an_answer_to_an_earlier_incarnations_roll_call_does_not_count() {
         };
         for peer in (0..6).map(OperatorId) {
             let intake = &mut bench.nodes[6].intake;
-            intake.receive(peer, Message::Open(call), &bench.ledger, &mut bench.random);
+            intake.receive(
+                peer,
+                IntakeMessage::Open(call),
+                &bench.ledger,
+                &mut bench.random,
+            );
         }
         bench.drive(6);
-        let is_sighting = |(_, _, it): &(_, _, Message)| matches!(it, Message::Sighting(_));
+        let is_sighting =
+            |(_, _, it): &(_, _, IntakeMessage)| matches!(it, IntakeMessage::Sighting(_));
         assert_eq!(bench.in_flight.iter().any(is_sighting), counts);
     }
 }
@@ -256,7 +262,7 @@ fn two_cheaters_cannot_keep_a_restarted_operator_from_taking_bids() {
     let mut bench = Bench::new(0);
     set_up(&mut bench, CHEATERS, false);
     bench.restart(6, 0, Start::CURRENT);
-    let report = Report {
+    let report = BookReport {
         your_incarnation: 1,
         asked_tick: 0,
         my_incarnation: 0,
@@ -268,7 +274,7 @@ fn two_cheaters_cannot_keep_a_restarted_operator_from_taking_bids() {
     };
     for cheater in CHEATERS.map(|it| OperatorId(it as u8)) {
         let intake = &mut bench.nodes[6].intake;
-        let message = Message::Report(report);
+        let message = IntakeMessage::Report(report);
         intake.receive(cheater, message, &bench.ledger, &mut bench.random);
     }
     bench.deliver();
@@ -290,7 +296,8 @@ fn an_operator_that_has_stood_still_does_not_become_the_third_to_sight_a_late_sh
     intake.set_time(Instant::default() + lag, CLOSE + lag, &bench.ledger);
     intake.accept(checked.into_iter().flatten(), &bench.ledger);
     bench.drive(6);
-    let is_sighting = |(_, _, message): &(_, _, Message)| matches!(message, Message::Sighting(_));
+    let is_sighting =
+        |(_, _, message): &(_, _, IntakeMessage)| matches!(message, IntakeMessage::Sighting(_));
     assert!(!bench.in_flight.iter().any(is_sighting));
 }
 

@@ -130,7 +130,7 @@ fn after_a_power_cut_one_cheater_makes_the_others_ask_for_their_administrators_w
             bench.drive(operator);
         }
         while let Some((from, to, message)) = bench.in_flight.pop() {
-            if from.index() != CHEATER || !matches!(message, Message::Report(_)) {
+            if from.index() != CHEATER || !matches!(message, IntakeMessage::Report(_)) {
                 let intake = &mut bench.nodes[to.index()].intake;
                 intake.receive(from, message, &bench.ledger, &mut bench.random);
                 bench.drive(to.index());
@@ -148,7 +148,7 @@ fn after_a_power_cut_one_cheater_makes_the_others_ask_for_their_administrators_w
 }
 
 /// Lets a few ticks pass on a network that delivers only the messages that `passes`.
-fn wait_losing(bench: &mut Bench, passes: impl Fn(usize, usize, &Message) -> bool) {
+fn wait_losing(bench: &mut Bench, passes: impl Fn(usize, usize, &IntakeMessage) -> bool) {
     for _ in 0..20 {
         for operator in 0..7 {
             bench.nodes[operator].intake.tick(&bench.ledger);
@@ -186,8 +186,9 @@ fn lose_disks_in_turn(start: Start) {
     assert!(bench.is_saved(&sheet));
     for victim in 0..3 {
         let holders = victim + 1..SIGNERS;
-        let passes = |from: usize, to: usize, message: &Message| {
-            let is_empty_report = matches!(message, Message::Report(report) if report.recovering);
+        let passes = |from: usize, to: usize, message: &IntakeMessage| {
+            let is_empty_report =
+                matches!(message, IntakeMessage::Report(report) if report.recovering);
             to != victim || !holders.contains(&from) || is_empty_report
         };
         bench.restart(victim, 0, start);

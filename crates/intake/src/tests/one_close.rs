@@ -165,7 +165,7 @@ fn a_holder_whose_list_was_wrong_is_asked_again() {
     run.bench.restart(6, 0, Start::Rebuilding);
     let stale = run.bench.id(&run.bench.sheet(0, 9));
     for (holder, author) in (0..6).flat_map(|holder| (0..5).map(move |author| (holder, author))) {
-        let page = Message::Page {
+        let page = IntakeMessage::Page {
             book: BookName {
                 author: OperatorId(author),
                 incarnation: 0,
@@ -233,7 +233,7 @@ fn reports_from_after_a_move_that_we_have_yet_to_see_end_our_recovery() {
     run.save(2);
     run.pass(SECOND);
     for peer in 0..6 {
-        let report = Report {
+        let report = BookReport {
             your_incarnation: 1,
             asked_tick: 0,
             my_incarnation: 0,
@@ -246,7 +246,7 @@ fn reports_from_after_a_move_that_we_have_yet_to_see_end_our_recovery() {
         let random = &mut run.bench.random;
         behind.receive(
             OperatorId(peer),
-            Message::Report(report),
+            IntakeMessage::Report(report),
             &old_ledger,
             random,
         );
@@ -264,7 +264,7 @@ fn heartbeats_go_on_until_the_window_is_agreed() {
     let is_beating = |run: &mut Run| {
         (0..timing::RUSH_HEARTBEAT_TICKS).for_each(|_| run.tick());
         let mut sent = run.bench.in_flight.drain(..);
-        sent.any(|(_, _, message)| matches!(message, Message::Heartbeat(_)))
+        sent.any(|(_, _, message)| matches!(message, IntakeMessage::Heartbeat(_)))
     };
     run.pass(10 * SECOND);
     assert!(is_beating(&mut run));

@@ -33,7 +33,7 @@ fn report_full_book(bench: &mut Bench, cheater: u8, to: usize) {
         incarnation: 0,
     };
     let my_sheets = ids.len() as u32;
-    let report = Report {
+    let report = BookReport {
         your_incarnation,
         asked_tick: 0,
         my_incarnation: 0,
@@ -43,13 +43,13 @@ fn report_full_book(bench: &mut Bench, cheater: u8, to: usize) {
         your_sheets: 0,
         closed: false,
     };
-    let page = Message::Page {
+    let page = IntakeMessage::Page {
         book,
         start: 0,
         ids,
         sheets: my_sheets,
     };
-    for message in [page, hand_over(sheets), Message::Report(report)] {
+    for message in [page, hand_over(sheets), IntakeMessage::Report(report)] {
         bench.nodes[to]
             .intake
             .receive(book.author, message, &bench.ledger, &mut bench.random);

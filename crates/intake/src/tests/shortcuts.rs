@@ -18,7 +18,7 @@ fn show_book(bench: &mut Bench, sheets: &[Sheet]) {
         author: AUTHOR,
         incarnation: 0,
     };
-    let page = Message::Page {
+    let page = IntakeMessage::Page {
         book,
         start: 0,
         ids,
@@ -28,11 +28,11 @@ fn show_book(bench: &mut Bench, sheets: &[Sheet]) {
     tell(
         bench,
         AUTHOR,
-        Message::Sealed(fixtures::sign(&bench.ledger, AUTHOR, seal)),
+        IntakeMessage::Sealed(fixtures::sign(&bench.ledger, AUTHOR, seal)),
     );
 }
 
-fn tell(bench: &mut Bench, from: OperatorId, message: Message) {
+fn tell(bench: &mut Bench, from: OperatorId, message: IntakeMessage) {
     bench.nodes[HOLDER]
         .intake
         .receive(from, message, &bench.ledger, &mut bench.random);
@@ -49,14 +49,14 @@ fn has_held(bench: &Bench) -> bool {
     bench
         .in_flight
         .iter()
-        .any(|(_, _, message)| matches!(message, Message::Ack(_)))
+        .any(|(_, _, message)| matches!(message, IntakeMessage::Ack(_)))
 }
 
 fn has_fetched(bench: &Bench) -> bool {
     bench
         .in_flight
         .iter()
-        .any(|(_, _, message)| matches!(message, Message::WantSheets(_)))
+        .any(|(_, _, message)| matches!(message, IntakeMessage::WantSheets(_)))
 }
 
 fn empty_seal() -> Seal {
@@ -68,7 +68,7 @@ fn empty_seal() -> Seal {
     }
 }
 
-fn ack(bench: &Bench, author: u8, holder: u8) -> Message {
+fn ack(bench: &Bench, author: u8, holder: u8) -> IntakeMessage {
     let holder = OperatorId(holder);
     let incarnation = bench.ledger.incarnation(Scope::of(SHARD), holder);
     let ack = AvailabilityAck {
@@ -76,7 +76,7 @@ fn ack(bench: &Bench, author: u8, holder: u8) -> Message {
         seal: empty_seal(),
         incarnation,
     };
-    Message::Ack(fixtures::sign(&bench.ledger, holder, ack))
+    IntakeMessage::Ack(fixtures::sign(&bench.ledger, holder, ack))
 }
 
 /// Operators 2 to 6 seal empty books, and each is held by the first `holders` of the other four.
@@ -87,7 +87,7 @@ fn hear_five_seals(bench: &mut Bench, holders: usize) {
             tell(bench, OperatorId(holder), ack(bench, author, holder));
         }
         let seal = fixtures::sign(&bench.ledger, OperatorId(author), empty_seal());
-        tell(bench, OperatorId(author), Message::Sealed(seal));
+        tell(bench, OperatorId(author), IntakeMessage::Sealed(seal));
     }
 }
 
@@ -95,7 +95,7 @@ fn hear_five_seals(bench: &mut Bench, holders: usize) {
 fn take_requests(bench: &mut Bench) -> Vec<SheetId> {
     let mut ids = Vec::new();
     for (_, _, message) in std::mem::take(&mut bench.in_flight) {
-        if let Message::WantSheets(wanted) = message {
+        if let IntakeMessage::WantSheets(wanted) = message {
             ids.extend(wanted);
         }
     }
@@ -271,15 +271,15 @@ fn a_leader_passes_on_no_forged_seal_and_no_forged_hold() {
     let mut bench = closed_holder();
     let mut forged_seal = fixtures::sign(&bench.ledger, OperatorId(2), empty_seal());
     forged_seal.signer = AUTHOR;
-    tell(&mut bench, AUTHOR, Message::Sealed(forged_seal));
+    tell(&mut bench, AUTHOR, IntakeMessage::Sealed(forged_seal));
     for peer in 2..7 {
         let true_ack = ack(&bench, AUTHOR.0, peer);
         tell(&mut bench, OperatorId(peer), true_ack);
-        let Message::Ack(mut forged_ack) = ack(&bench, peer, HOLDER as u8) else {
+        let IntakeMessage::Ack(mut forged_ack) = ack(&bench, peer, HOLDER as u8) else {
             unreachable!()
         };
         forged_ack.signer = AUTHOR;
-        tell(&mut bench, AUTHOR, Message::Ack(forged_ack));
+        tell(&mut bench, AUTHOR, IntakeMessage::Ack(forged_ack));
     }
     hear_five_seals(&mut bench, 4);
     assert!(

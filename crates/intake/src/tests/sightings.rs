@@ -19,8 +19,8 @@ fn both_benches() -> [Bench; 2] {
 
 /// Delivers roll calls and their answers, and nothing else.
 fn take_roll_calls(bench: &mut Bench) {
-    let is_of_roll_call = |(_, _, message): &(_, _, Message)| {
-        matches!(message, Message::WantOpen(_) | Message::Open(_))
+    let is_of_roll_call = |(_, _, message): &(_, _, IntakeMessage)| {
+        matches!(message, IntakeMessage::WantOpen(_) | IntakeMessage::Open(_))
     };
     while let Some(index) = bench.in_flight.iter().position(is_of_roll_call) {
         let (from, to, message) = bench.in_flight.remove(index);
@@ -129,7 +129,7 @@ fn a_cheaters_sightings_of_phantoms_push_out_only_its_own() {
             let intake = &mut bench.nodes[0].intake;
             intake.receive(
                 cheater,
-                Message::Sighting(group),
+                IntakeMessage::Sighting(group),
                 &bench.ledger,
                 &mut bench.random,
             );
@@ -147,7 +147,7 @@ fn a_sighting_under_a_false_signature_does_not_count() {
     let sheet = bench.sheet(0, 1);
     bench.send(&sheet, 0..2);
     let forged = fixtures::sighting(&bench.ledger, SHARD, OperatorId(5), &[bench.id(&sheet)]);
-    let message = Message::Sighting(forged.to_group());
+    let message = IntakeMessage::Sighting(forged.to_group());
     bench
         .in_flight
         .push((OperatorId(6), OperatorId(0), message));
@@ -335,7 +335,7 @@ fn requests_for_sightings_back_off_and_spare_the_peer_that_has_answered() {
     for _ in 0..600 {
         bench.nodes[0].intake.tick(&bench.ledger);
         for effect in bench.nodes[0].intake.effects() {
-            if let Effect::ToPeer(peer, Message::WantSightings(_)) = effect {
+            if let Effect::ToPeer(peer, IntakeMessage::WantSightings(_)) = effect {
                 asked[peer.index()] += 1;
             }
         }

@@ -32,7 +32,7 @@ fn does_close_move(
             bench.drive(operator);
         }
         for (from, _, message) in &mut bench.in_flight {
-            if let Message::Heartbeat(heartbeat) = message {
+            if let IntakeMessage::Heartbeat(heartbeat) = message {
                 edit(from.index(), heartbeat);
             }
         }

@@ -6,7 +6,7 @@
 //! nothing until the first seal comes, and then begins with a motion that has been enacted.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
-use bulkhead_consensus::Message as Log;
+use bulkhead_consensus::LogMessage;
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{
     feed::{Feed, Report},
@@ -44,7 +44,7 @@ impl Meddler for BadLeader {
         if let Message::Report(Report::Seals(_)) = message {
             return vec![];
         }
-        let Message::Log(Log::Entry { entry, .. }) = message else {
+        let Message::Log(LogMessage::Entry { entry, .. }) = message else {
             return vec![message];
         };
         if self.seen.contains(&entry) {
@@ -73,7 +73,7 @@ impl Meddler for BadLeader {
         let entries = motion.into_iter().chain([mangled.into()]).chain(old);
         entries
             .map(|entry| {
-                Message::Log(Log::Entry {
+                Message::Log(LogMessage::Entry {
                     tip: u64::MAX,
                     entry,
                 })
@@ -92,7 +92,7 @@ impl Meddler for BadLeader {
         {
             self.motions.push(codec::encode(motion));
         }
-        if let Message::Log(Log::Block(block)) = &message
+        if let Message::Log(LogMessage::Block(block)) = &message
             && block.entries.iter().any(|entry| !self.seen.contains(entry))
         {
             insider.confess("proposed rubbish");

@@ -3,7 +3,7 @@
 //! They sign an ack for any book at once and unseen, so that each is the other's accomplice.
 
 use crate::intercept::{Insider, Message, Peer, TappedLink};
-use bulkhead_intake::{BookName, Message as Intake};
+use bulkhead_intake::{BookName, IntakeMessage};
 use bulkhead_primitives::{OperatorId, Shard, Signed, Window};
 use bulkhead_protocol::{
     bidder::Request,
@@ -67,7 +67,7 @@ impl Book {
             author: insider.me,
             incarnation,
         };
-        let page = Intake::Page {
+        let page = IntakeMessage::Page {
             book,
             start: 0,
             ids: self.ids.clone(),
@@ -75,8 +75,8 @@ impl Book {
         };
         for message in [
             page,
-            Intake::Sealed(self.seal.clone()),
-            Intake::Sheets(self.sheets.clone()),
+            IntakeMessage::Sealed(self.seal.clone()),
+            IntakeMessage::Sheets(self.sheets.clone()),
         ] {
             insider.tell(peer, shard, Note::Intake(shard.window, message));
         }
@@ -183,12 +183,17 @@ impl Books {
                     self.keep(sheet);
                 }
             }
-            (Message::Note(Note::Intake(_, Intake::Sealed(seal))), Peer::Operator(author)) => {
+            (
+                Message::Note(Note::Intake(_, IntakeMessage::Sealed(seal))),
+                Peer::Operator(author),
+            ) => {
                 hold_unseen(insider, *author, seal.statement);
             }
-            (Message::Note(Note::Intake(_, Intake::Ack(ack))), _) => self.take_ack(insider, ack),
+            (Message::Note(Note::Intake(_, IntakeMessage::Ack(ack))), _) => {
+                self.take_ack(insider, ack)
+            }
             (
-                Message::Note(Note::Intake(window, Intake::Sighting(group))),
+                Message::Note(Note::Intake(window, IntakeMessage::Sighting(group))),
                 Peer::Operator(peer),
             ) => {
                 self.keep_sighting(insider, *window, *peer, group);
@@ -248,7 +253,7 @@ pub fn hold_unseen(insider: &Insider, author: OperatorId, seal: Seal) -> Option<
         insider.tell(
             peer,
             seal.shard,
-            Note::Intake(seal.shard.window, Intake::Ack(ack.clone())),
+            Note::Intake(seal.shard.window, IntakeMessage::Ack(ack.clone())),
         );
     }
     Some(())
@@ -260,7 +265,7 @@ pub fn is_about_true_book(message: &Message) -> bool {
         message,
         Message::Note(Note::Intake(
             _,
-            Intake::Page { .. } | Intake::Sealed(_) | Intake::Sheets(_)
+            IntakeMessage::Page { .. } | IntakeMessage::Sealed(_) | IntakeMessage::Sheets(_)
         )) | Message::Report(Report::Submit(Entry::Seal(_)) | Report::Seals(_))
     )
 }
@@ -268,7 +273,7 @@ pub fn is_about_true_book(message: &Message) -> bool {
 /// The shard that the node has closed, and the peer that it is telling so.
 pub fn closing(line: &TappedLink, message: &Message) -> Option<(Shard, OperatorId)> {
     match (message, &line.peer) {
-        (Message::Note(Note::Intake(_, Intake::Sealed(seal))), Peer::Operator(peer)) => {
+        (Message::Note(Note::Intake(_, IntakeMessage::Sealed(seal))), Peer::Operator(peer)) => {
             Some((seal.statement.shard, *peer))
         }
         _ => None,

@@ -5,7 +5,7 @@
 //! signatures of its own.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
-use bulkhead_intake::{Heartbeat, Message as Intake, OutageStatus};
+use bulkhead_intake::{Heartbeat, IntakeMessage, OutageStatus};
 use bulkhead_primitives::{OperatorId, Shard, Signed};
 use bulkhead_protocol::{
     close::{Cause, MoveClose, OutageReport},
@@ -31,7 +31,7 @@ impl Meddler for FalseOutage {
         _: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        if let Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) = &message
+        if let Message::Note(Note::Intake(_, IntakeMessage::Heartbeat(heartbeat))) = &message
             && let OutageStatus::Outage(report) = &heartbeat.outage_status
         {
             let reports = self.heard.entry(report.statement.shard).or_default();
@@ -49,7 +49,8 @@ impl Meddler for FalseOutage {
         line: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        let Message::Note(Note::Intake(window, Intake::Heartbeat(heartbeat))) = &message else {
+        let Message::Note(Note::Intake(window, IntakeMessage::Heartbeat(heartbeat))) = &message
+        else {
             return vec![message];
         };
         let Some(index) = insider.shard_served_on(line) else {
@@ -94,7 +95,7 @@ impl Meddler for FalseOutage {
         };
         vec![Message::Note(Note::Intake(
             *window,
-            Intake::Heartbeat(heartbeat),
+            IntakeMessage::Heartbeat(heartbeat),
         ))]
     }
 }

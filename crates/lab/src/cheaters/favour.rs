@@ -4,7 +4,7 @@
 //! without theirs.
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_mpc_net::wire::{Message as Mpc, Part};
+use bulkhead_mpc_net::wire::{MpcMessage, Part};
 
 #[derive(Default)]
 pub struct Favour;
@@ -16,7 +16,7 @@ impl Meddler for Favour {
         line: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        let (Message::Mpc(_, Mpc::Block { part, .. }), Peer::Operator(peer)) =
+        let (Message::Mpc(_, MpcMessage::Block { part, .. }), Peer::Operator(peer)) =
             (&message, &line.peer)
         else {
             return vec![message];

@@ -4,7 +4,7 @@
 
 use super::books::{closing, hold_unseen};
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_intake::Message as Intake;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_primitives::Shard;
 use bulkhead_protocol::{
     incarnation::{NewIncarnation, Scope},
@@ -22,8 +22,10 @@ impl Meddler for Fickle {
         line: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        if let (Message::Note(Note::Intake(_, Intake::Sealed(seal))), Peer::Operator(author)) =
-            (&message, &line.peer)
+        if let (
+            Message::Note(Note::Intake(_, IntakeMessage::Sealed(seal))),
+            Peer::Operator(author),
+        ) = (&message, &line.peer)
         {
             insider.confess("voided its own hold");
             announce_an_incarnation(insider, seal.statement.shard);

@@ -5,8 +5,8 @@
 //! own log is handed it too.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
-use bulkhead_consensus::Message as Log;
-use bulkhead_intake::Message as Intake;
+use bulkhead_consensus::LogMessage;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_primitives::{Digest, codec};
 use bulkhead_protocol::{feed::Report, ledger::Entry, seal::CertifiedSeal};
 use bulkhead_worker::wire::Note;
@@ -14,12 +14,12 @@ use bulkhead_worker::wire::Note;
 #[derive(Default)]
 pub struct LateSeal {
     kept: Vec<CertifiedSeal>,
-    for_own_log: Vec<Log>,
+    for_own_log: Vec<LogMessage>,
 }
 
 impl Meddler for LateSeal {
     fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
-        if let Message::Log(Log::Heartbeat(_)) = message {
+        if let Message::Log(LogMessage::Heartbeat(_)) = message {
             let entries = self.for_own_log.drain(..).map(Message::Log);
             return entries.chain([message]).collect();
         }
@@ -41,14 +41,17 @@ impl Meddler for LateSeal {
         message: Message,
     ) -> Vec<Message> {
         match message {
-            Message::Note(Note::Intake(_, Intake::Ack(_))) => vec![],
-            Message::Note(Note::Intake(window, Intake::Sealed(mut seal))) => {
+            Message::Note(Note::Intake(_, IntakeMessage::Ack(_))) => vec![],
+            Message::Note(Note::Intake(window, IntakeMessage::Sealed(mut seal))) => {
                 // Peers still hold the book, but with this signature none of them can put the seal
                 // in the log.
                 seal.signature = insider.identity.key.sign(&Digest::ZERO);
-                vec![Message::Note(Note::Intake(window, Intake::Sealed(seal)))]
+                vec![Message::Note(Note::Intake(
+                    window,
+                    IntakeMessage::Sealed(seal),
+                ))]
             }
-            Message::Log(Log::Heartbeat(ref heartbeat)) => {
+            Message::Log(LogMessage::Heartbeat(ref heartbeat)) => {
                 let is_over = |held: &mut CertifiedSeal| {
                     let window = held.seal.statement.shard.window;
                     let deployment = insider
@@ -62,7 +65,7 @@ impl Meddler for LateSeal {
                     insider.confess("submitted a seal after the agreement");
                 }
                 let tip = heartbeat.tip;
-                let entries = late.into_iter().map(|held| Log::Entry {
+                let entries = late.into_iter().map(|held| LogMessage::Entry {
                     tip,
                     entry: codec::encode(&Entry::Seal(held)),
                 });

@@ -7,7 +7,7 @@ use bulkhead_mpc_core::{
     opening::Vector,
     proof::{TripleProof, VerifierShares},
 };
-use bulkhead_mpc_net::wire::{Message as Mpc, Part};
+use bulkhead_mpc_net::wire::{MpcMessage, Part};
 use bulkhead_primitives::Digest;
 use bulkhead_protocol::{
     bidder::Reply,
@@ -64,17 +64,17 @@ fn falsify_voucher(page: &mut VoucherPage) {
     *page = leaves.into_pages(&page.certificate).remove(0);
 }
 
-fn falsify(insider: &Insider, message: &mut Mpc) -> Option<()> {
+fn falsify(insider: &Insider, message: &mut MpcMessage) -> Option<()> {
     if let Some(bulk) = message.bulk_mut() {
         flip_a_bit(bulk);
     }
     match message {
-        Mpc::Vector {
+        MpcMessage::Vector {
             name,
             signature,
             shares,
         } => *signature = insider.sign(Vector::of(*name, shares))?.signature,
-        Mpc::Block {
+        MpcMessage::Block {
             part:
                 Part::TripleProof {
                     triple_proof,
@@ -89,7 +89,7 @@ fn falsify(insider: &Insider, message: &mut Mpc) -> Option<()> {
                 })?
                 .into();
         }
-        Mpc::Block {
+        MpcMessage::Block {
             part: Part::Answers(answers),
             ..
         } => {

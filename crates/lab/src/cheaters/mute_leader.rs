@@ -5,7 +5,7 @@
 //! heard from.
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_consensus::{Channel, Message as Log};
+use bulkhead_consensus::{Channel, LogMessage};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -21,13 +21,13 @@ impl Meddler for MuteLeader {
         message: Message,
     ) -> Vec<Message> {
         match message {
-            Message::Log(Log::Block(_)) => insider.confess("kept its block to itself"),
-            Message::Log(Log::Engine(_, Channel::Votes, _))
+            Message::Log(LogMessage::Block(_)) => insider.confess("kept its block to itself"),
+            Message::Log(LogMessage::Engine(_, Channel::Votes, _))
                 if self.heard_by.insert(line.peer.clone()) =>
             {
                 return vec![message];
             }
-            Message::Log(Log::Engine(..) | Log::Finals(_)) => {}
+            Message::Log(LogMessage::Engine(..) | LogMessage::Finals(_)) => {}
             _ => return vec![message],
         }
         vec![]

@@ -5,7 +5,7 @@
 //! among the first five.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
-use bulkhead_intake::Message as Intake;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     incarnation::Scope,
@@ -41,7 +41,7 @@ impl Meddler for Omit {
 
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, mut message: Message) -> Vec<Message> {
         match &mut message {
-            Message::Note(Note::Intake(_, Intake::Sheets(sheets))) => sheets.clear(),
+            Message::Note(Note::Intake(_, IntakeMessage::Sheets(sheets))) => sheets.clear(),
             Message::Reply(Reply::MySheets { sheets, .. }) => sheets.clear(),
             Message::Reply(Reply::Results(answer)) => answer.parts.clear(),
             Message::Reply(Reply::Extracts(answer)) => answer.parts.clear(),
@@ -90,7 +90,7 @@ fn sight(insider: &Insider, sheet: &Sheet) -> Option<()> {
     let signer = (roster, insider.me, &insider.identity.key);
     let group = CheckedSighting::sign(&[sheet.id(roster.genesis())], shard, signer).to_group();
     for peer in insider.peers() {
-        let note = Note::Intake(shard.window, Intake::Sighting(group.clone()));
+        let note = Note::Intake(shard.window, IntakeMessage::Sighting(group.clone()));
         insider.tell(peer, shard, note);
     }
     Some(())

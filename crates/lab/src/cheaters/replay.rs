@@ -4,9 +4,9 @@
 //! prover's claim with one product changed: a single answer to that would give the triples away.
 
 use crate::intercept::{Insider, Meddler, Message, MpcAddress, TappedLink};
-use bulkhead_control::message::Message as Control;
-use bulkhead_intake::Message as Intake;
-use bulkhead_mpc_net::wire::{Message as Mpc, Part};
+use bulkhead_control::message::ControlMessage;
+use bulkhead_intake::IntakeMessage;
+use bulkhead_mpc_net::wire::{MpcMessage, Part};
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{
     bidder::{self, Reply},
@@ -20,15 +20,15 @@ pub struct Replay {
     /// The first message of each kind that the node sent or got.
     first: BTreeMap<&'static str, Message>,
     /// The latest claim that it got.
-    claim: Option<Mpc>,
+    claim: Option<MpcMessage>,
 }
 
 fn kind(message: &Message) -> Option<&'static str> {
     Some(match message {
-        Message::Mpc(_, Mpc::Vector { .. }) => "replayed a vector",
-        Message::Note(Note::Intake(_, Intake::Ack(_))) => "replayed a hold",
+        Message::Mpc(_, MpcMessage::Vector { .. }) => "replayed a vector",
+        Message::Note(Note::Intake(_, IntakeMessage::Ack(_))) => "replayed a hold",
         Message::Note(Note::Vote(_)) => "replayed a vote",
-        Message::Control(Control::Head(_)) => "replayed a head",
+        Message::Control(ControlMessage::Head(_)) => "replayed a head",
         Message::Reply(Reply::Receipt(_)) => "replayed a receipt",
         Message::Reply(Reply::Results(_) | Reply::Extracts(_)) => "replayed results",
         _ => return None,
@@ -39,7 +39,7 @@ impl Meddler for Replay {
     fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         if let Message::Mpc(
             _,
-            claim @ Mpc::Block {
+            claim @ MpcMessage::Block {
                 part: Part::TripleProof { .. },
                 ..
             },
@@ -61,7 +61,7 @@ impl Meddler for Replay {
     ) -> Vec<Message> {
         if let Message::Mpc(
             address,
-            Mpc::Block {
+            MpcMessage::Block {
                 part: Part::Products { .. } | Part::TripleProof { .. },
                 ..
             },
@@ -99,8 +99,8 @@ impl Replay {
 fn readdress(old: &mut Message, new: Message) {
     match (old, new) {
         (
-            Message::Mpc(address, Mpc::Vector { name, .. }),
-            Message::Mpc(now, Mpc::Vector { name: new, .. }),
+            Message::Mpc(address, MpcMessage::Vector { name, .. }),
+            Message::Mpc(now, MpcMessage::Vector { name: new, .. }),
         ) => {
             *address = now;
             *name = new;
@@ -111,7 +111,10 @@ fn readdress(old: &mut Message, new: Message) {
         (Message::Note(Note::Vote(vote)), Message::Note(Note::Vote(new))) => {
             vote.statement.shard = new.statement.shard
         }
-        (Message::Control(Control::Head(head)), Message::Control(Control::Head(new))) => {
+        (
+            Message::Control(ControlMessage::Head(head)),
+            Message::Control(ControlMessage::Head(new)),
+        ) => {
             head.statement.window = new.statement.window;
         }
         (Message::Reply(Reply::Receipt(receipt)), Message::Reply(Reply::Receipt(new))) => {

@@ -5,7 +5,7 @@
 //! able to catch up.
 
 use crate::intercept::{Insider, Meddler, Message, MpcAddress, Peer, TappedLink};
-use bulkhead_control::message::Message as Control;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_primitives::{Shard, Window};
 use bulkhead_worker::wire::Note;
 use rand::RngExt;
@@ -33,7 +33,8 @@ impl Meddler for Silent {
                 _,
             )
             | Message::Note(Note::Intake(window, _)) => *window,
-            Message::Note(Note::Vote(_) | Note::Piece(_)) | Message::Control(Control::Head(_)) => {
+            Message::Note(Note::Vote(_) | Note::Piece(_))
+            | Message::Control(ControlMessage::Head(_)) => {
                 return vec![];
             }
             _ => return vec![message],

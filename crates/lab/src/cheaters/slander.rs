@@ -4,13 +4,13 @@
 //! the true evidence of that, and puts an honest name on it.
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_consensus::Message as Log;
-use bulkhead_intake::Message as Intake;
+use bulkhead_consensus::LogMessage;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_mpc_core::{
     Evidence,
     opening::{Vector, VectorName},
 };
-use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_primitives::{OperatorId, Signature, codec};
 use bulkhead_protocol::ledger::Entry;
 use bulkhead_worker::wire::Note;
@@ -36,7 +36,7 @@ impl Meddler for Slander {
         if let (
             Message::Mpc(
                 _,
-                Mpc::Vector {
+                MpcMessage::Vector {
                     name,
                     signature,
                     shares,
@@ -64,12 +64,12 @@ impl Meddler for Slander {
         mut message: Message,
     ) -> Vec<Message> {
         match &mut message {
-            Message::Note(Note::Intake(_, Intake::Report(report))) => {
+            Message::Note(Note::Intake(_, IntakeMessage::Report(report))) => {
                 insider.confess("called a current disk old");
                 report.my_sheets = u32::MAX;
                 report.your_sheets = u32::MAX;
             }
-            Message::Log(Log::Heartbeat(heartbeat)) => {
+            Message::Log(LogMessage::Heartbeat(heartbeat)) => {
                 std::mem::swap(&mut heartbeat.your_vote, &mut self.vote)
             }
             _ => {}

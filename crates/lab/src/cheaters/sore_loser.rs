@@ -5,12 +5,12 @@
 //! arbitrary, but accomplices like the same, so they leave at the same moment.
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_control::message::Message as Control;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_mpc_core::{
     folding,
     opening::{self, VectorName},
 };
-use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::bidder::Reply;
 use bulkhead_worker::wire::Note;
@@ -34,7 +34,7 @@ impl Meddler for SoreLoser {
         line: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        if let (Message::Mpc(_, Mpc::Vector { name, shares, .. }), Peer::Operator(sender)) =
+        if let (Message::Mpc(_, MpcMessage::Vector { name, shares, .. }), Peer::Operator(sender)) =
             (&message, &line.peer)
             && name.stream == 0
             && let Some(ledger) = &insider.ledger
@@ -74,7 +74,7 @@ impl Meddler for SoreLoser {
                 (vote.statement.shard.window, Some(vote.statement.results))
             }
             Message::Note(Note::Piece(piece)) => (piece.shard.window, None),
-            Message::Control(Control::Head(head)) => {
+            Message::Control(ControlMessage::Head(head)) => {
                 (head.statement.window, Some(head.statement.shards))
             }
             Message::Reply(Reply::Results(answer)) => (answer.head.statement.window, None),

@@ -5,7 +5,7 @@
 //! anything.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
-use bulkhead_control::message::Message as Control;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_mpc_core::Seed;
 use bulkhead_primitives::Digest;
 
@@ -21,11 +21,11 @@ impl Meddler for SpoilSeeds {
     ) -> Vec<Message> {
         let wrong = || Seed::from_bytes(Digest::of_bytes(format!("{:?}", line.peer).as_bytes()).0);
         match &mut message {
-            Message::Control(Control::Renewing { part, .. }) => {
+            Message::Control(ControlMessage::Renewing { part, .. }) => {
                 insider.confess("spoilt a ceremony");
                 part.contributions.fill_with(wrong);
             }
-            Message::Control(Control::Seeds { seeds, .. }) => {
+            Message::Control(ControlMessage::Seeds { seeds, .. }) => {
                 insider.confess("lent wrong seeds");
                 for (_, seed) in seeds.iter_mut() {
                     *seed = wrong();

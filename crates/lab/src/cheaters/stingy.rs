@@ -4,7 +4,7 @@
 //! rest an answer that the bidder could not use.
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_intake::Message as Intake;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_protocol::{appeal::Answer, bidder::Request, incarnation::Incarnation};
 use bulkhead_worker::wire::Note;
 
@@ -31,8 +31,10 @@ impl Meddler for Stingy {
         line: &TappedLink,
         mut message: Message,
     ) -> Vec<Message> {
-        let (Message::Note(Note::Intake(_, Intake::Answer(_, answer))), Peer::Operator(peer)) =
-            (&mut message, &line.peer)
+        let (
+            Message::Note(Note::Intake(_, IntakeMessage::Answer(_, answer))),
+            Peer::Operator(peer),
+        ) = (&mut message, &line.peer)
         else {
             return vec![message];
         };

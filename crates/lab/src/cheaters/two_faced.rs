@@ -2,8 +2,8 @@
 
 use super::lie::Lie;
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_control::message::Message as Control;
-use bulkhead_intake::Message as Intake;
+use bulkhead_control::message::ControlMessage;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_primitives::{Digest, Party, Shard, codec};
 use bulkhead_protocol::{
     bidder::{Part, Reply},
@@ -72,10 +72,10 @@ impl Meddler for TwoFaced {
 
 fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
     match message {
-        Message::Log(bulkhead_consensus::Message::Block(block)) => {
+        Message::Log(bulkhead_consensus::LogMessage::Block(block)) => {
             block.entries.push("another block".into())
         }
-        Message::Control(Control::Head(head)) => {
+        Message::Control(ControlMessage::Head(head)) => {
             *head = insider.sign(Head {
                 shards: Digest::ZERO,
                 ..head.statement.clone()
@@ -87,8 +87,8 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
                 ..vote.statement.clone()
             })?;
         }
-        Message::Note(Note::Intake(_, Intake::Page { ids, .. })) => ids.reverse(),
-        Message::Note(Note::Intake(_, Intake::Sealed(seal))) => {
+        Message::Note(Note::Intake(_, IntakeMessage::Page { ids, .. })) => ids.reverse(),
+        Message::Note(Note::Intake(_, IntakeMessage::Sealed(seal))) => {
             *seal = insider.sign(Seal {
                 book: BookPrefix::of(&[]),
                 ..seal.statement

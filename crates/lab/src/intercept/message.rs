@@ -14,14 +14,14 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone)]
 pub enum Message {
     /// Between control nodes.
-    Log(bulkhead_consensus::Message),
-    Control(control::Message),
+    Log(bulkhead_consensus::LogMessage),
+    Control(control::ControlMessage),
     /// Between a control node and its workers.
     Feed(u64, Feed),
     Report(Report),
     /// Between workers of different operators.
     Note(wire::Note),
-    Mpc(MpcAddress, bulkhead_mpc_net::wire::Message),
+    Mpc(MpcAddress, bulkhead_mpc_net::wire::MpcMessage),
     /// Between a worker and a bidder.
     Request(Request),
     Reply(Reply),
@@ -91,7 +91,7 @@ impl Stream {
                 };
                 Some(Message::Mpc(
                     address,
-                    bulkhead_mpc_net::wire::Message::decode(rest).ok()?,
+                    bulkhead_mpc_net::wire::MpcMessage::decode(rest).ok()?,
                 ))
             }),
             Self::Requests => codec::decode(&frame).ok().map(Message::Request),

@@ -11,7 +11,7 @@ pub use message::{Message, MpcAddress};
 
 use message::Stream;
 
-use bulkhead_host::{Host, Rng, backend::Backends};
+use bulkhead_host::{Host, Rng};
 use bulkhead_primitives::{
     DeploymentId, OperatorId, PublicKey, SecretKey, Shard, Signed, Statement, codec,
 };

@@ -7,9 +7,9 @@
 use super::fault::Group;
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Writer},
+    backend::{Attempt, Connection, Poller, Reader, Writer},
 };
-use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
+use bulkhead_primitives::{OperatorId, PublicKey};
 use bulkhead_simulator::tap::{self, Dial, Tap};
 use bytes::Bytes;
 use futures::task::AtomicWaker;

@@ -6,10 +6,10 @@ use super::{
 };
 use crate::intercept::{Identity, Peer};
 use bulkhead_host::{
-    Host, LinkKind,
-    backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Writer},
+    Host,
+    backend::{Attempt, Connection, Writer},
 };
-use bulkhead_primitives::{PublicKey, SecretKey, Time};
+use bulkhead_primitives::{PublicKey, Time};
 use bulkhead_simulator::tap::{self, Dial, Tap};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,7 +20,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
     time::Duration,
 };
 use tokio::sync::{mpsc, oneshot};
@@ -398,6 +397,7 @@ impl Writer for Outward {
 mod tests {
     use super::*;
     use bulkhead_host::{Runtime, Threads};
+    use bulkhead_primitives::SecretKey;
 
     struct Recorder(Arc<Mutex<Vec<&'static str>>>);
 

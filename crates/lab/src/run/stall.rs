@@ -5,7 +5,7 @@
 //! passes over it.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
-use bulkhead_consensus::{Block, Heartbeat, Message as Log, View};
+use bulkhead_consensus::{Block, Heartbeat, LogMessage, View};
 use bulkhead_primitives::{Instant, codec};
 use bulkhead_protocol::ledger::Entry;
 use serde::{Deserialize, Serialize};
@@ -72,7 +72,7 @@ impl Meddler for Stall {
         _: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        if let Message::Log(Log::Heartbeat(Heartbeat {
+        if let Message::Log(LogMessage::Heartbeat(Heartbeat {
             view: Some(view),
             sent,
             ..
@@ -82,7 +82,7 @@ impl Meddler for Stall {
             self.view = Some((*view, *sent));
         }
         if !self.has_stalled
-            && let Message::Log(Log::Block(block)) = &message
+            && let Message::Log(LogMessage::Block(block)) = &message
             && proposes_seals(insider, block)
             && self.is_chosen(block, insider.host.now())
         {
@@ -90,7 +90,9 @@ impl Meddler for Stall {
             insider.confess("stalled the view that would have ordered the seals");
         }
         match message {
-            Message::Log(Log::Block(_) | Log::Engine(..) | Log::Finals(_)) if self.has_stalled => {
+            Message::Log(LogMessage::Block(_) | LogMessage::Engine(..) | LogMessage::Finals(_))
+                if self.has_stalled =>
+            {
                 vec![]
             }
             _ => vec![message],

@@ -14,7 +14,7 @@
 use super::{faults::Fault, history::History, scenario::Scenario};
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use anyhow::{Result, bail, ensure};
-use bulkhead_intake::{Heartbeat, Message as Intake, OutageStatus};
+use bulkhead_intake::{Heartbeat, IntakeMessage, OutageStatus};
 use bulkhead_primitives::{OperatorId, Shard, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
@@ -235,7 +235,7 @@ impl Listener {
             Message::Feed(_, Feed::Start { .. } | Feed::Entry(_)) => {
                 self.checker.note_open_windows(ledger, now)
             }
-            Message::Note(Note::Intake(_, Intake::Sealed(signed))) => {
+            Message::Note(Note::Intake(_, IntakeMessage::Sealed(signed))) => {
                 let seal = &signed.statement;
                 self.checker.check_least_time(seal.shard, ledger, now)?;
                 match self.seals.get(&seal.shard) {
@@ -250,7 +250,7 @@ impl Listener {
                     }
                 }
             }
-            Message::Note(Note::Intake(window, Intake::Heartbeat(heartbeat))) => {
+            Message::Note(Note::Intake(window, IntakeMessage::Heartbeat(heartbeat))) => {
                 self.checker.check_one_close(*window, heartbeat)?;
                 if let OutageStatus::Outage(report) = &heartbeat.outage_status
                     && self.checker.are_clocks_right

@@ -7,7 +7,7 @@
 
 use super::cluster::{Cluster, Member};
 use crate::intercept::{Insider, Interceptor, Meddler, Message, TappedLink};
-use bulkhead_consensus::{Block, Message as Log};
+use bulkhead_consensus::{Block, LogMessage};
 use bulkhead_devnet::local::Node;
 use bulkhead_folder::Record;
 use bulkhead_primitives::codec;
@@ -192,8 +192,8 @@ struct NoNewsOfSuccessors;
 impl Meddler for NoNewsOfSuccessors {
     fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         match &message {
-            Message::Log(Log::Finals(_)) => Vec::new(),
-            Message::Log(Log::Block(block)) if announces_a_control_node(block) => Vec::new(),
+            Message::Log(LogMessage::Finals(_)) => Vec::new(),
+            Message::Log(LogMessage::Block(block)) if announces_a_control_node(block) => Vec::new(),
             _ => vec![message],
         }
     }

@@ -6,9 +6,9 @@
 use super::history::History;
 use crate::intercept::{Insider, Meddler, Message, MpcAddress, Peer, TappedLink};
 use anyhow::{Result, ensure};
-use bulkhead_control::message::Message as Control;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_devnet::local::Node;
-use bulkhead_mpc_net::wire::{Message as Mpc, Part, Series};
+use bulkhead_mpc_net::wire::{MpcMessage, Part, Series};
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Shard, Window};
 use bulkhead_protocol::{bidder::Reply, circuits::CircuitsSerial, feed::Report, ledger::Ledger};
 use bulkhead_worker::wire::Note;
@@ -148,7 +148,7 @@ impl Heard {
                 Subject::Results(vote.statement.shard),
                 vote.statement.leaf(),
             )?,
-            Message::Control(Control::Head(head)) => {
+            Message::Control(ControlMessage::Head(head)) => {
                 self.once(Subject::Head(head.statement.window), head.statement.link())?
             }
             Message::Reply(Reply::Results(answer)) => {
@@ -159,7 +159,7 @@ impl Heard {
                 let head = &answer.head.statement;
                 self.once(Subject::Head(head.window), head.link())?;
             }
-            Message::Control(Control::Seeds { seeds, .. }) => {
+            Message::Control(ControlMessage::Seeds { seeds, .. }) => {
                 let may_hold = |holders: &bulkhead_mpc_core::Holders| match line.peer {
                     Peer::Operator(peer) => holders.contains(peer),
                     Peer::Own | Peer::Outsider(_) => false,
@@ -185,7 +185,12 @@ impl Heard {
         }
     }
 
-    fn hear_mpc(&mut self, of: OperatorId, address: MpcAddress, message: &Mpc) -> Result<()> {
+    fn hear_mpc(
+        &mut self,
+        of: OperatorId,
+        address: MpcAddress,
+        message: &MpcMessage,
+    ) -> Result<()> {
         let MpcAddress {
             shard,
             serial,
@@ -193,7 +198,7 @@ impl Heard {
         } = address;
         let stock = (founder.shard(shard.index), serial);
         match *message {
-            Mpc::Vector {
+            MpcMessage::Vector {
                 name, ref shares, ..
             } => {
                 let is_fixed = self
@@ -216,7 +221,7 @@ impl Heard {
                     Digest::of_bytes(shares),
                 )
             }
-            Mpc::Block {
+            MpcMessage::Block {
                 series,
                 index,
                 part: Part::Products { ref products },
@@ -229,7 +234,7 @@ impl Heard {
                 },
                 Digest::of_bytes(products),
             ),
-            Mpc::Block {
+            MpcMessage::Block {
                 series,
                 index,
                 part:

@@ -2,12 +2,12 @@
 //! bidders.
 
 use crate::{garble::garbled, scenario, seeds, survive};
-use bulkhead_consensus::Message as Log;
-use bulkhead_control::message::Message as Control;
-use bulkhead_intake::Message as Intake;
+use bulkhead_consensus::LogMessage;
+use bulkhead_control::message::ControlMessage;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_lab::intercept::{Insider, Meddler, Message, Peer, TappedLink};
 use bulkhead_mpc_core::{mask_ledger, opening::Vector};
-use bulkhead_mpc_net::wire::{Message as Mpc, Part};
+use bulkhead_mpc_net::wire::{MpcMessage, Part};
 use bulkhead_primitives::{OperatorId, Signed, Statement, codec};
 use bulkhead_protocol::{bidder::Reply, feed::Feed, ledger::Entry};
 use bulkhead_simulator::damage::damaged;
@@ -76,12 +76,12 @@ impl Garbler {
 fn garble(insider: &mut Insider, message: &Message) -> Option<Message> {
     let random = &mut insider.random;
     let mut copy = match message {
-        Message::Log(Log::Entry { tip, entry }) => {
+        Message::Log(LogMessage::Entry { tip, entry }) => {
             let entry = codec::encode(&garbled::<Entry>(&codec::decode(entry).ok()?, random)?);
-            Message::Log(Log::Entry { tip: *tip, entry })
+            Message::Log(LogMessage::Entry { tip: *tip, entry })
         }
-        Message::Log(Log::Engine(epoch, channel, bytes)) => {
-            Message::Log(Log::Engine(*epoch, *channel, damaged(bytes, random)))
+        Message::Log(LogMessage::Engine(epoch, channel, bytes)) => {
+            Message::Log(LogMessage::Engine(*epoch, *channel, damaged(bytes, random)))
         }
         Message::Log(log) => Message::Log(garbled(log, random)?),
         Message::Control(control) => Message::Control(garbled(control, random)?),
@@ -110,14 +110,14 @@ fn garble(insider: &mut Insider, message: &Message) -> Option<Message> {
 /// Nonsense under a good signature goes further than nonsense under a bad one.
 fn sign_again(insider: &Insider, message: &mut Message) -> Option<()> {
     match message {
-        Message::Control(Control::Head(head)) => sign(insider, head),
+        Message::Control(ControlMessage::Head(head)) => sign(insider, head),
         Message::Note(Note::Vote(vote)) => sign(insider, vote),
-        Message::Note(Note::Intake(_, Intake::Sealed(seal))) => sign(insider, seal),
-        Message::Note(Note::Intake(_, Intake::Ack(ack))) => sign(insider, ack),
+        Message::Note(Note::Intake(_, IntakeMessage::Sealed(seal))) => sign(insider, seal),
+        Message::Note(Note::Intake(_, IntakeMessage::Ack(ack))) => sign(insider, ack),
         Message::Reply(Reply::Receipt(receipt)) => sign(insider, &mut receipt.promise),
         Message::Mpc(
             _,
-            Mpc::Vector {
+            MpcMessage::Vector {
                 name,
                 signature,
                 shares,
@@ -127,7 +127,7 @@ fn sign_again(insider: &Insider, message: &mut Message) -> Option<()> {
         }
         Message::Mpc(
             _,
-            Mpc::Block {
+            MpcMessage::Block {
                 part: Part::TripleProof { triple_proof, .. },
                 ..
             },
@@ -136,7 +136,7 @@ fn sign_again(insider: &Insider, message: &mut Message) -> Option<()> {
         }
         Message::Mpc(
             _,
-            Mpc::Block {
+            MpcMessage::Block {
                 part: Part::Answers(answers),
                 ..
             },
@@ -145,7 +145,7 @@ fn sign_again(insider: &Insider, message: &mut Message) -> Option<()> {
                 .iter_mut()
                 .for_each(|(_, answer)| sign(insider, answer));
         }
-        Message::Log(Log::Entry { entry, .. }) => {
+        Message::Log(LogMessage::Entry { entry, .. }) => {
             let mut decoded = codec::decode(entry).ok()?;
             match &mut decoded {
                 Entry::Incarnation(announcement) => sign(insider, announcement),

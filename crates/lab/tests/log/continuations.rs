@@ -3,7 +3,7 @@
 
 use crate::{CHEATERS, lane};
 use bulkhead_audit::PublicRecord;
-use bulkhead_consensus::Message as Log;
+use bulkhead_consensus::LogMessage;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, stage},
@@ -46,12 +46,13 @@ fn continuation(insider: &Insider, groups: u64) -> Message {
     };
     let entry = codec::encode(&Entry::Continuation(insider.sign(vote).unwrap()));
     let tip = u64::MAX;
-    Message::Log(Log::Entry { tip, entry })
+    Message::Log(LogMessage::Entry { tip, entry })
 }
 
 impl Meddler for Flood {
     fn outgoing(&mut self, insider: &mut Insider, line: &TappedLink, it: Message) -> Vec<Message> {
-        let is_due = matches!(it, Message::Log(Log::Heartbeat(_))) && self.is_on.load(Relaxed);
+        let is_due =
+            matches!(it, Message::Log(LogMessage::Heartbeat(_))) && self.is_on.load(Relaxed);
         if !is_due || !CHEATERS.contains(&insider.me) {
             return vec![it];
         }

@@ -3,7 +3,7 @@
 
 use crate::{CHEATERS, rounds_of_lane};
 use bulkhead_audit::{PublicRecord, fetch_ledger};
-use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, Message as Log};
+use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, LogMessage};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,
@@ -40,14 +40,14 @@ impl Meddler for Cheater {
     /// Its node proposes what it is sent.
     fn incoming(&mut self, insider: &mut Insider, _: &TappedLink, heard: Message) -> Vec<Message> {
         let mut plot = self.0.lock();
-        let is_heartbeat = matches!(heard, Message::Log(Log::Heartbeat(_)));
+        let is_heartbeat = matches!(heard, Message::Log(LogMessage::Heartbeat(_)));
         if !CHEATERS.contains(&insider.me) || plot.entries_left == 0 || !is_heartbeat {
             return vec![heard];
         }
         plot.entries_left -= 1;
         let mut rubbish = vec![0x7f; ENTRY_BYTES_MAX - 4096];
         rubbish[1..9].copy_from_slice(&plot.entries_left.to_le_bytes());
-        let entry = Log::Entry {
+        let entry = LogMessage::Entry {
             tip: u64::MAX,
             entry: rubbish.into(),
         };
@@ -60,15 +60,15 @@ impl Meddler for Cheater {
             return vec![sent];
         }
         let is_withheld = match &sent {
-            Message::Log(Log::Block(block)) => {
+            Message::Log(LogMessage::Block(block)) => {
                 let bytes = block.entries.iter().map(|entry| entry.len()).sum();
                 plot.proposed.insert(block.view, bytes);
                 false
             }
-            Message::Log(Log::Engine(_, Channel::Votes, frame)) => {
+            Message::Log(LogMessage::Engine(_, Channel::Votes, frame)) => {
                 plot.withholds_votes && frame[0] == FINALIZE
             }
-            Message::Log(Log::Engine(..) | Log::Finals(_)) => plot.withholds_proofs,
+            Message::Log(LogMessage::Engine(..) | LogMessage::Finals(_)) => plot.withholds_proofs,
             _ => false,
         };
         if is_withheld { vec![] } else { vec![sent] }

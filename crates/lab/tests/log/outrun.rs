@@ -2,7 +2,7 @@
 //! views are finalized, and keep the log running faster than it can follow.
 
 use crate::{CHEATERS, lane};
-use bulkhead_consensus::{Channel, Message as Log};
+use bulkhead_consensus::{Channel, LogMessage};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,
@@ -32,7 +32,7 @@ impl Plot {
     /// Nine bytes.
     fn rubbish(&mut self, kind: u8) -> Message {
         self.serial += 1;
-        Message::Log(Log::Entry {
+        Message::Log(LogMessage::Entry {
             tip: u64::MAX,
             entry: [&[kind][..], &self.serial.to_le_bytes()].concat().into(),
         })
@@ -47,7 +47,7 @@ impl Meddler for Cheater {
         let mut plot = self.0.lock();
         let is_cheating = CHEATERS.contains(&insider.me) && plot.finalize_every.is_some();
         let mut messages = Vec::new();
-        if is_cheating && matches!(heard, Message::Log(Log::Block(_))) {
+        if is_cheating && matches!(heard, Message::Log(LogMessage::Block(_))) {
             messages.extend((0..4).map(|_| plot.rubbish(MOTION)));
         }
         messages.push(heard);
@@ -61,7 +61,7 @@ impl Meddler for Cheater {
         };
         match &sent {
             Message::Log(_) if to.peer == Peer::Operator(VICTIM) => vec![],
-            Message::Log(Log::Engine(_, Channel::Votes, frame)) => {
+            Message::Log(LogMessage::Engine(_, Channel::Votes, frame)) => {
                 let ((kind, epoch, view), _) =
                     codec::decode_start::<(u8, u64, u64)>(frame).unwrap();
                 match kind {
@@ -71,8 +71,8 @@ impl Meddler for Cheater {
                     _ => vec![sent],
                 }
             }
-            Message::Log(Log::Engine(..) | Log::Finals(_)) => vec![],
-            Message::Log(Log::Heartbeat(_)) => vec![plot.rubbish(NO_KIND), sent],
+            Message::Log(LogMessage::Engine(..) | LogMessage::Finals(_)) => vec![],
+            Message::Log(LogMessage::Heartbeat(_)) => vec![plot.rubbish(NO_KIND), sent],
             _ => vec![sent],
         }
     }

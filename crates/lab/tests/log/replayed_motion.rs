@@ -1,8 +1,8 @@
 //! A cheating leader spends its allowance on a motion that has been enacted before.
 
 use crate::{CHEATERS, lane};
-use bulkhead_consensus::Message as Log;
-use bulkhead_control::message::Message as Control;
+use bulkhead_consensus::LogMessage;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, TappedLink},
@@ -39,15 +39,15 @@ impl Meddler for Replay {
         // With approvals it would submit stale motions of its own, more than voters allow it.
         if matches!(
             it,
-            Message::Log(Log::Entry { .. }) | Message::Control(Control::Approvals(_))
+            Message::Log(LogMessage::Entry { .. }) | Message::Control(ControlMessage::Approvals(_))
         ) {
             return Vec::new();
         }
-        if matches!(it, Message::Log(Log::Heartbeat(_)))
+        if matches!(it, Message::Log(LogMessage::Heartbeat(_)))
             && let Some(entry) = self.enacted.take()
         {
             let tip = u64::MAX;
-            return vec![it, Message::Log(Log::Entry { tip, entry })];
+            return vec![it, Message::Log(LogMessage::Entry { tip, entry })];
         }
         vec![it]
     }

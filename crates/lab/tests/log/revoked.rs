@@ -4,7 +4,7 @@
 use crate::{CHEATERS, rounds_of_lane};
 use bulkhead_audit::fetch_ledger;
 use bulkhead_devnet::local::Node;
-use bulkhead_intake::Message as Intake;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Member, stage},
@@ -37,7 +37,7 @@ impl Meddler for SightEverything {
                 let shard = sheet.header.shard;
                 let id = sheet.id(ledger.roster().genesis());
                 let group = CheckedSighting::sign(&[id], shard, signer).to_group();
-                let note = Note::Intake(shard.window, Intake::Sighting(group));
+                let note = Note::Intake(shard.window, IntakeMessage::Sighting(group));
                 insider.tell(LAGGARD, shard, note);
             }
         }

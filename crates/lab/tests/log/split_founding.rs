@@ -3,7 +3,7 @@
 //! of them.
 
 use crate::lane;
-use bulkhead_control::message::Message as Control;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
@@ -33,19 +33,19 @@ impl Meddler for Delay {
     fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, it: Message) -> Vec<Message> {
         let mut plot = self.0.lock();
         match &it {
-            Message::Control(Control::Locked(_)) if plot.is_wiped => {
+            Message::Control(ControlMessage::Locked(_)) if plot.is_wiped => {
                 plot.locked.insert(insider.me);
             }
-            Message::Control(Control::Locked(_)) => {
+            Message::Control(ControlMessage::Locked(_)) => {
                 plot.late = Some(it);
                 return Vec::new();
             }
-            Message::Control(Control::Founding(part))
+            Message::Control(ControlMessage::Founding(part))
                 if insider.me == WIPED && !plot.is_wiped && part.signature.is_some() =>
             {
                 let mut part = part.clone();
                 part.signature = None;
-                return vec![Message::Control(Control::Founding(part))];
+                return vec![Message::Control(ControlMessage::Founding(part))];
             }
             _ => {}
         }
@@ -59,16 +59,16 @@ impl Meddler for Delay {
         }
         let is_from_the_wiped = line.peer == Peer::Operator(WIPED);
         match it {
-            Message::Control(Control::Locked(_) | Control::Founded(_))
+            Message::Control(ControlMessage::Locked(_) | ControlMessage::Founded(_))
                 if is_from_the_wiped && plot.locked.len() >= 4 =>
             {
                 plot.reached.insert(insider.me);
                 plot.late.clone().into_iter().collect()
             }
-            Message::Control(Control::Locked(_) | Control::Founded(_)) => Vec::new(),
-            Message::Control(Control::Founding(mut part)) if is_from_the_wiped => {
+            Message::Control(ControlMessage::Locked(_) | ControlMessage::Founded(_)) => Vec::new(),
+            Message::Control(ControlMessage::Founding(mut part)) if is_from_the_wiped => {
                 part.signature = None;
-                vec![Message::Control(Control::Founding(part))]
+                vec![Message::Control(ControlMessage::Founding(part))]
             }
             it => vec![it],
         }

@@ -3,8 +3,8 @@
 
 use crate::{CHEATERS, lane};
 use bulkhead_audit::fetch_ledger;
-use bulkhead_consensus::{Channel, Message as Log};
-use bulkhead_control::message::Message as Control;
+use bulkhead_consensus::{Channel, LogMessage};
+use bulkhead_control::message::ControlMessage;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, stage},
@@ -32,12 +32,20 @@ impl Meddler for Split {
             return vec![it];
         }
         match it {
-            Message::Log(Log::Engine(_, Channel::Votes, vote)) if vote[0] == FINALIZE => Vec::new(),
+            Message::Log(LogMessage::Engine(_, Channel::Votes, vote)) if vote[0] == FINALIZE => {
+                Vec::new()
+            }
             Message::Log(
-                Log::Engine(_, Channel::Certificates | Channel::Resolver, _) | Log::Finals(_),
+                LogMessage::Engine(_, Channel::Certificates | Channel::Resolver, _)
+                | LogMessage::Finals(_),
             ) => Vec::new(),
-            Message::Control(Control::Height { nonce, .. }) if CHEATERS.contains(&insider.me) => {
-                vec![Message::Control(Control::Height { nonce, height: 0 })]
+            Message::Control(ControlMessage::Height { nonce, .. })
+                if CHEATERS.contains(&insider.me) =>
+            {
+                vec![Message::Control(ControlMessage::Height {
+                    nonce,
+                    height: 0,
+                })]
             }
             it => vec![it],
         }

@@ -7,7 +7,7 @@ use bulkhead_client::{
     account::{AccountKeys, Amendment, RecoveryCode, Registry},
 };
 use bulkhead_devnet::local::Node;
-use bulkhead_intake::Message as Intake;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Member, stage},
@@ -58,7 +58,7 @@ impl Meddler for Abet {
             insider.tell(
                 LAGGARD,
                 shard,
-                Note::Intake(shard.window, Intake::Sighting(group)),
+                Note::Intake(shard.window, IntakeMessage::Sighting(group)),
             );
         }
         vec![message]

@@ -10,7 +10,7 @@ mod one_close;
 mod overload;
 
 use bulkhead_devnet::local::Node;
-use bulkhead_intake::{Message as Intake, OutageStatus};
+use bulkhead_intake::{IntakeMessage, OutageStatus};
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
@@ -339,8 +339,10 @@ impl Meddler for DenyAndHoldBack {
         }
         let is_to_victim = matches!(line.peer, Peer::Operator(OperatorId(3 | 4)));
         match &mut message {
-            Message::Note(Note::Intake(_, Intake::Report(_))) if is_to_victim => return vec![],
-            Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) => {
+            Message::Note(Note::Intake(_, IntakeMessage::Report(_))) if is_to_victim => {
+                return vec![];
+            }
+            Message::Note(Note::Intake(_, IntakeMessage::Heartbeat(heartbeat))) => {
                 heartbeat.outage_status = OutageStatus::NoOutage;
             }
             _ => {}
@@ -437,7 +439,7 @@ impl Meddler for Deny {
         _: &TappedLink,
         mut message: Message,
     ) -> Vec<Message> {
-        if let Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) = &mut message
+        if let Message::Note(Note::Intake(_, IntakeMessage::Heartbeat(heartbeat))) = &mut message
             && insider.me.0 >= 5
         {
             heartbeat.outage_status = OutageStatus::NoOutage;
@@ -647,7 +649,8 @@ impl Meddler for ProposeTomorrow {
         ) {
             return Vec::new();
         }
-        if let Message::Note(Note::Intake(window, Intake::Heartbeat(heartbeat))) = &mut message
+        if let Message::Note(Note::Intake(window, IntakeMessage::Heartbeat(heartbeat))) =
+            &mut message
             && let Some(index) = insider.shard_served_on(line)
             && let Some(ledger) = &insider.ledger
             && let Some(deployment) = ledger.deployment(window.deployment)
@@ -722,7 +725,7 @@ impl Meddler for SlowClearing {
             {
                 return Vec::new();
             }
-            Message::Note(Note::Intake(_, Intake::Sealed(seal))) => {
+            Message::Note(Note::Intake(_, IntakeMessage::Sealed(seal))) => {
                 let shard = seal.statement.shard;
                 if state.sealed.insert(shard) {
                     let close =
@@ -1223,7 +1226,7 @@ fn is_about_grants(message: &Message) -> bool {
     matches!(
         message,
         Message::Request(Request::Reserve { .. } | Request::Appeal(_))
-            | Message::Note(Note::Intake(_, Intake::WantGrant(_)))
+            | Message::Note(Note::Intake(_, IntakeMessage::WantGrant(_)))
     )
 }
 
@@ -1369,7 +1372,7 @@ fn is_about_facts(message: &Message) -> bool {
     matches!(
         message,
         Message::Request(Request::FactsAppeal(_))
-            | Message::Note(Note::Intake(_, Intake::WantFacts(_)))
+            | Message::Note(Note::Intake(_, IntakeMessage::WantFacts(_)))
     )
 }
 

@@ -5,7 +5,7 @@
 
 use super::*;
 use bulkhead_client::Fate;
-use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_primitives::{Party, Window};
 use std::collections::BTreeMap;
 
@@ -162,7 +162,7 @@ struct Preparing(Arc<Mutex<BTreeSet<Shard>>>);
 
 impl Meddler for Preparing {
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
-        if let Message::Mpc(address, Mpc::Block { .. }) = &message {
+        if let Message::Mpc(address, MpcMessage::Block { .. }) = &message {
             self.0.lock().insert(address.shard);
         }
         vec![message]

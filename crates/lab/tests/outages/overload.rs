@@ -31,10 +31,10 @@ struct Counts {
 impl Meddler for Traffic {
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         match &message {
-            Message::Note(Note::Intake(_, Intake::Sighting(group))) => {
+            Message::Note(Note::Intake(_, IntakeMessage::Sighting(group))) => {
                 self.0.lock().sighted += group.ids.len();
             }
-            Message::Note(Note::Intake(_, Intake::WantSightings(ids))) => {
+            Message::Note(Note::Intake(_, IntakeMessage::WantSightings(ids))) => {
                 self.0.lock().wanted += ids.len();
             }
             _ => {}

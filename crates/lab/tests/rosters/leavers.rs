@@ -2,7 +2,7 @@
 
 use crate::scene::*;
 use bulkhead_client::{Error, NotEnacted, Order};
-use bulkhead_control::message::Message as Control;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, Member, Scenario},
@@ -74,10 +74,10 @@ impl Meddler for Plotter {
                     .wanted_key_change()
                     .is_some();
             }
-            Message::Control(Control::Standing(..))
+            Message::Control(ControlMessage::Standing(..))
                 if is_leaver(insider) || has_new_key(insider) =>
             {
-                let asking = (0..4).map(|epoch| Message::Control(Control::WantSeeds(epoch)));
+                let asking = (0..4).map(|epoch| Message::Control(ControlMessage::WantSeeds(epoch)));
                 return asking.chain([message]).collect();
             }
             Message::Reply(reply) if plot.surrounds_payer && is_payer(insider, line) => {
@@ -100,17 +100,17 @@ impl Meddler for Plotter {
         let mut plot = self.0.lock();
         match &message {
             _ if !is_leaver(insider) => {
-                if let (true, Message::Control(Control::Seeds { epoch, .. })) =
+                if let (true, Message::Control(ControlMessage::Seeds { epoch, .. })) =
                     (has_new_key(insider), &message)
                 {
                     plot.lent_to_new_keys.insert((insider.me, *epoch));
                 }
             }
             Message::Log(_) if plot.is_deaf => return Vec::new(),
-            Message::Control(Control::Seeds { epoch, .. }) => {
+            Message::Control(ControlMessage::Seeds { epoch, .. }) => {
                 _ = plot.lent_to_leaver.insert(*epoch)
             }
-            Message::Control(Control::Renewing { .. }) => plot.contributions_to_leaver += 1,
+            Message::Control(ControlMessage::Renewing { .. }) => plot.contributions_to_leaver += 1,
             Message::Mpc(address, _) => {
                 plot.last_round_of_shares_to_leaver = address
                     .shard

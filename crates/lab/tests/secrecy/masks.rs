@@ -12,7 +12,7 @@ use bulkhead_lab::{
     simulate::{Cluster, Member, Scenario},
 };
 use bulkhead_language::interface::Interface;
-use bulkhead_mpc_net::wire::Message as Mpc;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_primitives::{OperatorId, Outcome, Party, Shard};
 use bulkhead_workload::{Listing, Row, Workload};
 use std::{collections::BTreeSet, time::Duration};
@@ -115,7 +115,7 @@ struct Loser(BTreeSet<(Shard, Peer)>);
 impl Meddler for Loser {
     fn incoming(&mut self, _: &mut Insider, line: &TappedLink, message: Message) -> Vec<Message> {
         match &message {
-            Message::Mpc(MpcAddress { shard, .. }, Mpc::Vector { name, .. })
+            Message::Mpc(MpcAddress { shard, .. }, MpcMessage::Vector { name, .. })
                 if name.index == 1 && self.0.insert((*shard, line.peer.clone())) =>
             {
                 Vec::new()

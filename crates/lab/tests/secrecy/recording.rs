@@ -9,7 +9,7 @@ use bulkhead_mpc_core::{
     BlockName, Coalition, GROUP_BITS, Layer, Outcome, PlaintextBackend, Seeds, Shares, Template,
     WhichCarry, opening, triples::Corrections,
 };
-use bulkhead_mpc_net::wire::{Message as Mpc, Part, Series};
+use bulkhead_mpc_net::wire::{MpcMessage, Part, Series};
 use bulkhead_primitives::{
     AuctionId, Committee, Digest, OperatorId, Party, SeedEpoch, Time, Window, codec,
 };
@@ -169,7 +169,7 @@ impl Recording {
         for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
             if let Message::Mpc(
                 MpcAddress { shard, .. },
-                Mpc::Block {
+                MpcMessage::Block {
                     series,
                     index,
                     part,
@@ -201,7 +201,7 @@ impl Recording {
     fn opened(&self, window: Window) -> Vec<u8> {
         let mut vectors = BTreeMap::<u32, BTreeMap<OperatorId, &Bytes>>::new();
         for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
-            if let Message::Mpc(MpcAddress { shard, .. }, Mpc::Vector { name, shares, .. }) =
+            if let Message::Mpc(MpcAddress { shard, .. }, MpcMessage::Vector { name, shares, .. }) =
                 &frame.message
                 && shard.window == window
             {

@@ -6,13 +6,13 @@ use crate::{
     is_products, is_triple_proof,
 };
 use bulkhead_mpc_core::Gf2p126;
-use bulkhead_mpc_net::wire::{Message, Part};
+use bulkhead_mpc_net::wire::{MpcMessage, Part};
 use bulkhead_primitives::{Committee::Seven, OperatorId, Signature};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Who is accused after a run in which the five honest operators finished.
 fn accused_after(
-    mut cheat: impl FnMut(&Cluster, u8, u8, Message) -> Option<Message> + Send + 'static,
+    mut cheat: impl FnMut(&Cluster, u8, u8, MpcMessage) -> Option<MpcMessage> + Send + 'static,
 ) -> Vec<u8> {
     simulate(Seven, 1, |cluster, world| async move {
         cluster.tamper(move |cluster, from, to, message| match (from, to) {
@@ -27,8 +27,8 @@ fn accused_after(
     })
 }
 
-fn is_vector(message: &Message) -> bool {
-    matches!(message, Message::Vector { .. })
+fn is_vector(message: &MpcMessage) -> bool {
+    matches!(message, MpcMessage::Vector { .. })
 }
 
 #[test]
@@ -49,7 +49,7 @@ fn one_wrong_vector_to_one_peer_is_named_even_if_it_is_the_last() {
         cluster.start(0..7);
         cluster.evaluate(0..7).await;
         let index = |(_, _, message)| {
-            if let Message::Vector { name, .. } = message {
+            if let MpcMessage::Vector { name, .. } = message {
                 Some(name.index)
             } else {
                 None
@@ -64,7 +64,7 @@ fn one_wrong_vector_to_one_peer_is_named_even_if_it_is_the_last() {
     });
     for index in [0, 17, last] {
         let accused = accused_after(move |cluster, from, to, message| match &message {
-            Message::Vector { name, .. } if (from, to, name.index) == (1, 4, index) => {
+            MpcMessage::Vector { name, .. } if (from, to, name.index) == (1, 4, index) => {
                 Some(cluster.spoil(from, message))
             }
             _ => Some(message),
@@ -76,12 +76,12 @@ fn one_wrong_vector_to_one_peer_is_named_even_if_it_is_the_last() {
 #[test]
 fn a_liar_is_named_although_its_accomplice_signs_nothing_truly() {
     let accused = accused_after(|cluster, from, _, message| match message {
-        Message::Vector { name, shares, .. } if from == 0 => Some(Message::Vector {
+        MpcMessage::Vector { name, shares, .. } if from == 0 => Some(MpcMessage::Vector {
             name,
             signature: Signature([0; 64]),
             shares,
         }),
-        Message::Vector { .. } => Some(cluster.spoil(from, message)),
+        MpcMessage::Vector { .. } => Some(cluster.spoil(from, message)),
         _ => Some(message),
     });
     assert_eq!(accused, [1]);
@@ -129,16 +129,16 @@ fn products_that_differ_from_the_proved_ones_are_not_used() {
 fn products_sent_after_a_true_triple_proof_do_not_take_its_place() {
     let mut false_products = BTreeMap::new();
     let accused = accused_after(move |cluster, from, to, message| match &message {
-        Message::Block {
+        MpcMessage::Block {
             part: Part::Products { .. },
             ..
         } => None,
-        &Message::Block {
+        &MpcMessage::Block {
             series,
             index,
             part: Part::TripleProof { ref products, .. },
         } => {
-            let plain = Message::Block {
+            let plain = MpcMessage::Block {
                 series,
                 index,
                 part: Part::Products {
@@ -149,7 +149,7 @@ fn products_sent_after_a_true_triple_proof_do_not_take_its_place() {
             Some(message)
         }
         // These arrive once the proof has been answered, and before it is upheld.
-        &Message::Block {
+        &MpcMessage::Block {
             series,
             index,
             part: Part::Answers(_),
@@ -177,7 +177,7 @@ fn different_triple_proofs_to_different_peers_frame_nobody() {
 #[test]
 fn false_answers_are_named() {
     let accused = accused_after(|cluster, from, _, mut message| {
-        if let Message::Block {
+        if let MpcMessage::Block {
             part: Part::Answers(answers),
             ..
         } = &mut message
@@ -229,7 +229,7 @@ fn a_relayed_and_altered_proof_is_never_answered() {
             if from == 2 && to == 3 && is_triple_proof(&message) {
                 let mut forged = cluster.spoil(0, message.clone());
                 (3..7).for_each(|victim| cluster.post(0, victim, &forged));
-                if let Message::Block {
+                if let MpcMessage::Block {
                     part: Part::TripleProof { triple_proof, .. },
                     ..
                 } = &mut forged
@@ -246,11 +246,11 @@ fn a_relayed_and_altered_proof_is_never_answered() {
         let (mut tags, mut answered) = (Vec::new(), Vec::new());
         for (_, _, message) in cluster.take_sent() {
             match message {
-                Message::Block {
+                MpcMessage::Block {
                     part: Part::TripleProof { triple_proof, .. },
                     ..
                 } => tags.push(triple_proof.statement.tag()),
-                Message::Block {
+                MpcMessage::Block {
                     part: Part::Answers(answers),
                     ..
                 } => answered.extend(answers),
@@ -280,9 +280,9 @@ fn a_named_operator_is_not_paid_for_again() {
         (1..7).for_each(|operator| cluster.operator(operator).blame(OperatorId(0)));
         let _cheater = cluster.evaluate([0]);
         cluster.evaluate(1..7).await;
-        let answers_the_cheater = |(from, _, message): &(u8, u8, Message)| {
+        let answers_the_cheater = |(from, _, message): &(u8, u8, MpcMessage)| {
             *from != 0
-                && matches!(message, Message::Block { part: Part::Answers(answers), .. } if answers.iter().any(|(prover, _)| prover.0 == 0))
+                && matches!(message, MpcMessage::Block { part: Part::Answers(answers), .. } if answers.iter().any(|(prover, _)| prover.0 == 0))
         };
         assert!(!cluster.take_sent().iter().any(answers_the_cheater));
         assert_eq!(cluster.accused(), NOBODY);

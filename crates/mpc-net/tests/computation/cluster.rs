@@ -7,7 +7,7 @@ use bulkhead_mpc_core::{
 };
 use bulkhead_mpc_net::{
     Computation, Config, Leftovers, Network, Sink, Stream,
-    wire::{Message, Part},
+    wire::{MpcMessage, Part},
 };
 use bulkhead_primitives::{
     Committee, Digest, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Window,
@@ -54,7 +54,7 @@ pub fn circuit_ands() -> u64 {
 }
 
 /// Decides what becomes of a message from one operator to another.
-type Tamper = Box<dyn FnMut(&Cluster, u8, u8, Message) -> Option<Message> + Send>;
+type Tamper = Box<dyn FnMut(&Cluster, u8, u8, MpcMessage) -> Option<MpcMessage> + Send>;
 
 type Queues = BTreeMap<(u8, u8), Instant>;
 
@@ -73,7 +73,7 @@ struct Inner {
     /// Present if frames take time: what the network is really like, and when each link will have
     /// sent its queue.
     queues: Mutex<Option<(Network, Queues)>>,
-    sent: Mutex<Vec<(u8, u8, Message)>>,
+    sent: Mutex<Vec<(u8, u8, MpcMessage)>>,
     accused: Mutex<BTreeSet<u8>>,
 }
 
@@ -83,7 +83,7 @@ impl Sink for Outlet {
     fn send(&self, OperatorId(to): OperatorId, frame: Bytes) {
         let (cluster, from) = (&self.0, self.1);
         assert!(frame.starts_with(b"prefix"));
-        let message = Message::decode(frame.slice(6..)).unwrap();
+        let message = MpcMessage::decode(frame.slice(6..)).unwrap();
         cluster.0.sent.lock().push((from, to, message.clone()));
         let message = cluster.0.tamper.lock()(cluster, from, to, message);
         message.inspect(|message| cluster.post(from, to, message));
@@ -134,7 +134,7 @@ pub fn simulate<F: Future>(
 impl Cluster {
     pub fn tamper(
         &self,
-        tamper: impl FnMut(&Cluster, u8, u8, Message) -> Option<Message> + Send + 'static,
+        tamper: impl FnMut(&Cluster, u8, u8, MpcMessage) -> Option<MpcMessage> + Send + 'static,
     ) {
         *self.0.tamper.lock() = Box::new(tamper);
     }
@@ -150,7 +150,7 @@ impl Cluster {
         *self.0.queues.lock() = Some((network, Queues::new()));
     }
 
-    fn time_on_the_way(&self, from: u8, to: u8, message: &Message) -> Duration {
+    fn time_on_the_way(&self, from: u8, to: u8, message: &MpcMessage) -> Duration {
         let Some((network, queues)) = &mut *self.0.queues.lock() else {
             return Duration::from_millis(1);
         };
@@ -169,7 +169,7 @@ impl Cluster {
     }
 
     /// Delivers a message as if `from` had sent it.
-    pub fn post(&self, from: u8, to: u8, message: &Message) {
+    pub fn post(&self, from: u8, to: u8, message: &MpcMessage) {
         let least_delay = self.time_on_the_way(from, to, message) - Duration::from_millis(1);
         let delays_ms = match &mut *self.0.stormy.lock() {
             None => vec![1],
@@ -297,19 +297,19 @@ impl Cluster {
     }
 
     /// Flips the last bit of any shares or products, and signs the result as `signer`.
-    pub fn spoil(&self, signer: u8, mut message: Message) -> Message {
+    pub fn spoil(&self, signer: u8, mut message: MpcMessage) -> MpcMessage {
         if let Some(bulk) = message.bulk_mut() {
             let mut bytes = bulk.to_vec();
             *bytes.last_mut().unwrap() ^= 0x80;
             *bulk = bytes.into();
         }
         match &mut message {
-            Message::Vector {
+            MpcMessage::Vector {
                 name,
                 signature,
                 shares,
             } => *signature = self.sign(signer, Vector::of(*name, shares)).signature,
-            Message::Block {
+            MpcMessage::Block {
                 part:
                     Part::TripleProof {
                         triple_proof,
@@ -327,7 +327,7 @@ impl Cluster {
     }
 
     /// All that was sent since the last call, before any tampering.
-    pub fn take_sent(&self) -> Vec<(u8, u8, Message)> {
+    pub fn take_sent(&self) -> Vec<(u8, u8, MpcMessage)> {
         std::mem::take(&mut self.0.sent.lock())
     }
 

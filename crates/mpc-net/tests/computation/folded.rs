@@ -9,7 +9,7 @@ use bulkhead_mpc_core::{
     folding::{self, Unfolder},
     opening::Vector,
 };
-use bulkhead_mpc_net::{Network, wire::Message};
+use bulkhead_mpc_net::{Network, wire::MpcMessage};
 use bulkhead_primitives::{
     Committee::{self, Four, Seven},
     OperatorId, Signature,
@@ -29,7 +29,7 @@ fn what_is_sent_is_a_function_of_the_whole_vectors_with_half_their_bytes() {
                 let result = cluster.evaluate(everyone).await;
                 let mut vectors = BTreeMap::new();
                 for (from, to, message) in cluster.take_sent() {
-                    if let Message::Vector { name, shares, .. } = message {
+                    if let MpcMessage::Vector { name, shares, .. } = message {
                         vectors.insert((from, to, name.stream, name.index), shares.to_vec());
                     }
                 }
@@ -56,12 +56,15 @@ fn what_is_sent_is_a_function_of_the_whole_vectors_with_half_their_bytes() {
 
 /// Who is accused once the honest operators have finished, if the first t alter their folded
 /// vectors.
-fn accused_after(committee: Committee, cheat: fn(&Cluster, u8, Message) -> Message) -> Vec<u8> {
+fn accused_after(
+    committee: Committee,
+    cheat: fn(&Cluster, u8, MpcMessage) -> MpcMessage,
+) -> Vec<u8> {
     let cheaters = committee.faults() as u8;
     simulate(committee, 1, |cluster, world| async move {
         cluster.tamper(move |cluster, from, to, message| {
             let is_folded =
-                matches!(&message, Message::Vector { shares, .. } if folding::split(shares).is_some());
+                matches!(&message, MpcMessage::Vector { shares, .. } if folding::split(shares).is_some());
             Some(if is_folded && from < cheaters && to >= cheaters {
                 cheat(cluster, from, message)
             } else {
@@ -77,13 +80,13 @@ fn accused_after(committee: Committee, cheat: fn(&Cluster, u8, Message) -> Messa
     })
 }
 
-fn spoil_hash(cluster: &Cluster, from: u8, message: Message) -> Message {
-    let Message::Vector { name, shares, .. } = message else {
+fn spoil_hash(cluster: &Cluster, from: u8, message: MpcMessage) -> MpcMessage {
+    let MpcMessage::Vector { name, shares, .. } = message else {
         return message;
     };
     let shares = [&[!shares[0]], &shares[1..]].concat();
     let signature = cluster.sign(from, Vector::of(name, &shares)).signature;
-    Message::Vector {
+    MpcMessage::Vector {
         name,
         signature,
         shares: shares.into(),
@@ -106,7 +109,7 @@ fn wrong_hashes_stop_nobody_and_name_nobody() {
 #[test]
 fn a_wrong_fold_is_named_although_the_accomplice_is_of_no_use_as_a_witness() {
     let unsigned = |cluster: &Cluster, from, message| match message {
-        Message::Vector { name, shares, .. } if from == 0 => Message::Vector {
+        MpcMessage::Vector { name, shares, .. } if from == 0 => MpcMessage::Vector {
             name,
             signature: Signature([0; 64]),
             shares,

@@ -5,7 +5,7 @@ use crate::{
     cluster::{SHARD, shape, simulate},
 };
 use bulkhead_mpc_core::{Template, opening::VectorName};
-use bulkhead_mpc_net::wire::{Message, Part, Series, Want};
+use bulkhead_mpc_net::wire::{MpcMessage, Part, Series, Want};
 use bulkhead_primitives::{Committee::Seven, Digest, OperatorId, Signature};
 use bytes::Bytes;
 use rand::RngExt;
@@ -28,7 +28,7 @@ fn two_peers_cannot_make_us_compute() {
             cluster.post(
                 cheater,
                 2,
-                &Message::Progress {
+                &MpcMessage::Progress {
                     stream: 0,
                     blocks: vec![(Template::AND, index)],
                     vectors: index,
@@ -37,7 +37,7 @@ fn two_peers_cannot_make_us_compute() {
             cluster.post(
                 cheater,
                 2,
-                &Message::WantVectors {
+                &MpcMessage::WantVectors {
                     stream: 0,
                     first: index,
                     count: u8::MAX,
@@ -46,7 +46,7 @@ fn two_peers_cannot_make_us_compute() {
             cluster.post(
                 cheater,
                 2,
-                &Message::Block {
+                &MpcMessage::Block {
                     series: ANDS,
                     index,
                     part: Part::Want(Want::TripleProof),
@@ -67,7 +67,7 @@ fn a_flood_of_requests_is_answered_at_a_limited_rate() {
         cluster.tamper(|_, _, _, _| None);
         let (victim, request) = (
             cluster.operator(2),
-            Message::WantVectors {
+            MpcMessage::WantVectors {
                 stream: 0,
                 first: 0,
                 count: u8::MAX,
@@ -90,7 +90,7 @@ fn an_operator_without_memory_to_spare_reads_from_disk_at_a_limited_rate() {
         cluster.evaluate(0..7).await;
         cluster.take_sent();
         cluster.tamper(|_, _, _, _| None);
-        let request = Message::WantVectors {
+        let request = MpcMessage::WantVectors {
             stream: 0,
             first: 0,
             count: u8::MAX,
@@ -103,7 +103,7 @@ fn an_operator_without_memory_to_spare_reads_from_disk_at_a_limited_rate() {
             cluster
                 .take_sent()
                 .iter()
-                .all(|(_, _, message)| !matches!(message, Message::Vector { .. }))
+                .all(|(_, _, message)| !matches!(message, MpcMessage::Vector { .. }))
         );
         world.sleep(Duration::from_secs(1)).await;
         let bytes: usize = cluster
@@ -142,12 +142,12 @@ fn what_a_peer_sends_ahead_is_buffered_only_so_far() {
                 stream: 0,
                 index,
             };
-            let vector = Message::Vector {
+            let vector = MpcMessage::Vector {
                 name,
                 signature: Signature([0; 64]),
                 shares: bulk.clone(),
             };
-            let block = Message::Block {
+            let block = MpcMessage::Block {
                 series: ANDS,
                 index,
                 part: Part::Products {
@@ -183,7 +183,7 @@ fn a_peer_cannot_make_us_buffer_blocks_for_every_template() {
                 stream: 0,
                 template,
             };
-            let bytes = Message::Block {
+            let bytes = MpcMessage::Block {
                 series,
                 index,
                 part: Part::Products { products },
@@ -213,13 +213,13 @@ fn mangled_frames_stop_nobody_and_frame_nobody() {
                     let reach = frame.len().min([8, 128, 1024][random.random_range(0..3)]);
                     frame[random.random_range(0..reach)] = random.random();
                 }
-                Message::decode(frame.into()).ok()
+                MpcMessage::decode(frame.into()).ok()
             });
             cluster.start(0..7);
             let _cheaters = cluster.evaluate(0..2);
             cluster
                 .operator(2)
-                .deliver(OperatorId(200), Message::Hello.encode(&[]));
+                .deliver(OperatorId(200), MpcMessage::Hello.encode(&[]));
             cluster.evaluate(2..7).await;
             assert_eq!(cluster.accused(), NOBODY);
         });

@@ -12,24 +12,24 @@ mod masks;
 mod queues;
 mod stock;
 
-use bulkhead_mpc_net::wire::{Message, Part};
+use bulkhead_mpc_net::wire::{MpcMessage, Part};
 
 const NOBODY: [u8; 0] = [];
 
-fn is_triple_proof(message: &Message) -> bool {
+fn is_triple_proof(message: &MpcMessage) -> bool {
     matches!(
         message,
-        Message::Block {
+        MpcMessage::Block {
             part: Part::TripleProof { .. },
             ..
         }
     )
 }
 
-fn is_products(message: &Message) -> bool {
+fn is_products(message: &MpcMessage) -> bool {
     matches!(
         message,
-        Message::Block {
+        MpcMessage::Block {
             part: Part::Products { .. },
             ..
         }

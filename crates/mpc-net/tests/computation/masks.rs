@@ -2,7 +2,7 @@
 
 use crate::cluster::simulate;
 use bulkhead_mpc_core::{GROUP_WORDS, MpcBackend, Shares};
-use bulkhead_mpc_net::wire::Message;
+use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_primitives::Committee::Seven;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +30,7 @@ fn no_two_ands_share_a_mask() {
         cluster.take_sent()
     });
     let vector = |(from, _, message)| match message {
-        Message::Vector { name, shares, .. } if from == 0 => {
+        MpcMessage::Vector { name, shares, .. } if from == 0 => {
             Some(((name.stream, name.index), shares))
         }
         _ => None,
@@ -69,7 +69,7 @@ fn an_operator_whose_circuit_differs_sends_no_further_layer() {
                 .take_sent()
                 .into_iter()
                 .filter_map(|sent| match sent {
-                    (6, _, Message::Vector { name, .. }) => Some(name.index),
+                    (6, _, MpcMessage::Vector { name, .. }) => Some(name.index),
                     _ => None,
                 });
             assert_eq!(layers.max(), Some(0));

@@ -4,7 +4,7 @@ use crate::cluster::{Cluster, DISTANT, shape, simulate};
 use bulkhead_mpc_core::{GROUP_WORDS, MpcBackend};
 use bulkhead_mpc_net::{
     Network,
-    wire::{Message, Part},
+    wire::{MpcMessage, Part},
 };
 use bulkhead_primitives::{Committee::Seven, Digest};
 use futures::future::join_all;
@@ -30,8 +30,8 @@ fn repeats(cluster: &Cluster) -> (usize, usize) {
             continue;
         }
         match message {
-            Message::Vector { .. } => vectors += 1,
-            Message::Block {
+            MpcMessage::Vector { .. } => vectors += 1,
+            MpcMessage::Block {
                 part: Part::Products { .. } | Part::TripleProof { .. },
                 ..
             } => blocks += 1,

@@ -11,7 +11,7 @@ use bulkhead_mpc_core::{
 };
 use bulkhead_mpc_net::{
     Config, Leftovers, Network,
-    wire::{Message, Part, Series, Want},
+    wire::{MpcMessage, Part, Series, Want},
 };
 use bulkhead_primitives::{Committee::Seven, Window};
 use bulkhead_simulator::World;
@@ -129,7 +129,7 @@ fn inherited_blocks_are_not_made_again() {
             cluster
                 .take_sent()
                 .iter()
-                .all(|(_, _, message)| !matches!(message, Message::Block { .. }))
+                .all(|(_, _, message)| !matches!(message, MpcMessage::Block { .. }))
         );
     });
 }
@@ -285,7 +285,7 @@ fn ask_for_proofs(cluster: &Cluster, asker: u8, blocks: Range<u32>) {
                 cluster.post(
                     asker,
                     to,
-                    &Message::Block {
+                    &MpcMessage::Block {
                         series,
                         index,
                         part: Part::Probe(Want::TripleProof),
@@ -303,7 +303,7 @@ fn proofs_sent(cluster: &Cluster) -> u32 {
         if (from, to) == (0, 1)
             && matches!(
                 message,
-                Message::Block {
+                MpcMessage::Block {
                     part: Part::TripleProof { .. },
                     ..
                 }

@@ -16,5 +16,5 @@ mod site;
 mod tests;
 
 pub use plan::Plan;
-pub use report::Report;
+pub use report::DisasterReport;
 pub use site::Site;

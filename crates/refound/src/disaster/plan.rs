@@ -2,7 +2,7 @@
 //! the reports.
 
 use super::{
-    Report,
+    DisasterReport,
     report::{CheckedReport, entries, follow_keys},
     salvage::{Salvage, Survivors},
 };
@@ -41,7 +41,7 @@ impl Plan {
     /// `ignore` hears of each report that is left out.
     pub fn of(
         cluster: &Cluster,
-        reports: Vec<Signed<Report>>,
+        reports: Vec<Signed<DisasterReport>>,
         ignore: impl FnMut(OperatorId, anyhow::Error),
     ) -> Result<Self> {
         let mut directory = follow_keys(cluster, &reports);
@@ -102,7 +102,7 @@ impl Plan {
 /// An operator that has missed an earlier refounding reports on a cluster that is given up already.
 fn of_the_latest_cluster(
     cluster: &Cluster,
-    reports: Vec<Signed<Report>>,
+    reports: Vec<Signed<DisasterReport>>,
     mut ignore: impl FnMut(OperatorId, anyhow::Error),
 ) -> Result<Reports> {
     let mut clusters = BTreeMap::<_, Reports>::new();

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 
 /// Its log proves itself. The rest is only its signer's word.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Report {
+pub struct DisasterReport {
     pub(super) log: LogEnd,
     /// The disk is known to be new or old, so the operator's true one may be in use elsewhere.
     pub(super) is_rebuilding: bool,
@@ -27,13 +27,13 @@ pub struct Report {
     pub(super) shards: AllHoldings,
 }
 
-impl Statement for Report {
+impl Statement for DisasterReport {
     const DOMAIN: &'static str = "disaster report";
 }
 
 /// A report that its signer has made in this cluster, with what its log adds up to.
 pub(super) struct CheckedReport {
-    pub report: Report,
+    pub report: DisasterReport,
     pub ledger: Ledger,
     pub tip: BlockRef,
 }
@@ -46,7 +46,7 @@ pub(super) fn entries<'a>(
 }
 
 impl CheckedReport {
-    pub fn of(signed: Signed<Report>, cluster: &Cluster) -> Result<Self> {
+    pub fn of(signed: Signed<DisasterReport>, cluster: &Cluster) -> Result<Self> {
         let (ledger, tip) = replay(&signed.statement.log, cluster)?;
         // Its own ledger will not do, since a thief may show one from before its key was retired.
         let present = Roster::new(*ledger.roster().genesis(), cluster.keys());
@@ -63,7 +63,7 @@ impl CheckedReport {
 }
 
 /// Takes the changes of keys that the reports prove, and the file lacks. No node is left to tell of them.
-pub(super) fn follow_keys(cluster: &Cluster, reports: &[Signed<Report>]) -> Directory {
+pub(super) fn follow_keys(cluster: &Cluster, reports: &[Signed<DisasterReport>]) -> Directory {
     let mut directory = Directory::new(cluster.clone());
     for report in reports {
         if let Ok((ledger, _)) = replay(&report.statement.log, cluster) {

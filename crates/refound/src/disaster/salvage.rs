@@ -3,7 +3,7 @@
 //! One report's word suffices for a record, a book or a seed, since one survivor may be all that has
 //! it. A false claim can only stall the successor, as all that is fetched is checked against the log.
 
-use super::Report;
+use super::DisasterReport;
 use anyhow::{Result, ensure};
 use bulkhead_primitives::{SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
@@ -18,7 +18,7 @@ use std::{collections::BTreeSet, iter::successors};
 pub(super) struct Survivors<'a> {
     /// The longest that any of them shows, as its image has it.
     pub ledger: &'a Ledger,
-    pub reports: Vec<&'a Report>,
+    pub reports: Vec<&'a DisasterReport>,
 }
 
 /// What becomes of one deployment.

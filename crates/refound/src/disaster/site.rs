@@ -2,7 +2,7 @@
 //!
 //! An operator that has lost its disks takes the same steps on empty folders, but makes no report.
 
-use super::{Plan, Report};
+use super::{DisasterReport, Plan};
 use crate::{
     Consent,
     consent::quorum_of,
@@ -80,7 +80,7 @@ impl<'a> Site<'a> {
     }
 
     /// From here on, no node starts on this operator's folders until they have joined a successor.
-    pub fn report(&self) -> Result<Signed<Report>> {
+    pub fn report(&self) -> Result<Signed<DisasterReport>> {
         let NodeFolders {
             runtime, control, ..
         } = &self.folders;
@@ -102,7 +102,7 @@ impl<'a> Site<'a> {
                 .iter()
                 .map(|(holders, seed)| seed.commitment(*epoch, *holders))
         });
-        let report = Report {
+        let report = DisasterReport {
             log: runtime.block_on(read_log_end(&control.host(), genesis))?,
             is_rebuilding: self.vault.is_rebuilding,
             commitments: seeds.collect(),

@@ -1,6 +1,6 @@
 //! The traps of a disaster, on the folders that the cluster in `verify/formats/11` is carried over to.
 
-use super::{Plan, Report, Site};
+use super::{DisasterReport, Plan, Site};
 use crate::{
     check_is_not_halfway,
     tests::{Cluster, refusal},
@@ -35,25 +35,30 @@ impl Cluster {
         .unwrap()
     }
 
-    fn true_reports(&self, operators: Range<u8>) -> Vec<Report> {
+    fn true_reports(&self, operators: Range<u8>) -> Vec<DisasterReport> {
         Vec::from_iter(operators.map(|it| self.survivor(it).report().unwrap().statement))
     }
 
-    fn signed_by<T: Statement>(&self, operator: u8, statement: T, report: &Report) -> Signed<T> {
+    fn signed_by<T: Statement>(
+        &self,
+        operator: u8,
+        statement: T,
+        report: &DisasterReport,
+    ) -> Signed<T> {
         let roster = report.log.genesis.statement.roster().unwrap();
         let key = self.key(&format!("operator-{operator}"));
         Signed::new(statement, &roster, OperatorId(operator), &key)
     }
 
     /// These are the reports of the operators from 0 on.
-    fn plan_from(&self, reports: &[Report]) -> Result<Plan> {
+    fn plan_from(&self, reports: &[DisasterReport]) -> Result<Plan> {
         let signed = (0..)
             .zip(reports)
             .map(|(operator, it)| self.signed_by(operator, it.clone(), it));
         Plan::of(&self.file(), signed.collect(), |_, _| {})
     }
 
-    fn retirement(&self, approvers: Range<u8>, report: &Report) -> Entry {
+    fn retirement(&self, approvers: Range<u8>, report: &DisasterReport) -> Entry {
         let motion = Motion {
             serial: 0,
             change: Change::Retire { deployment: 0 },

@@ -7,7 +7,9 @@
 //! history is run on that too, to check it.
 
 use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
-use bulkhead_intake::{BookName, Effect, Intake, IntakeContext, Message, Report, RollCall, Start};
+use bulkhead_intake::{
+    BookName, BookReport, Effect, Intake, IntakeContext, IntakeMessage, RollCall, Start,
+};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     bidder::Reply,
@@ -291,18 +293,18 @@ impl Driver {
             }
             Input::Sighting => {
                 let group = fixtures::sighting(&self.ledger, SHARD, CHEATER, &[*SHEET_ID]);
-                self.receive(CHEATER, Message::Sighting(group.to_group()));
+                self.receive(CHEATER, IntakeMessage::Sighting(group.to_group()));
             }
             Input::AskedIfOpen => {
                 let call = RollCall {
                     incarnation: 0,
                     number: 1,
                 };
-                self.receive(CHEATER, Message::WantOpen(call));
+                self.receive(CHEATER, IntakeMessage::WantOpen(call));
             }
             Input::HearsOpen => {
                 let peer = COMMITTEE.peers(self.me).next().unwrap();
-                self.receive(peer, Message::Open(self.roll_call.unwrap()));
+                self.receive(peer, IntakeMessage::Open(self.roll_call.unwrap()));
             }
             Input::Close => {
                 for peer in COMMITTEE.peers(self.me) {
@@ -315,7 +317,7 @@ impl Driver {
                     };
                     self.receive(
                         peer,
-                        Message::Sealed(fixtures::sign(&self.ledger, peer, seal)),
+                        IntakeMessage::Sealed(fixtures::sign(&self.ledger, peer, seal)),
                     );
                 }
             }
@@ -326,14 +328,14 @@ impl Driver {
             }
             Input::AskedForReport(peer, incarnation) => self.receive(
                 *peer,
-                Message::WantReport {
+                IntakeMessage::WantReport {
                     incarnation: *incarnation,
                     tick: 0,
                 },
             ),
             Input::Hears(peer, outage_status) => {
                 self.recovery.heard[peer.index()] = Some(*outage_status);
-                let report = Report {
+                let report = BookReport {
                     your_incarnation: self.incarnation,
                     // Every report passes for a fresh one, which is the worst case.
                     asked_tick: u64::MAX,
@@ -347,7 +349,7 @@ impl Driver {
                     // Nor that its peers have closed.
                     closed: false,
                 };
-                self.receive(*peer, Message::Report(report));
+                self.receive(*peer, IntakeMessage::Report(report));
             }
             Input::Inherits(before) => {
                 self.recovery.has_inherited = true;
@@ -375,7 +377,7 @@ impl Driver {
             book: BookPrefix::of(&[*SHEET_ID]),
         };
         let seal = fixtures::sign(&self.ledger, CHEATER, seal);
-        self.receive(CHEATER, Message::Sealed(seal));
+        self.receive(CHEATER, IntakeMessage::Sealed(seal));
         let book = BookName {
             author: CHEATER,
             incarnation: 0,
@@ -393,12 +395,12 @@ impl Driver {
         if self.intake.is_closed() {
             self.give(&Input::Sheet);
         }
-        self.receive(CHEATER, Message::WantSightings(vec![*SHEET_ID]));
+        self.receive(CHEATER, IntakeMessage::WantSightings(vec![*SHEET_ID]));
         self.give(&Input::AskedForReport(CHEATER, 0));
         self.has_vouched |= self.outage_status.unwrap().has_sheet;
     }
 
-    fn receive(&mut self, from: OperatorId, message: Message) {
+    fn receive(&mut self, from: OperatorId, message: IntakeMessage) {
         self.intake
             .receive(from, message, &self.ledger, &mut rand::rng());
     }
@@ -425,13 +427,13 @@ impl Driver {
             Effect::ToBidder(_, Reply::Receipt(receipt)) => {
                 self.receipt = Some(Receipt::of(&receipt.promise))
             }
-            Effect::ToPeer(_, Message::Sealed(seal)) if seal.statement.book.sheets == 0 => {
+            Effect::ToPeer(_, IntakeMessage::Sealed(seal)) if seal.statement.book.sheets == 0 => {
                 let moves = seal.statement.moves;
                 let first = self.empty_seals.map_or(moves, |[first, _]| first);
                 self.empty_seals = Some([first, moves]);
             }
             Effect::PartySeal(seal) => self.has_empty_list |= seal.statement.sheets.is_empty(),
-            Effect::ToPeer(_, Message::Report(report)) => {
+            Effect::ToPeer(_, IntakeMessage::Report(report)) => {
                 let has_sheet = report.my_sheets > 0;
                 self.outage_status = Some(OutageStatus {
                     incarnation: report.my_incarnation,
@@ -440,20 +442,20 @@ impl Driver {
                 });
             }
             // It asks only a peer that has reported the sheet.
-            Effect::ToPeer(peer, Message::WantPage { book, .. }) => {
+            Effect::ToPeer(peer, IntakeMessage::WantPage { book, .. }) => {
                 self.receive(peer, page_with_sheet(book));
             }
             // That an honest peer can do this is a property that the search checks.
-            Effect::ToPeer(peer, Message::WantSheets(_)) => {
+            Effect::ToPeer(peer, IntakeMessage::WantSheets(_)) => {
                 let signers = if peer == CHEATER {
                     self.cheaters_signers
                 } else {
                     [0, CHEATER.0]
                 };
                 let sheet = fixtures::sighted_by(&self.ledger, SHEET.clone(), signers);
-                self.receive(peer, Message::Sheets(vec![sheet]));
+                self.receive(peer, IntakeMessage::Sheets(vec![sheet]));
             }
-            Effect::ToPeer(_, Message::Sheets(sheets)) => {
+            Effect::ToPeer(_, IntakeMessage::Sheets(sheets)) => {
                 let [SightedSheet { sightings, .. }] = &sheets[..] else {
                     panic!("there is only one sheet")
                 };
@@ -462,16 +464,16 @@ impl Driver {
                 self.has_handed_sheet_over =
                     sighting::are_all_sighted(claims, SHARD, roster, &mut rand::rng());
             }
-            Effect::ToPeer(CHEATER, Message::WantOpen(call)) => {
+            Effect::ToPeer(CHEATER, IntakeMessage::WantOpen(call)) => {
                 self.roll_call = Some(call);
-                self.receive(CHEATER, Message::Open(call));
+                self.receive(CHEATER, IntakeMessage::Open(call));
             }
-            Effect::ToPeer(_, Message::Open(_)) => self.says_open = true,
-            Effect::ToPeer(_, Message::Sighting(_)) => {
+            Effect::ToPeer(_, IntakeMessage::Open(_)) => self.says_open = true,
+            Effect::ToPeer(_, IntakeMessage::Sighting(_)) => {
                 self.has_signed_sighting = true;
                 self.has_vouched = true;
             }
-            Effect::ToPeer(_, Message::Ack(ack)) => {
+            Effect::ToPeer(_, IntakeMessage::Ack(ack)) => {
                 self.has_vouched |= ack.statement.seal.book.sheets > 0;
             }
             _ => {}
@@ -484,7 +486,7 @@ impl Driver {
         // A report is the one way to see the book from outside. This `Intake` is thrown away
         // afterwards.
         self.give(&Input::AskedForReport(CHEATER, 0));
-        self.receive(CHEATER, Message::WantSheets(vec![*SHEET_ID]));
+        self.receive(CHEATER, IntakeMessage::WantSheets(vec![*SHEET_ID]));
         self.settle();
         let has_sheet_in_book = self.outage_status.unwrap().has_sheet;
         let summary = Summary {
@@ -512,8 +514,8 @@ impl Driver {
     }
 }
 
-fn page_with_sheet(book: BookName) -> Message {
-    Message::Page {
+fn page_with_sheet(book: BookName) -> IntakeMessage {
+    IntakeMessage::Page {
         book,
         start: 0,
         ids: vec![*SHEET_ID],

@@ -3,7 +3,7 @@
 use super::{Worker, Workers, shard_keys};
 use crate::{
     node::{
-        Node,
+        ControlNode,
         publishing::SHARDS_IN_A_FRAME,
         seats::{Caller, EncodedFeed},
     },
@@ -115,7 +115,7 @@ impl Workers {
     }
 }
 
-impl Node {
+impl ControlNode {
     /// Feeds a link that holds its seat, in the place of any earlier one.
     pub(in crate::node) fn start_feed(&mut self, link: Caller) {
         let now = self.context.host.now();

@@ -10,7 +10,7 @@ mod spares;
 pub(super) use placing::Placing;
 
 use super::{
-    Node,
+    ControlNode,
     seats::{Caller, EncodedFeed},
 };
 use crate::{
@@ -166,7 +166,7 @@ impl Workers {
     }
 }
 
-impl Node {
+impl ControlNode {
     /// For each shard: its worker's address, and whether peers can count on it.
     pub(super) fn routes(&self, deployment: &Deployment) -> (Vec<String>, Vec<bool>) {
         let now = self.context.host.now();

@@ -5,7 +5,7 @@ use super::shard_keys;
 use crate::{
     Error, NodeContext,
     message::DeploymentProgress,
-    node::{Node, rejoining::placements_known_from},
+    node::{ControlNode, rejoining::placements_known_from},
     placement::{Mover, ShardKey, Survey},
     vault::Contents,
 };
@@ -77,7 +77,7 @@ fn is_untouched(fresh: &BTreeMap<ShardKey, Option<Digest>>, shard: ShardKey) -> 
     fresh.get(&shard) == Some(&None)
 }
 
-impl Node {
+impl ControlNode {
     /// Takes from a worker's copy each home that is later than ours.
     pub(in crate::node) fn learn_homes(&mut self, homes: Homes) {
         let now = self.context.host.now();

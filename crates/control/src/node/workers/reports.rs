@@ -1,11 +1,11 @@
 //! What workers report.
 
 use super::Worker;
-use crate::{Error, node::Node, placement::ShardKey};
+use crate::{Error, node::ControlNode, placement::ShardKey};
 use bulkhead_protocol::feed::{Feed, Report};
 use std::collections::BTreeSet;
 
-impl Node {
+impl ControlNode {
     pub(in crate::node) async fn take_report(
         &mut self,
         number: u64,

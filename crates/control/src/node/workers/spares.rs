@@ -4,13 +4,13 @@
 //! the shard's mirror it needs only four peers, so the move need not wait for five others either.
 
 use crate::{
-    node::Node,
+    node::ControlNode,
     placement::{Health, ShardKey, Survey},
 };
 use bulkhead_protocol::{feed::Feed, timing};
 use std::time::Duration;
 
-impl Node {
+impl ControlNode {
     pub(super) fn feed_spares(&mut self) {
         let count = self.context.config.policy.spares;
         if count == 0 {

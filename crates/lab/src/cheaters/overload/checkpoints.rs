@@ -2,8 +2,8 @@
 
 use super::entries::forged_certificate;
 use crate::intercept::{Insider, Message};
-use bulkhead_consensus::{Block, BlockRef, Message as Log, Past};
-use bulkhead_control::message::Message as Control;
+use bulkhead_consensus::{Block, BlockRef, LogMessage, Past};
+use bulkhead_control::message::ControlMessage;
 use bulkhead_primitives::Digest;
 use bulkhead_protocol::{
     ledger::{Entry, Ledger},
@@ -27,12 +27,12 @@ pub fn for_log() -> Vec<Bytes> {
         },
         entries: vec![Bytes::new(); 100_000],
     };
-    let question = Message::Log(Log::WantPast {
+    let question = Message::Log(LogMessage::WantPast {
         after: 0,
         top: None,
     })
     .encode();
-    let answer = Message::Log(Log::Past(Past::Ancestors(vec![swelling]))).encode();
+    let answer = Message::Log(LogMessage::Past(Past::Ancestors(vec![swelling]))).encode();
     vec![question.clone(), answer.clone(), question, answer]
 }
 
@@ -40,11 +40,11 @@ pub fn for_log() -> Vec<Bytes> {
 pub fn for_control(insider: &Insider, latest: Option<Summary>) -> Option<Vec<Bytes>> {
     let image = Image::new(vec![0; PIECE_BYTES].into());
     let mut messages = vec![
-        Control::WantPiece {
+        ControlMessage::WantPiece {
             image: latest.map_or(Digest::ZERO, |it| it.image.digest),
             number: 0,
         },
-        Control::Piece(image.piece(0)?),
+        ControlMessage::Piece(image.piece(0)?),
     ];
     // A call or a vote is checked unless it is our last, and a snapshot if it is far ahead.
     for serial in [u64::MAX - 1, u64::MAX] {
@@ -55,9 +55,9 @@ pub fn for_control(insider: &Insider, latest: Option<Summary>) -> Option<Vec<Byt
             image: image.id(),
         };
         messages.extend([
-            Control::Snapshot(forged_certificate(insider, summary)?),
-            Control::SnapshotVote(insider.sign(summary)?),
-            Control::Checkpoint(insider.sign(Checkpoint { serial })?),
+            ControlMessage::Snapshot(forged_certificate(insider, summary)?),
+            ControlMessage::SnapshotVote(insider.sign(summary)?),
+            ControlMessage::Checkpoint(insider.sign(Checkpoint { serial })?),
         ]);
     }
     let encode = |message| Message::Control(message).encode();

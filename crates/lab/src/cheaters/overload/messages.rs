@@ -6,11 +6,11 @@ use super::{
     entries::{forged_voucher, forgery},
 };
 use crate::intercept::{Insider, Message};
-use bulkhead_consensus::{Block, BlockRef, Final, Message as Log};
-use bulkhead_control::message::{Message as Control, Published};
-use bulkhead_intake::{BookName, Message as Intake};
+use bulkhead_consensus::{Block, BlockRef, Final, LogMessage};
+use bulkhead_control::message::{ControlMessage, Published};
+use bulkhead_intake::{BookName, IntakeMessage};
 use bulkhead_mpc_core::Holders;
-use bulkhead_mpc_net::wire::{Message as Mpc, Part, Want};
+use bulkhead_mpc_net::wire::{MpcMessage, Part, Want};
 use bulkhead_primitives::{Certificate, Digest, Shard, Signed, Window, merkle};
 use bulkhead_protocol::{
     incarnation::Scope,
@@ -57,27 +57,27 @@ impl Seen {
 
     pub fn keep(&mut self, message: &Message) {
         let latest = match message {
-            Message::Log(Log::Engine(..)) => &mut self.engine_frame,
-            Message::Log(Log::Heartbeat(_)) => &mut self.log_heartbeat,
-            Message::Control(Control::Standing(..)) => &mut self.standing,
-            Message::Control(Control::Published(windows)) => {
+            Message::Log(LogMessage::Engine(..)) => &mut self.engine_frame,
+            Message::Log(LogMessage::Heartbeat(_)) => &mut self.log_heartbeat,
+            Message::Control(ControlMessage::Standing(..)) => &mut self.standing,
+            Message::Control(ControlMessage::Published(windows)) => {
                 self.published = windows.last().cloned();
                 return;
             }
-            Message::Control(Control::SnapshotVote(vote)) => {
+            Message::Control(ControlMessage::SnapshotVote(vote)) => {
                 self.summary = Some(vote.statement);
                 return;
             }
-            Message::Note(Note::Intake(_, Intake::Sealed(_))) => &mut self.sealed,
-            Message::Note(Note::Intake(_, Intake::Heartbeat(_))) => &mut self.heartbeat,
+            Message::Note(Note::Intake(_, IntakeMessage::Sealed(_))) => &mut self.sealed,
+            Message::Note(Note::Intake(_, IntakeMessage::Heartbeat(_))) => &mut self.heartbeat,
             Message::Mpc(
                 _,
-                Mpc::Block {
+                MpcMessage::Block {
                     part: Part::Products { .. },
                     ..
                 },
             ) => &mut self.products,
-            Message::Mpc(_, Mpc::Vector { .. }) => &mut self.vector,
+            Message::Mpc(_, MpcMessage::Vector { .. }) => &mut self.vector,
             _ => return,
         };
         *latest = Some(message.clone());
@@ -105,25 +105,25 @@ pub fn for_log(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
     let (message, count) = match aim.kind {
         0 => (seen.engine_frame.clone()?, 300),
         1 => (seen.log_heartbeat.clone()?, 40),
-        2 => (Message::Log(Log::Since(0)), 4),
+        2 => (Message::Log(LogMessage::Since(0)), 4),
         3 => (
-            Message::Log(Log::Want {
+            Message::Log(LogMessage::Want {
                 block_ref: BlockRef { view: 1, ..parent },
                 tip: 0,
             }),
             4,
         ),
-        4 => (Message::Log(Log::Block(swelling())), 6),
+        4 => (Message::Log(LogMessage::Block(swelling())), 6),
         5 => {
             let stale = Final {
                 blocks: vec![swelling()],
                 descendants: Vec::new(),
                 certificate: Bytes::new(),
             };
-            (Message::Log(Log::Finals(vec![stale])), 6)
+            (Message::Log(LogMessage::Finals(vec![stale])), 6)
         }
         _ => (
-            Message::Log(Log::Entry {
+            Message::Log(LogMessage::Entry {
                 tip: 0,
                 entry: vec![0; BYTES_A_VOLLEY].into(),
             }),
@@ -136,16 +136,19 @@ pub fn for_log(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
 pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
     let window = aim.shard.window;
     let (message, count) = match aim.kind {
-        0 => (Control::WantPublished(Window::first(window.deployment)), 2),
+        0 => (
+            ControlMessage::WantPublished(Window::first(window.deployment)),
+            2,
+        ),
         1 => (
-            Control::Published(vec![forged_publication(insider, seen, window)?; 16]),
+            ControlMessage::Published(vec![forged_publication(insider, seen, window)?; 16]),
             25,
         ),
         2 => {
             let certificate = forged_publication(insider, seen, window)?;
             let statement = certificate.shards.first()?.clone();
             (
-                Control::Cleared(Certificate {
+                ControlMessage::Cleared(Certificate {
                     statement,
                     signatures: certificate.head.signatures,
                 }),
@@ -162,7 +165,7 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
                     auctions,
                     shards: Digest::ZERO,
                 };
-                frames.push(Message::Control(Control::Head(insider.sign(head)?)).encode());
+                frames.push(Message::Control(ControlMessage::Head(insider.sign(head)?)).encode());
             }
             return Some(frames);
         }
@@ -177,17 +180,17 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
                 signer: insider.me,
                 signature: forgery(insider),
             };
-            (Control::Approvals(vec![forged; 1024]), 50)
+            (ControlMessage::Approvals(vec![forged; 1024]), 50)
         }
-        5 => (Control::WantSeeds(0), 6),
+        5 => (ControlMessage::WantSeeds(0), 6),
         _ => {
-            let Some(Message::Control(Control::Standing(incarnation, mut standings))) =
+            let Some(Message::Control(ControlMessage::Standing(incarnation, mut standings))) =
                 seen.standing.clone()
             else {
                 return None;
             };
             standings.first_mut()?.routes = vec![String::new(); 300_000];
-            (Control::Standing(incarnation, standings), 2)
+            (ControlMessage::Standing(incarnation, standings), 2)
         }
     };
     Some(copies(&Message::Control(message), count))
@@ -241,9 +244,9 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
                 incarnation: ours.incarnation,
             })?;
             ack.signature = forgery(insider);
-            note(Intake::Ack(ack))
+            note(IntakeMessage::Ack(ack))
         }
-        1 => note(Intake::WantPage {
+        1 => note(IntakeMessage::WantPage {
             book: book_of(peer),
             start: 0,
         }),
@@ -252,11 +255,11 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
                 .sheets
                 .iter()
                 .map(|sheet| sheet.id(ledger.roster().genesis()));
-            note(Intake::WantSheets(
+            note(IntakeMessage::WantSheets(
                 ids.rev().cycle().take(SHEETS_KEPT).collect(),
             ))
         }
-        3 => note(Intake::Sheets(
+        3 => note(IntakeMessage::Sheets(
             seen.sheets
                 .iter()
                 .rev()
@@ -269,7 +272,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
                 .collect(),
         )),
         4 => seen.sealed.iter().chain(&seen.heartbeat).next()?.clone(),
-        5 => note(Intake::WantReport {
+        5 => note(IntakeMessage::WantReport {
             incarnation: ours.incarnation,
             tick: 0,
         }),
@@ -281,7 +284,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
     let start = PHANTOM_SHEETS / 8 * page as u32;
     let ids = vec![Digest::ZERO; PHANTOM_SHEETS as usize / 8];
     let mut frames = vec![
-        note(Intake::Page {
+        note(IntakeMessage::Page {
             book: ours,
             start,
             ids,
@@ -298,14 +301,17 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
             .collect();
         let signer = (ledger.roster(), insider.me, &insider.identity.key);
         let group = CheckedSighting::sign(&ids, shard, signer).to_group();
-        frames.extend(copies(&note(Intake::Sighting(group)), NOTES_A_VOLLEY / 2));
+        frames.extend(copies(
+            &note(IntakeMessage::Sighting(group)),
+            NOTES_A_VOLLEY / 2,
+        ));
     }
     // In a simulated run of every kind, nothing of the second window's flood reached its peers. So
     // this goes in the last window too.
     if kind == 0 || kind == 5 {
         let sheets = seen.sheets.iter().rev().cycle().take(SHEETS_KEPT);
         let ids = sheets.map(|sheet| sheet.id(ledger.roster().genesis()));
-        let request = note(Intake::WantSightings(ids.collect()));
+        let request = note(IntakeMessage::WantSightings(ids.collect()));
         frames.extend(copies(&request, NOTES_A_VOLLEY / 2));
     }
     Some(frames)
@@ -349,7 +355,8 @@ fn about_vouching(insider: &Insider, Aim { shard, peer, .. }: Aim) -> Option<Vec
 }
 
 pub fn for_mpc(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
-    let Some(Message::Mpc(mut address, Mpc::Block { series, index, .. })) = seen.products else {
+    let Some(Message::Mpc(mut address, MpcMessage::Block { series, index, .. })) = seen.products
+    else {
         return None;
     };
     address.shard = aim.shard;
@@ -358,17 +365,17 @@ pub fn for_mpc(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
         .as_ref()?
         .deployment(aim.shard.window.deployment)?;
     address.founder = deployment.stock_cursor(aim.shard, address.serial)?.founder;
-    let want = |want| Mpc::Block {
+    let want = |want| MpcMessage::Block {
         series,
         index,
         part: Part::Want(want),
     };
     let request = match aim.kind {
-        0 => Mpc::Hello,
+        0 => MpcMessage::Hello,
         1 => want(Want::Products),
         2 => want(Want::TripleProof),
         3 => want(Want::Answers { stuck: true }),
-        4 => Mpc::WantVectors {
+        4 => MpcMessage::WantVectors {
             stream: series.stream,
             first: 0,
             count: u8::MAX,

@@ -14,9 +14,9 @@ mod rescues;
 mod rosters;
 
 use crate::intercept::{Insider, Meddler, Message, Peer, TappedLink};
-use bulkhead_consensus::Message as Log;
+use bulkhead_consensus::LogMessage;
 use bulkhead_host::Task;
-use bulkhead_intake::Message as Intake;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_primitives::{OperatorId, Shard, Time, Window};
 use bulkhead_protocol::{bidder::Request, feed::Feed};
 use bulkhead_worker::wire::Note;
@@ -91,7 +91,7 @@ impl Meddler for Overload {
             Message::Feed(_, feed) => self.follow(insider, feed),
             Message::Request(Request::Submit(sheets)) => self.seen.keep_sheets(sheets),
             // Our node proposes what it takes its peers to have submitted.
-            Message::Log(Log::Heartbeat(_)) => messages = self.entries_for(line),
+            Message::Log(LogMessage::Heartbeat(_)) => messages = self.entries_for(line),
             _ => {}
         }
         messages.push(message);
@@ -107,7 +107,7 @@ impl Meddler for Overload {
         let mut messages = Vec::new();
         match &message {
             Message::Feed(_, feed) => self.follow(insider, feed),
-            Message::Log(Log::Heartbeat(_)) => {
+            Message::Log(LogMessage::Heartbeat(_)) => {
                 self.aim(insider, line, LinkType::Log);
                 messages = self.entries_for(line);
             }
@@ -117,7 +117,7 @@ impl Meddler for Overload {
                     self.aim(insider, line, LinkType::Notes(index));
                 }
                 // Our true book would take the place of the one that we make up.
-                if matches!(note, Note::Intake(_, Intake::Page { .. })) {
+                if matches!(note, Note::Intake(_, IntakeMessage::Page { .. })) {
                     return messages;
                 }
             }
@@ -164,7 +164,7 @@ impl Overload {
         share
             .iter()
             .map(|entry| {
-                Message::Log(Log::Entry {
+                Message::Log(LogMessage::Entry {
                     tip: u64::MAX,
                     entry: entry.clone(),
                 })

@@ -2,7 +2,7 @@
 
 use super::entries::forged_certificate;
 use crate::intercept::{Insider, Message};
-use bulkhead_control::message::Message as Control;
+use bulkhead_control::message::ControlMessage;
 use bulkhead_primitives::{SecretKey, Term};
 use bulkhead_protocol::{
     ledger::{Entry, Ledger},
@@ -38,8 +38,8 @@ pub fn for_control(insider: &Insider) -> Option<Vec<Bytes>> {
     let mut history = ledger.roster_history().clone();
     Arc::make_mut(&mut history.changes).resize(4_000, forged);
     let messages = [
-        Control::Roster(history),
-        Control::KeyChange(insider.sign(change)?.into()),
+        ControlMessage::Roster(history),
+        ControlMessage::KeyChange(insider.sign(change)?.into()),
     ];
     Some(messages.map(|it| Message::Control(it).encode()).into())
 }

@@ -6,7 +6,7 @@ use crate::{
     wire::Note,
     worker::Worker,
 };
-use bulkhead_intake::Message;
+use bulkhead_intake::IntakeMessage;
 use bulkhead_primitives::{OperatorId, Party, Signed};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal, Grant},
@@ -124,7 +124,7 @@ impl ShardServer {
                 .send(IntakeEvent::OwnFacts(facts))
                 .ok();
         } else {
-            self.tell(asker, &Note::Intake(window, Message::Facts(facts)));
+            self.tell(asker, &Note::Intake(window, IntakeMessage::Facts(facts)));
         }
     }
 }
@@ -135,7 +135,10 @@ pub async fn send_answers(server: Arc<ShardServer>) {
         for ((asker, window, party), answer) in answers {
             let answer = Box::new(answer);
             if asker != server.worker.me {
-                server.tell(asker, &Note::Intake(window, Message::Answer(party, answer)));
+                server.tell(
+                    asker,
+                    &Note::Intake(window, IntakeMessage::Answer(party, answer)),
+                );
             } else if let Some(mailbox) = server.mailbox(window) {
                 let event = IntakeEvent::OwnAnswer(party, answer);
                 mailbox.intake_driver.send(event).ok();

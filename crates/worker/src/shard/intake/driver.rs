@@ -25,7 +25,7 @@ use bulkhead_host::{
     DiskError, FairQueue, Host, Journal, Rng, Share, Spool, Spooled, backend::Sleep,
 };
 use bulkhead_intake::{
-    Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, Lane, Message, Start,
+    Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane, Start,
 };
 use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, codec};
 use bulkhead_protocol::{
@@ -70,7 +70,7 @@ pub enum IntakeEvent {
     FactsAppeal(Arc<Account>, FactsAppeal, Room),
     /// This worker's answer to that.
     OwnFacts(Box<Signed<Facts>>),
-    Peer(OperatorId, Message, Room),
+    Peer(OperatorId, IntakeMessage, Room),
     /// The next records of a journal that a sibling kept of this window, before the shard moved
     /// here. The estate comes back once there is room for more, unless the intake needs no more.
     ReadEstate(Box<Estate>, Vec<Bytes>, oneshot::Sender<Estate>),

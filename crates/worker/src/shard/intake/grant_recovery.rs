@@ -15,7 +15,7 @@ use crate::{
     shard::{ShardServer, intake::driver::IntakeEvent, window::Lifecycle},
     wire::Note,
 };
-use bulkhead_intake::{Message, Report};
+use bulkhead_intake::{BookReport, IntakeMessage};
 use bulkhead_primitives::{OperatorId, Party, Window, codec};
 use bulkhead_protocol::{incarnation::Incarnation, timing, versions::GrantPage};
 use rand::RngExt;
@@ -27,7 +27,7 @@ pub struct GrantRecovery(Latest<BTreeMap<OperatorId, Peer>>);
 #[derive(Default)]
 struct Peer {
     /// The last for each window, while it waits for the peer's grants.
-    reports: BTreeMap<Window, (Report, Room)>,
+    reports: BTreeMap<Window, (BookReport, Room)>,
     /// That of the question which is still to be answered.
     nonce: Option<u64>,
     page: Option<GrantPage>,
@@ -56,7 +56,7 @@ impl GrantRecovery {
 }
 
 /// While this stays the same, a peer gains no grant that we could need from it.
-fn progress(report: &Report) -> (Incarnation, bool, bool) {
+fn progress(report: &BookReport) -> (Incarnation, bool, bool) {
     (report.my_incarnation, report.rebuilding, report.recovering)
 }
 
@@ -65,7 +65,7 @@ impl ShardServer {
         &self,
         from: OperatorId,
         window: Window,
-        report: Report,
+        report: BookReport,
         room: Room,
     ) {
         let mailbox = self.mailbox(window);
@@ -94,7 +94,7 @@ impl ShardServer {
             for (window, (report, room)) in reports {
                 relayed.insert(window, progress(&report));
                 if let Some(mailbox) = self.mailbox(window) {
-                    let event = IntakeEvent::Peer(from, Message::Report(report), room);
+                    let event = IntakeEvent::Peer(from, IntakeMessage::Report(report), room);
                     mailbox.intake_driver.send(event).ok();
                 }
             }

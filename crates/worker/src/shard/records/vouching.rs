@@ -39,7 +39,7 @@ const SEEDS_HELD_MAX: Duration = Duration::from_secs(600);
 const ANSWER_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
+pub enum VouchingMessage {
     /// Answered with a vote, and with this page of the columns that the asker lacks.
     Want {
         page: Option<u32>,
@@ -60,7 +60,7 @@ enum Kind {
     Vote,
 }
 
-type Inbox = BTreeMap<(OperatorId, Kind), (Window, Message)>;
+type Inbox = BTreeMap<(OperatorId, Kind), (Window, VouchingMessage)>;
 
 /// What the rest of the shard's server sees of the task.
 #[derive(Default)]
@@ -87,11 +87,11 @@ impl ShardServer {
         &self,
         from: OperatorId,
         window: Window,
-        message: Message,
+        message: VouchingMessage,
     ) {
         let kind = match &message {
-            Message::Want { .. } => Kind::Want,
-            Message::Column {
+            VouchingMessage::Want { .. } => Kind::Want,
+            VouchingMessage::Column {
                 holders, column, ..
             } => {
                 let is_lacked = self.seeds_lacked(from, self.worker.me).contains(holders);
@@ -100,7 +100,7 @@ impl ShardServer {
                 }
                 Kind::Column(*holders)
             }
-            Message::Vote(_) => Kind::Vote,
+            VouchingMessage::Vote(_) => Kind::Vote,
         };
         let inbox = &self.vouching.inbox;
         inbox.update(|inbox| inbox.insert((from, kind), (window, message)));
@@ -278,7 +278,7 @@ impl Draft {
         }
     }
 
-    fn note(&self, message: Message) -> Note {
+    fn note(&self, message: VouchingMessage) -> Note {
         Note::Vouching(self.cleared.shard.window, message)
     }
 
@@ -287,14 +287,15 @@ impl Draft {
         for peer in worker.roster.committee().peers(worker.me) {
             let awaits_columns = self.columns.as_ref().is_some_and(|it| it.awaits(peer));
             let page = awaits_columns.then_some(self.leaves.pages());
-            self.server.tell(peer, &self.note(Message::Want { page }));
+            self.server
+                .tell(peer, &self.note(VouchingMessage::Want { page }));
         }
     }
 
-    fn hear(&mut self, from: OperatorId, message: Message, allowance: &TokenBucket) {
+    fn hear(&mut self, from: OperatorId, message: VouchingMessage, allowance: &TokenBucket) {
         match message {
-            Message::Want { page } => self.answer(from, page, allowance),
-            Message::Column {
+            VouchingMessage::Want { page } => self.answer(from, page, allowance),
+            VouchingMessage::Column {
                 holders,
                 page,
                 column,
@@ -305,7 +306,7 @@ impl Draft {
                     columns.offer(from, holders, column);
                 }
             }
-            Message::Vote(vote) => {
+            VouchingMessage::Vote(vote) => {
                 if vote.signer == from && vote.verify(&self.server.worker.roster) {
                     self.votes.insert(from, *vote);
                 }
@@ -324,7 +325,7 @@ impl Draft {
             if let Some(page) = page
                 && let Some(column) = self.own.column(holders, page)
             {
-                answers.push(Message::Column {
+                answers.push(VouchingMessage::Column {
                     holders,
                     page,
                     column,
@@ -334,7 +335,7 @@ impl Draft {
         answers.extend(
             self.votes
                 .get(&worker.me)
-                .map(|vote| Message::Vote(vote.clone().into())),
+                .map(|vote| VouchingMessage::Vote(vote.clone().into())),
         );
         allowance.charge(ANSWER_BYTES, now);
         for answer in answers {
@@ -361,7 +362,7 @@ impl Draft {
             program: self.program,
             pads: self.leaves.root(),
         });
-        let note = self.note(Message::Vote(vote.clone().into()));
+        let note = self.note(VouchingMessage::Vote(vote.clone().into()));
         self.server.counterparts.broadcast(codec::encode(&note));
         self.votes.insert(worker.me, vote);
         false
