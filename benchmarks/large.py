@@ -139,7 +139,7 @@ def start(machine: Machine, args: Namespace) -> None:
         if node["worker"] is None:
             machine.launch("node-control", [machine.site / "bulkhead", "control", *config], environment)
         else:
-            machine.launch("node-worker", [machine.site / "bulkhead", "worker", *config, *index], environment)
+            machine.launch(f"node-worker-{node['worker']}", [machine.site / "bulkhead", "worker", *config, *index], environment)
     machine.run_self("sampler", "sample")
 
 
@@ -237,7 +237,7 @@ def kill(machine: Machine, args: Namespace) -> None:
 
 def kill_later(machine: Machine, args: Namespace) -> None:
     time.sleep(max(0, args.at - time.time()))
-    machine.end("node-worker")
+    machine.end("node-worker-*")
 
 
 def report(machine: Machine, args: Namespace) -> None:
