@@ -139,9 +139,13 @@ impl Layout {
             .workers
             .iter()
             .filter(|(worker, health)| fit(worker, *health) && !self.draining.contains(*worker));
+        let mut loads = BTreeMap::<&str, usize>::new();
+        for (shard, home) in &self.homes {
+            *loads.entry(home).or_default() += usize::from(!self.ended.contains(shard));
+        }
         candidates
             .map(|(worker, _)| *worker)
-            .min_by_key(|worker| self.load(worker))
+            .min_by_key(|worker| loads.get(worker).unwrap_or(&0))
     }
 
     /// For when all that are left are draining. Such a worker goes on serving until a sibling comes,
@@ -214,13 +218,15 @@ impl Layout {
     ) -> Option<(&'a str, bool)> {
         let home = self.homes.get(&shard)?;
         let fit = |worker: &str, health| health == Health::Alive && is_wanted(worker);
-        let target = self.least_loaded(survey, fit)?;
+        let target = || self.least_loaded(survey, fit);
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
-            Health::Lost => Some((target, true)),
+            Health::Lost => Some((target()?, true)),
             Health::Awaited => None,
             // It may never catch up. Its disk is still there to hand over what it has.
-            Health::Alive if self.draining.contains(home) => Some((target, false)),
+            Health::Alive if self.draining.contains(home) => Some((target()?, false)),
             Health::Alive if !(survey.is_at_home)(shard) || self.ended.contains(&shard) => None,
+            // The usual case. It is asked of every shard at every tick, so it must not search the workers.
+            Health::Alive if self.load(home) <= 1 => None,
             Health::Alive => {
                 let spares = self.spares(survey.workers, survey.spares);
                 let target = self.least_loaded(survey, |worker, health| {
