@@ -4,6 +4,7 @@ import { call, isRemote, keepTo } from "./api.js";
 import { Awards } from "./awards.js";
 import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
+import { Loads } from "./loads.js";
 import { fill, make, names, pips, roundName } from "./parts.js";
 import { Posting } from "./posting.js";
 import { loadPreferences, recall, remember } from "./preferences.js";
@@ -73,7 +74,8 @@ function tradingViews(needed) {
   const posting = program.posted_parameters && new Posting(byId("posting"), program, needed, showAuction);
   tabOf("standing").hidden = !standing;
   tabOf("posting").hidden = !posting;
-  return [board, standing, posting].filter(Boolean);
+  const loads = posting && new Loads(byId("loads"), tabOf("loads"), program);
+  return [board, standing, posting, loads].filter(Boolean);
 }
 
 function identity(colleague) {

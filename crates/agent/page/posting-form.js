@@ -4,6 +4,7 @@
 
 import { stringify } from "./api.js";
 import { Fields, inWords } from "./fields.js";
+import { SpanFields } from "./loads.js";
 import { fill, make } from "./parts.js";
 import { prefer, preferences } from "./preferences.js";
 import { ask, checkPrices } from "./questions.js";
@@ -27,6 +28,7 @@ export class PostingForm {
   #suggested = "";
   #parameters;
   #terms;
+  #span = new SpanFields(() => this.#label());
   #button = make("button.primary");
   #outcome = outcomeBox();
 
@@ -58,6 +60,7 @@ export class PostingForm {
       make("h3", "details", make("small.faint", " (public)")),
       make("div.fields", this.#parameters.labels, reference),
       sections,
+      this.#span.element,
       make("div.row", this.#button, make("button", { type: "button", onclick: () => this.#reset() }, "Clear")),
       this.#outcome,
     );
@@ -147,7 +150,9 @@ export class PostingForm {
   #label() {
     const isChange = this.#changing !== null;
     fill(this.#title, isChange ? `Change posting ${this.#changing}` : "Post an auction");
-    fill(this.#button, isChange ? "Send the change" : `Post for round ${this.#round}`);
+    const posting = this.#span.query ? "Post until it is awarded" : `Post for round ${this.#round}`;
+    fill(this.#button, isChange ? "Send the change" : posting);
+    this.#span.element.hidden = isChange;
     this.#reference.readOnly = isChange;
   }
 
@@ -173,13 +178,30 @@ export class PostingForm {
     return true;
   }
 
+  /**
+   * @param {bigint} reference
+   * @param {object} content
+   * @param {Record<string, string>} query
+   */
+  async #addLoad(reference, content, query) {
+    const body = stringify([{ reference, ...content }]);
+    const what = `Your load ${reference}`;
+    if (!(await send({ what, outcome: this.#outcome, method: "POST", path: "loads", query, body }))) return;
+    this.#noteUsed(reference);
+    if (stringify(this.#content()) === stringify(content)) this.#reset();
+    fill(this.#outcome, make("p.good", `Load ${reference} is under My loads. Keep your agent running to post it.`));
+    this.#outcome.scrollIntoView({ block: "nearest" });
+  }
+
   async #post() {
     const round = this.#round;
     const reference = BigInt(this.#reference.value);
     const content = this.#content();
     const body = stringify(content);
     const query = { replace: this.#changing !== null };
+    const span = this.#changing === null && this.#span.query;
     if (!(await this.#checkTerms(content))) return;
+    if (span) return this.#addLoad(reference, content, span);
     const what = `Your posting ${reference} for round ${round}`;
     const path = `rounds/${round}/postings/${reference}`;
     const sent = await send({ what, outcome: this.#outcome, method: "PUT", path, query, body });

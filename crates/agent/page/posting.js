@@ -5,6 +5,7 @@
 import { call, stringify } from "./api.js";
 import { announceSetbacks } from "./failures.js";
 import { inWords } from "./fields.js";
+import { SpanFields } from "./loads.js";
 import { doubtsOfRows } from "./outliers.js";
 import { Listing, brief, cellsOf, columnsOf, count, fill, make, receipts, sentence, show, withUnits } from "./parts.js";
 import { PostingForm } from "./posting-form.js";
@@ -75,6 +76,7 @@ export class Posting {
       template: program.posting_csv_template ?? "",
       fileName: "postings.csv",
       noun: "posting",
+      span: new SpanFields(),
       pathOf: (round) => `rounds/${round}/postings`,
       review: (rows) => this.#review(rows),
     });

@@ -68,6 +68,7 @@ export interface Status {
   latest_results: Window | null;
   bids_revision: number;
   latest_award: number;
+  latest_event: number;
   successor: string | null;
   colleague: Colleague | null;
 }
@@ -131,6 +132,16 @@ export interface Posting extends Signed, PostingContent {
   /** What a withdrawal took back. */
   cancelled?: PostingContent | null;
   outcome: { fate: string; auction: number | null } | null;
+}
+
+export interface Load {
+  reference: number | string;
+  deployment: string;
+  parameters: Values;
+  span: { first_round: number | null; last_round: number | null; expires: string | null };
+  state: "waiting" | "open" | "awarded" | "expired" | "cancelled" | "unknown";
+  run: { round: number; auction: number } | null;
+  cancel_requested: boolean;
 }
 
 export interface AuctionResult extends Auction {

@@ -25,6 +25,7 @@ const SAMPLES_SHOWN = 3;
  * @property {"bid" | "posting"} noun
  * @property {(round: number) => string} pathOf
  * @property {(rows: Value[], file: File) => Review} review
+ * @property {import("./loads.js").SpanFields} [span] If it is filled in, the rows are loads.
  * @property {() => Promise<boolean>} [mayGo] Asked first.
  */
 
@@ -55,6 +56,7 @@ export class Upload {
       words,
       warning,
       this.#file,
+      options.span?.element,
       this.#button,
       this.#outcome,
     );
@@ -82,13 +84,16 @@ export class Upload {
     // A browser will not send a file that was mended after it was chosen.
     this.#file.value = "";
     const outcome = this.#outcome;
-    const change = { what: `Your upload to round ${round}`, outcome, method: "POST", path: pathOf(round), body: file };
+    const span = this.#options.span?.query;
+    const path = span ? "loads" : pathOf(round);
+    const change = { what: `Your upload to round ${round}`, outcome, method: "POST", path, body: file };
     const reading = await send({ ...change, query: { dry_run: true } });
     if (!reading) return;
     if (round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
     if (!(await this.#confirm(round, file, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
-    if (await send({ ...change, query: { wait_ms: 0 } }))
-      fill(outcome, `${count(reading.rows.length, noun)} signed for round ${round}. The table shows what is saved.`);
+    if (!(await send({ ...change, query: span ?? { wait_ms: 0 } }))) return;
+    if (span) fill(outcome, `My loads has ${count(reading.rows.length, "load")} of this file. Keep your agent running.`);
+    else fill(outcome, `${count(reading.rows.length, noun)} signed for round ${round}. The table shows what is saved.`);
   }
 
   /**
@@ -105,6 +110,9 @@ export class Upload {
       samples.length > shown.length && `… and ${show(samples.length - shown.length)} more.`,
       ...notes.map((it) => make("span.faint", withCode(it))),
     ];
-    return ask(`Send ${count(rows.length, this.#options.noun)} to round ${round}?`, paragraphs, "Send the file");
+    const question = this.#options.span?.query
+      ? `Post ${count(rows.length, "load")} until awarded?`
+      : `Send ${count(rows.length, this.#options.noun)} to round ${round}?`;
+    return ask(question, paragraphs, "Send the file");
   }
 }

@@ -9,7 +9,7 @@ use crate::{
     files,
     following::Following,
     platform,
-    postings::PostingCache,
+    postings::{PostingCache, loads::Loads},
     problem::Problem,
     profiles::ListedProfiles,
     program::Description,
@@ -67,6 +67,7 @@ pub struct AgentContext {
     pub awards: Arc<Awards>,
     pub events: Arc<Events>,
     pub webhook: Webhook,
+    pub loads: Arc<Loads>,
     pub tokens: Tokens,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
@@ -77,6 +78,7 @@ pub struct Bidder {
     pub host: Host,
     pub client: Client,
     pub awards: Arc<Awards>,
+    pub loads: Arc<Loads>,
     pub upgrade: Upgrade,
     pub description: Description,
     pub archive: Archive,
@@ -127,6 +129,7 @@ impl AgentContext {
             arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
             awards,
+            loads: Arc::new(Loads::open(&party_folder, events.clone())?),
             events,
             webhook: Webhook::open(&party_folder)?,
             tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
@@ -195,6 +198,7 @@ impl AgentContext {
             host,
             client,
             awards: self.awards.clone(),
+            loads: self.loads.clone(),
             upgrade: Upgrade::default(),
             description,
             archive,
@@ -218,6 +222,7 @@ impl AgentContext {
             }
             outcome = self.serve_and_move_on(&bidder, config, home, focus) => outcome,
             outcome = bidder.follow_results(start.unread) => outcome,
+            outcome = bidder.run_loads() => outcome,
         }
     }
 

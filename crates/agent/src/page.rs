@@ -37,6 +37,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("fields.js"),
     page_file!("following.js"),
     page_file!("limits.js"),
+    page_file!("loads.js"),
     page_file!("main.js"),
     page_file!("outliers.js"),
     page_file!("parts.js"),

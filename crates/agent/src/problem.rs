@@ -96,6 +96,10 @@ impl Problem {
         }
     }
 
+    pub fn into_error(self) -> anyhow::Error {
+        anyhow::Error::msg(self.error)
+    }
+
     pub fn overtaken() -> Self {
         Self::new(
             StatusCode::CONFLICT,

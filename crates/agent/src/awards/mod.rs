@@ -14,7 +14,7 @@ pub use api::routes;
 
 use crate::{
     batches::{Batch, Batches, Numbered},
-    bidder::{Bidder, ListSource, TIMEOUT},
+    bidder::{Bidder, TIMEOUT},
     files,
     profiles::Profile,
     results::Results,
@@ -220,11 +220,7 @@ impl Bidder {
     /// They have no ids yet.
     async fn awards_in(&self, window: Window, results: &Results) -> Result<Vec<Award>> {
         // An award is written once, so it waits for its reference.
-        let own = loop {
-            if let Ok(own) = self.own_auctions(window.round, ListSource::Operators).await {
-                break own;
-            }
-        };
+        let own = self.await_own_auctions(window.round).await;
         let seconds = self.time_of(window).unix_micros / 1_000_000;
         let time = jiff::Timestamp::from_second(seconds as i64)?.to_string();
         let units = export::units_of(&self.description);

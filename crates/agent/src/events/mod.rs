@@ -17,10 +17,12 @@ use crate::{
     awards::{Award, Awards},
     batches::{Batch, Batches, Numbered},
     files,
+    postings::loads::Load,
 };
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::HashSet,
     convert::Infallible,
     path::Path,
     sync::{Arc, OnceLock},
@@ -49,6 +51,18 @@ pub enum News {
     /// The operators have lost disks, and declared the round of an earlier award void.
     #[serde(rename = "award.voided")]
     AwardVoided(Award),
+    #[serde(rename = "load.waiting")]
+    LoadWaiting(Load),
+    #[serde(rename = "load.open")]
+    LoadOpen(Load),
+    #[serde(rename = "load.awarded")]
+    LoadAwarded(Load),
+    #[serde(rename = "load.expired")]
+    LoadExpired(Load),
+    #[serde(rename = "load.cancelled")]
+    LoadCancelled(Load),
+    #[serde(rename = "load.unknown")]
+    LoadUnknown(Load),
 }
 
 pub struct Events {
@@ -87,6 +101,11 @@ impl Events {
         self.batches.latest()
     }
 
+    /// Does nothing if this source's events have been added before.
+    pub async fn add(&self, source: &str, events: Vec<Event>) -> Result<()> {
+        self.batches.add(source.into(), events).await
+    }
+
     /// Waits until there are events after this id, and gives the earliest of them.
     async fn after(&self, id: u64) -> Result<Vec<Event>> {
         let batch = self.batches.after(id).await?;
@@ -118,6 +137,8 @@ impl Events {
     /// Adds an event for every award, past and future. Ends only if the disk fails.
     pub async fn announce_awards(&self, party: &str) -> Result<Infallible> {
         self.party.get_or_init(|| party.into());
+        let source_of = |batch: &Batch| batch.source.clone();
+        let announced: HashSet<_> = self.batches.all().iter().map(source_of).collect();
         let mut seen = 0;
         loop {
             let Batch { last, source, .. } = self.awards.batches.after(seen).await?;
@@ -125,11 +146,11 @@ impl Events {
             let is_void = self.awards.is_void(&source);
             let voided = is_void.then(|| format!("{VOIDED}{source}"));
             for source in [source].into_iter().chain(voided) {
-                if self.batches.of_source(&source).is_some() {
+                if announced.contains(&source) {
                     continue;
                 }
                 match self.of_awards(party, &source).await {
-                    Ok(events) => self.batches.add(source, events).await?,
+                    Ok(events) => self.add(&source, events).await?,
                     // An old, damaged file must not stop the agent. The next start tries again.
                     Err(error) => tracing::warn!(%error, "some awards have no events yet"),
                 }

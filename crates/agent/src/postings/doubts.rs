@@ -19,7 +19,7 @@ use std::{
 };
 
 /// For how many rounds a reference is remembered. At ten minutes a round, that is about a week.
-const REMEMBERED_ROUNDS: u64 = 1_000;
+pub(super) const REMEMBERED_ROUNDS: u64 = 1_000;
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 
 /// The doubts that the caller has answered.
@@ -125,7 +125,7 @@ impl Bidder {
     }
 
     /// For each of these references, the latest other round in which its auction may run or have run.
-    async fn other_rounds_with(
+    pub(super) async fn other_rounds_with(
         &self,
         round: u64,
         references: &BTreeSet<u64>,

@@ -27,7 +27,7 @@ pub struct PostingCache {
     pub(super) references: Mutex<BTreeMap<u64, Arc<[u64]>>>,
 }
 
-fn by_auction(listed: impl Iterator<Item = Posted>) -> OwnAuctions {
+pub(super) fn by_auction(listed: impl Iterator<Item = Posted>) -> OwnAuctions {
     let entry = |posted: Posted| match posted.fate {
         PostingFate::Listed(auction) => Some((auction, posted)),
         _ => None,
@@ -108,6 +108,15 @@ impl Bidder {
             return Ok(archived);
         }
         Ok(by_auction(self.outcomes(round).await?.iter().copied()))
+    }
+
+    /// As [`Self::own_auctions`] by the operators' word, however long that takes.
+    pub(crate) async fn await_own_auctions(&self, round: u64) -> OwnAuctions {
+        loop {
+            if let Ok(own) = self.own_auctions(round, ListSource::Operators).await {
+                return own;
+            }
+        }
     }
 
     pub(crate) async fn known_own_auctions(&self, round: u64) -> OwnAuctions {

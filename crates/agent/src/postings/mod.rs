@@ -6,6 +6,7 @@
 
 mod doubts;
 mod list;
+pub(crate) mod loads;
 mod routes;
 mod rows;
 mod sending;

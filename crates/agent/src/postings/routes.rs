@@ -33,6 +33,7 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
         .routes(routes!(list_postings, send_postings))
         .routes(routes!(put_posting, withdraw_posting))
+        .merge(super::loads::routes())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -130,13 +131,7 @@ async fn send_postings(
     body: Bytes,
 ) -> Result<Response, Problem> {
     orders::check_size(&body)?;
-    let read = |interface: &Interface| {
-        if is_csv(&headers) {
-            rows::from_csv(&body, interface)
-        } else {
-            Ok(rows::from_json(&body)?.into())
-        }
-    };
+    let read = |interface: &Interface| rows::read(&body, is_csv(&headers), interface);
     post(&context, change, round, options, read).await
 }
 

@@ -92,6 +92,18 @@ pub fn check(
     }
 }
 
+pub fn read(
+    text: &[u8],
+    is_csv: bool,
+    interface: &Interface,
+) -> Result<Parsed<table::Posting>, Problem> {
+    if is_csv {
+        from_csv(text, interface)
+    } else {
+        Ok(from_json(text)?.into())
+    }
+}
+
 pub fn from_json(text: &[u8]) -> Result<Rows<table::Posting>, Problem> {
     let read = |posting: NewPosting| {
         if posting.withdraw == posting.parameters.is_some() {

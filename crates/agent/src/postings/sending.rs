@@ -112,9 +112,11 @@ impl Bidder {
                 window
             }
         };
+        let claiming = self.loads.claiming.read().await;
+        self.loads.check_none_in(&read).await?;
         let posting = self.client.post_named(window, name, posts);
         let submitted = self.host.timeout(TIMEOUT, posting).await;
-        drop(arrival);
+        drop((claiming, arrival));
         let Some(submitted) = submitted else {
             let Some(objection) = self.client.objection_to_terms(round).await else {
                 return Err(Problem::unreachable());

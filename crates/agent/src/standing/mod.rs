@@ -17,6 +17,7 @@ mod terms;
 mod tests;
 
 pub use routes::routes;
+pub use terms::winning_output;
 
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
