@@ -1,26 +1,29 @@
 // Loads: postings that the agent repeats until they are awarded, expire or are cancelled.
 
-/** @import { Load, Program, RecordSchema, Status } from "./types.js" */
+/** @import { Load, LoadList, Program, RecordSchema, Status } from "./types.js" */
 
-import { call } from "./api.js";
-import { Listing, brief, cellsOf, columnsOf, count, fill, make } from "./parts.js";
+import { call, stringify } from "./api.js";
+import { brief, cellsOf, columnsOf, count, fill, make, refill, show } from "./parts.js";
 import { ask } from "./questions.js";
-import { outcomeBox, send } from "./sending.js";
+import { outcomeBox, saveFile, send } from "./sending.js";
 
 // No event tells of a colleague's request to cancel, or of a hindrance.
 const RECHECK_MS = 15_000;
+const ROWS_IN_A_PAGE = 14;
 
 const STATES = {
   waiting: ["wait", "Waiting for its next round"],
   open: ["good", "Open"],
+  held: ["bad", "Held until you resume it"],
   awarded: ["good", "Awarded"],
   expired: ["faint", "Expired"],
   cancelled: ["faint", "Cancelled"],
   unknown: ["bad", "It may be awarded: look among your awards"],
 };
+const WHY_HELD = "Your agent has missed some rounds, and cannot know what was cancelled in them.";
 
 /** @param {Load} load */
-const isLive = ({ state }) => state === "waiting" || state === "open";
+const isLive = ({ state }) => ["waiting", "open", "held"].includes(state);
 
 // The part of a form that makes its postings loads.
 export class SpanFields {
@@ -52,15 +55,32 @@ export class SpanFields {
   }
 }
 
+// The agent searches the loads, so the page holds one page of them.
 export class Loads {
   #element;
   #tab;
-  #schema;
-  #revision = "";
-  #heading = make("div.grow");
-  #listing = new Listing(this.#heading, "Only those that still run");
-  #card = make("div.card", this.#listing.element);
+  #program;
+  #shown = "";
+  #heading = make("h2.grow");
+  #notes = make("div");
+  #search = make("input", { type: "search", placeholder: "Search", ariaLabel: "Search loads" });
+  #state = make(
+    "select",
+    { ariaLabel: "State" },
+    ["", ...Object.keys(STATES)].map((value) => make("option", { value }, value || "any state")),
+  );
+  #rows = make("tbody");
+  #none = make("p.faint", { role: "status" }, "No load matches.");
+  #previous = make("button", { onclick: () => this.#pages.pop() }, "Previous");
+  #next = make("button", { onclick: () => this.#turn() }, "Next");
   #outcome = outcomeBox();
+  #headings;
+  /**
+   * For each page that the user has left behind, its last reference.
+   * @type {string[]}
+   */
+  #pages = [];
+  #lastReference = "";
 
   /**
    * @param {HTMLElement} element
@@ -70,63 +90,104 @@ export class Loads {
   constructor(element, tab, program) {
     this.#element = element;
     this.#tab = tab;
-    this.#schema = program.posted_parameters;
-    fill(this.#listing.tools, this.#outcome);
+    this.#program = program;
+    this.#search.oninput = this.#state.onchange = () => (this.#pages = []);
+    const onclick = () => saveFile(`loads.csv?${this.#query()}`, `loads-${program.party}.csv`);
+    const exporting = make("button", { onclick }, "Export to CSV");
+    const tools = make("div.row", this.#heading, make("label", this.#state), this.#search, exporting);
+    const headings = ["Ref.", ...columnsOf(program.posted_parameters).headings, "Until", "Status"];
+    this.#headings = headings.map((it) => make("th", it));
+    const table = make("div.scroll", make("table", make("thead", make("tr", this.#headings)), this.#rows));
+    const advice = "Your agent posts each in every second round until it is awarded, as long as the agent runs.";
+    const foot = make("div.row", make("span.faint.grow", advice), this.#previous, this.#next);
+    fill(element, make("div.card", make("div.listing", tools, this.#notes, this.#outcome, table, this.#none, foot)));
+  }
+
+  #turn() {
+    if (this.#pages.at(-1) !== this.#lastReference) this.#pages.push(this.#lastReference);
+  }
+
+  /** @param {Record<string, string | number | undefined>} [more] */
+  #query(more) {
+    const all = { search: this.#search.value, state: this.#state.value, ...more };
+    return new URLSearchParams(Object.entries(all).filter(([, value]) => value));
   }
 
   /** @param {Status} status */
   async follow({ latest_event: latest }) {
-    // The list may be long, so it is not kept fresh for nobody.
-    if (this.#element.hidden && !this.#tab.hidden) return;
-    const revision = `${latest} ${Math.floor(performance.now() / RECHECK_MS)}`;
-    if (revision === this.#revision) return;
-    /** @type {{loads: Load[], hindrance: string | null}} */
-    const { loads, hindrance } = await call("loads");
-    this.#revision = revision;
-    if (loads.length === 0) return;
-    this.#tab.hidden = false;
-    if (!this.#card.isConnected) fill(this.#element, this.#card);
+    const query = this.#query({ before: this.#pages.at(-1), limit: ROWS_IN_A_PAGE + 1 });
+    const revision = `${latest} ${query} ${Math.floor(performance.now() / RECHECK_MS)}`;
+    if (revision === this.#shown) return;
+    /** @type {LoadList} */
+    const { loads: found, counts, hindrance } = await call(`loads?${query}`);
+    this.#shown = revision;
+    const total = Object.values(counts).reduce((sum, it) => sum + it, 0);
+    this.#tab.hidden = total === 0 && this.#element.hidden;
+    fill(this.#tab, "My loads", counts.held > 0 && [" ", make("span.badge", `${show(counts.held)} held`)]);
+    fill(this.#heading, count(total, "load"));
+    const resumeAll = make("button.link.writes", { onclick: () => this.#resumeAll(counts.held) }, "Resume all");
     fill(
-      this.#heading,
-      make("h2", count(loads.length, "load")),
-      make("p.faint", "Your agent posts each in every second round until it is awarded, as long as the agent runs."),
+      this.#notes,
       hindrance && make("p.bad", `Some could not be posted or withdrawn: ${hindrance}`),
+      counts.held > 0 && make("p.bad", `${count(counts.held, "load")} held. ${WHY_HELD} `, resumeAll),
     );
-    const { headings, keys } = columnsOf(this.#schema);
-    this.#listing.show({
-      headings: ["Ref.", ...headings, "Until", "Status"],
-      keys: [(/** @type {Load} */ it) => BigInt(it.reference), ...keys],
-      items: loads.toReversed(),
-      row: (/** @type {Load} */ it) => this.#row(it),
-      words: (/** @type {Load} */ it) => [it.reference, it.state, ...Object.values(it.parameters)],
-      isChosen: isLive,
-    });
+    const loads = found.slice(0, ROWS_IN_A_PAGE);
+    this.#lastReference = String(loads.at(-1)?.reference);
+    this.#previous.disabled = this.#pages.length === 0;
+    this.#next.disabled = found.length === loads.length;
+    this.#none.hidden = loads.length > 0;
+    const rows = loads.map((it) => this.#row(it));
+    refill(this.#rows, rows);
   }
 
   /** @param {Load} load */
   #row(load) {
-    const { reference, parameters, span, state, run } = load;
+    const { reference, deployment, parameters, span, state, run } = load;
     const until = span.expires ? new Date(span.expires).toLocaleString() : `round ${span.last_round}`;
-    const cells = [make("b", String(reference)), ...cellsOf(parameters, this.#schema), until];
-    const [tone, words] = STATES[state];
-    const onclick = () => this.#cancel(load);
-    const cancel = load.cancel_requested
+    // An earlier version of the rule may have had other parameters.
+    const isCurrent = deployment === this.#program.deployment;
+    const name = [make("b", String(reference)), !isCurrent && make("div.faint", `${deployment}: ${show(parameters)}`)];
+    const contents = [name, ...cellsOf(isCurrent ? parameters : null, this.#program.posted_parameters), until];
+    /** @type {(words: string, onclick: () => void) => HTMLElement} */
+    const action = (words, onclick) =>
+      make("button.link.writes", { ariaLabel: `${words} load ${reference}`, onclick }, words);
+    const resume = state === "held" && action("Resume", () => this.#resume([load]));
+    const cancel = action("Cancel", () => this.#cancel(load));
+    const actions = load.cancel_requested
       ? make("div.wait", "To be cancelled, unless it is awarded first")
-      : make("button.link.writes", { ariaLabel: `Cancel load ${reference}`, onclick }, "Cancel");
+      : make("div.row", resume, cancel);
+    const [tone, words] = STATES[state];
     const latest = run && make("div.faint", `Last listed in round ${run.round}, as auction ${run.auction}`);
-    return make(
-      "tr",
-      cells.map((cell) => make("td", cell)),
-      make("td.fate", make(`div.${tone}`, words), latest, isLive(load) && cancel),
-    );
+    const cells = contents.map((it) => make("td", it));
+    cells.push(make("td.fate", make(`div.${tone}`, words), latest, isLive(load) && actions));
+    cells.forEach((cell, column) => (cell.dataset.label = this.#headings[column].textContent));
+    return make("tr", cells);
   }
 
   /** @param {Load} load */
   async #cancel({ reference, parameters }) {
-    const advice = "If its auction is open already, that may still award it.";
-    if (!(await ask(`Cancel load ${reference}?`, [brief(parameters, this.#schema), advice], "Cancel the load"))) return;
+    const advice = "It may still be awarded until it shows as cancelled, which takes until the next close.";
+    const paragraphs = [brief(parameters, this.#program.posted_parameters), advice];
+    if (!(await ask(`Cancel load ${reference}?`, paragraphs, "Cancel the load"))) return;
     const what = `The cancellation of your load ${reference}`;
     await send({ what, outcome: this.#outcome, method: "DELETE", path: `loads/${reference}` });
-    this.#revision = "";
+    this.#shown = "";
+  }
+
+  /** @param {number} limit */
+  async #resumeAll(limit) {
+    const query = { state: "held", limit };
+    const held = await send({ what: "Your held loads", outcome: this.#outcome, method: "GET", path: "loads", query });
+    if (held) await this.#resume(held.loads);
+  }
+
+  /** @param {Load[]} loads */
+  async #resume(loads) {
+    const which = loads.length === 1 ? `load ${loads[0].reference}` : count(loads.length, "load");
+    const advice = "If you have restored this folder, or use another device, resume only what still needs a truck.";
+    if (!(await ask(`Resume ${which}?`, [WHY_HELD, advice], "Resume"))) return;
+    const body = stringify(loads.map((it) => it.reference));
+    await send({ what: `Resuming ${which}`, outcome: this.#outcome, method: "POST", path: "loads/resume", body });
+    this.#shown = "";
   }
 }

@@ -33,6 +33,13 @@ const FATES = {
  * @typedef {api.Posting & {outputs: api.Values, guilty?: string | null, isCleared: boolean}} Row
  */
 
+/**
+ * The agent ends expired loads by withdrawing a reference that was never posted, and is too long for a number.
+ * @param {Row} row
+ */
+const isNoExpiryMark = ({ reference, withdrawn, parameters }) =>
+  typeof reference === "number" || !withdrawn || parameters != null;
+
 export class Posting {
   #program;
   #schema;
@@ -147,7 +154,7 @@ export class Posting {
       const outputs = Object.assign({}, ...own.flatMap((result) => [result.public, result.private]));
       return { ...posting, parameters, inputs, outputs, guilty: own.find((it) => it.guilty)?.guilty, isCleared };
     });
-    this.#byRound.set(round, rows);
+    this.#byRound.set(round, rows.filter(isNoExpiryMark));
     if (isCleared) this.#finishedRounds.add(round);
   }
 

@@ -139,9 +139,15 @@ export interface Load {
   deployment: string;
   parameters: Values;
   span: { first_round: number | null; last_round: number | null; expires: string | null };
-  state: "waiting" | "open" | "awarded" | "expired" | "cancelled" | "unknown";
+  state: "waiting" | "open" | "held" | "awarded" | "expired" | "cancelled" | "unknown";
   run: { round: number; auction: number } | null;
   cancel_requested: boolean;
+}
+
+export interface LoadList {
+  loads: Load[];
+  counts: Record<string, number>;
+  hindrance: string | null;
 }
 
 export interface AuctionResult extends Auction {

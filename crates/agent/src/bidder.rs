@@ -109,12 +109,8 @@ impl AgentContext {
         let operators = config.cluster.operators.len();
         let started = host.now();
         // One folder may serve with several parties in turn. Each goes by its first key.
-        let key = config
-            .former_keys
-            .last()
-            .unwrap_or(&config.key)
-            .public()
-            .to_string();
+        let first_key = config.former_keys.last().unwrap_or(&config.key);
+        let key = first_key.public().to_string();
         let party_folder = home.join(format!("party-{}", &key[..16]));
         files::list_private_folder(&party_folder)?;
         let awards = Arc::new(Awards::open(party_folder.join(AWARDS_FOLDER))?);
@@ -129,7 +125,7 @@ impl AgentContext {
             arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
             awards,
-            loads: Arc::new(Loads::open(&party_folder, events.clone())?),
+            loads: Arc::new(Loads::open(&party_folder, first_key, events.clone())?),
             events,
             webhook: Webhook::open(&party_folder)?,
             tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
@@ -212,6 +208,7 @@ impl AgentContext {
             listed_profiles: ListedProfiles::default(),
         });
         self.awards.add_version(&bidder);
+        bidder.void_for_loads().await?;
         // What was saved under this version has its results, also once the owner has left it.
         tokio::select! {
             biased;

@@ -45,10 +45,16 @@ pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
         .context(failure)
 }
 
-pub async fn write_checked(path: PathBuf, value: &impl Serialize) -> Result<()> {
+/// One line, without its end.
+pub fn to_checked(path: &Path, value: &impl Serialize) -> Result<Vec<u8>> {
     let content = &*serde_json::value::to_raw_value(value)?;
-    let checksum = checksum(&path, content);
-    write_privately(path, serde_json::to_vec(&Checked { checksum, content })?).await
+    let checksum = checksum(path, content);
+    Ok(serde_json::to_vec(&Checked { checksum, content })?)
+}
+
+pub async fn write_checked(path: PathBuf, value: &impl Serialize) -> Result<()> {
+    let bytes = to_checked(&path, value)?;
+    write_privately(path, bytes).await
 }
 
 /// Replaces a checked file, and then its copy in memory. It goes on if the caller hangs up. Otherwise the
@@ -84,11 +90,15 @@ fn parse_checked<T: DeserializeOwned>(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
     };
+    from_checked(path, &bytes).map(Some)
+}
+
+pub fn from_checked<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
     // The parser's own message might quote a bid.
-    let file = serde_json::from_slice::<Checked>(&bytes).ok();
+    let file = serde_json::from_slice::<Checked>(bytes).ok();
     let intact = file.filter(|file| file.checksum == checksum(path, file.content));
     match intact.and_then(|file| serde_json::from_str(file.content.get()).ok()) {
-        Some(value) => Ok(Some(value)),
+        Some(value) => Ok(value),
         None => Err(anyhow!(
             "{} is damaged, edited or another party's; remove it, and make anew what it held",
             path.display()

@@ -1,14 +1,16 @@
 //! An award as a row of named cells, for searching and for spreadsheets.
 
 use super::Award;
-use crate::{profiles::Profile, program::Description};
+use crate::{
+    profiles::Profile,
+    program::Description,
+    spreadsheet::{self, flatten},
+};
 use anyhow::Result;
 use serde_json::Value;
 use std::collections::BTreeMap;
 
 const FIRST_COLUMNS: [&str; 6] = ["id", "time", "deployment", "round", "stage", "auction"];
-/// Without it, Excel does not read a file as UTF-8.
-const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 impl Award {
     /// Each cell with the name of its column. A record has a column for each field.
@@ -82,19 +84,6 @@ impl Award {
     }
 }
 
-fn flatten(column: String, value: &Value, cells: &mut Vec<(String, String)>) {
-    match value {
-        Value::Null => {}
-        Value::Object(fields) => {
-            for (name, field) in fields {
-                flatten(format!("{column}.{name}"), field, cells);
-            }
-        }
-        Value::String(text) => cells.push((column, text.clone())),
-        other => cells.push((column, other.to_string())),
-    }
-}
-
 /// By column. An award keeps them, since a later version of the rule may have other units.
 pub fn units_of(program: &Description) -> BTreeMap<String, String> {
     let mut units = BTreeMap::new();
@@ -123,47 +112,10 @@ fn find_units(column: String, schema: &Value, units: &mut BTreeMap<String, Strin
 
 /// It has every column that any of the awards has.
 pub fn to_csv(awards: &[Award], names: &BTreeMap<String, String>) -> Result<Vec<u8>> {
-    let mut columns = Vec::from(FIRST_COLUMNS.map(String::from));
+    let mut columns = Vec::from(FIRST_COLUMNS);
     if awards.iter().any(|award| award.reference.is_some()) {
-        columns.push("reference".into());
+        columns.push("reference");
     }
-    for (column, _) in awards.iter().flat_map(|it| it.spreadsheet_cells(names)) {
-        if !columns.contains(&column) {
-            columns.push(column);
-        }
-    }
-    let mut file = csv::Writer::from_writer(Vec::from(BYTE_ORDER_MARK));
-    file.write_record(columns.iter().map(|column| defuse(column)))?;
-    for award in awards {
-        let cells = award.spreadsheet_cells(names);
-        let mut row = Vec::new();
-        for column in &columns {
-            let cell = cells.iter().find(|(name, _)| name == column);
-            row.push(cell.map_or(String::new(), |(_, text)| defuse(text)));
-        }
-        file.write_record(row)?;
-    }
-    Ok(file.into_inner()?)
-}
-
-/// Other parties choose these strings, and a spreadsheet would run one that looks like a formula.
-/// Many spreadsheets part cells at a semicolon or a tab, and then quotes protect nothing. So a formula
-/// must not begin after one of those either, nor on a new line.
-fn defuse(text: &str) -> String {
-    let is_negative_number = text
-        .strip_prefix('-')
-        .is_some_and(|rest| rest.chars().all(|it| it.is_ascii_digit() || it == '.'));
-    if is_negative_number {
-        return text.into();
-    }
-    let mut defused = String::new();
-    for piece in text.split_inclusive([';', '\t', '\r', '\n']) {
-        let start =
-            piece.trim_start_matches(|it: char| it.is_whitespace() || it.is_control() || it == '"');
-        if start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) {
-            defused.push('\'');
-        }
-        defused += piece;
-    }
-    defused
+    let rows = awards.iter().map(|it| it.spreadsheet_cells(names));
+    spreadsheet::to_csv(&columns, rows)
 }

@@ -55,6 +55,8 @@ pub enum News {
     LoadWaiting(Load),
     #[serde(rename = "load.open")]
     LoadOpen(Load),
+    #[serde(rename = "load.held")]
+    LoadHeld(Load),
     #[serde(rename = "load.awarded")]
     LoadAwarded(Load),
     #[serde(rename = "load.expired")]

@@ -88,6 +88,17 @@ pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
     write.await.map_err(io::Error::other)?
 }
 
+/// The store takes only whole files.
+pub async fn write_from(path: PathBuf, start: usize, bytes: Vec<u8>) -> io::Result<()> {
+    let mut content = read_blocking(&path)?;
+    content.truncate(start);
+    content.extend(bytes);
+    write_privately(path, content).await
+}
+
+/// The store has nothing that is not durable.
+pub use self::read_blocking as read_synced_blocking;
+
 /// Only the user can load the page again, and is told at once.
 pub fn could_start(_: &Path) -> bool {
     true

@@ -13,7 +13,7 @@ use futures::Stream;
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, FileExt},
     path::{Path, PathBuf},
 };
 
@@ -38,6 +38,23 @@ pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
         fs::File::open(folder)?.sync_all()
     };
     tokio::task::spawn_blocking(write).await?
+}
+
+/// Durably replaces all of a file from `start` on.
+pub async fn write_from(path: PathBuf, start: usize, bytes: Vec<u8>) -> io::Result<()> {
+    let write = move || {
+        let file = fs::File::options().write(true).open(path)?;
+        file.set_len(start as u64)?;
+        file.write_all_at(&bytes, start as u64)?;
+        file.sync_all()
+    };
+    tokio::task::spawn_blocking(write).await?
+}
+
+/// A process that was killed may have written to the file, and not synced it.
+pub fn read_synced_blocking(path: &Path) -> io::Result<Vec<u8>> {
+    fs::File::open(path)?.sync_all()?;
+    fs::read(path)
 }
 
 /// Writes as much as a start does, to a file that has no name.

@@ -6,7 +6,7 @@ use crate::{
     bulkhead, example,
 };
 use serde_json::Value as Json;
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, ops::Range, path::{Path, PathBuf}, process::Command, thread, time::{Duration, UNIX_EPOCH}};
 use tempfile::TempDir;
 
 struct Market {
@@ -15,6 +15,18 @@ struct Market {
     cluster: PathBuf,
     _running: [Running; 2],
     folder: TempDir,
+}
+
+fn copy(from: &Path, to: &Path) {
+    Command::new("cp").arg("-a").args([from, to]).succeeds();
+}
+
+/// By rising reference.
+fn await_states(agent: &Agent, states: &[&str]) {
+    agent.until("/v1/loads", |all| {
+        let loads = all["loads"].as_array().unwrap().iter().rev();
+        loads.map(|it| &it["state"]).eq(states)
+    });
 }
 
 impl Market {
@@ -75,10 +87,35 @@ impl Market {
     }
 
     fn await_states(&self, states: &[&str]) {
-        self.shipper.until("/v1/loads", |all| {
-            let loads = all["loads"].as_array().unwrap().iter();
-            loads.map(|it| &it["state"]).eq(states)
+        await_states(&self.shipper, states);
+    }
+
+    fn await_withdrawals(&self, round: u64, count: usize) {
+        self.shipper.until(&format!("/v1/rounds/{round}/postings"), |all| {
+            let all = all.as_array().unwrap().iter();
+            all.filter(|it| it["withdrawn"] == true && it["status"] == "saved").count() == count
         });
+    }
+
+    fn clear(&self, rounds: Range<u64>) {
+        for round in rounds {
+            close(&self.cluster, "lane");
+            self.carrier
+                .until("/v1/status", |it| it["latest_results"]["round"] == round);
+        }
+    }
+
+    /// Copies the shipper's folder, whose agent must not be running.
+    fn back_up(&self, name: &str) -> PathBuf {
+        let backup = self.folder.path().join(name);
+        copy(&self.shipper.home, &backup);
+        backup
+    }
+
+    fn restore(&self, backup: &Path) -> Running {
+        fs::remove_dir_all(&self.shipper.home).unwrap();
+        copy(backup, &self.shipper.home);
+        self.shipper.start()
     }
 
     fn cancel(&self, reference: u64) -> u16 {
@@ -141,6 +178,7 @@ fn a_load_runs_until_it_is_awarded_expires_or_is_cancelled() {
     let _running = shipper.start();
     market.await_states(&["waiting", "expired", "open", "cancelled", "awarded"]);
     assert_eq!([3, 4, 5].map(|it| market.cancel(it)), [202, 200, 409]);
+    market.await_withdrawals(3, 1);
     market.list(3, &[1]);
     market.await_states(&["open", "expired", "cancelled", "cancelled", "awarded"]);
     market.bid(3, 1);
@@ -168,14 +206,8 @@ fn a_restored_folder_does_not_post_a_load_that_was_awarded_since() {
         assert_eq!(market.add(reference, "first_round=2&last_round=99").0, 200);
     }
     drop(running);
-    let backup = market.folder.path().join("backup");
-    let copy = |from, to| Command::new("cp").arg("-a").args([from, to]).succeeds();
-    copy(&shipper.home, &backup);
-    let restore = || {
-        fs::remove_dir_all(&shipper.home).unwrap();
-        copy(&backup, &shipper.home);
-        shipper.start()
-    };
+    let backup = market.back_up("backup");
+    let restore = || market.restore(&backup);
     let running = shipper.start();
     market.list(1, &[]);
     market.list(2, &[1, 2]);
@@ -190,15 +222,105 @@ fn a_restored_folder_does_not_post_a_load_that_was_awarded_since() {
     drop(running);
 
     // The operators forget under which reference the auction was posted.
-    for round in 3..12 {
-        close(&market.cluster, "lane");
-        market
-            .carrier
-            .until("/v1/status", |it| it["latest_results"]["round"] == round);
-    }
+    market.clear(3..12);
     let _running = restore();
-    market.await_states(&["unknown", "waiting"]);
+    market.await_states(&["unknown", "held"]);
+    let resumed = shipper.ask("POST /v1/loads/resume", "[1, 2]").1;
+    assert_eq!([0, 1].map(|it| &resumed[it]["state"]), ["unknown", "waiting"]);
     market.list(13, &[2]);
+}
+
+#[test]
+fn a_cancellation_outlasts_a_restored_folder() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let shipper = &market.shipper;
+    let running = shipper.start();
+    for reference in [1, 2] {
+        assert_eq!(market.add(reference, "first_round=2&last_round=99").0, 200);
+    }
+    drop(running);
+    let backup = market.back_up("backup");
+    let running = shipper.start();
+    assert_eq!(market.cancel(1), 202);
+    market.await_withdrawals(1, 1);
+    market.await_states(&["waiting", "waiting"]);
+    market.list(1, &[]);
+    market.await_states(&["cancelled", "waiting"]);
+    drop(running);
+
+    let running = market.restore(&backup);
+    market.await_states(&["cancelled", "waiting"]);
+    market.list(2, &[2]);
+    drop(running);
+
+    // The operators forget the listing that has the withdrawal.
+    market.clear(2..12);
+    let _running = market.restore(&backup);
+    market.await_states(&["held", "held"]);
+    assert_eq!(market.add(3, "last_round=99").0, 200);
+    market.list(13, &[3]);
+    assert_eq!(shipper.ask("POST /v1/loads/resume", "[2, 9]").0, 404);
+    assert_eq!(shipper.ask("POST /v1/loads/resume", r#"["2"]"#).0, 200);
+    assert_eq!(market.cancel(1), 202);
+    market.await_withdrawals(14, 1);
+    market.list(14, &[2]);
+    market.await_states(&["cancelled", "open", "waiting"]);
+    assert_eq!(market.story(2, "load."), "waiting held waiting open");
+}
+
+#[test]
+fn two_devices_bring_a_load_to_one_end() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let [second, third] = ["second", "third"].map(|name| Agent::at(market.back_up(name)));
+    let _running = [market.shipper.start(), second.start()];
+    let request = "POST /v1/loads?first_round=2&last_round=99";
+    let header = "reference,miles,terms.reserve,terms.max_transit";
+    let file = format!("{header}\n1,1,900,48\n2,2,900,48\n3,3,900,48\n4,4,900,48\n");
+    for device in [&market.shipper, &second] {
+        assert_eq!(device.upload(request, &file).1["new"], 4);
+    }
+    assert_eq!(second.ask("DELETE /v1/loads/1", "").0, 202);
+    market.await_withdrawals(1, 1);
+    market.list(1, &[]);
+    market.list(2, &[2, 3, 4]);
+    market.bid(2, 2);
+    assert_eq!(market.cancel(3), 202);
+    market.await_withdrawals(3, 1);
+    market.list(3, &[]);
+    market.list(4, &[4]);
+    for device in [&market.shipper, &second] {
+        await_states(device, &["cancelled", "awarded", "cancelled", "open"]);
+    }
+    let _running = third.start();
+    let (status, problem) = third.upload(request, &file);
+    assert_eq!((status, problem["rows"].as_array().unwrap().len()), (422, 4));
+}
+
+#[test]
+fn one_mark_ends_all_loads_whose_time_is_past() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let running = market.shipper.start();
+    assert_eq!(market.add(1, "first_round=2&expires=2099-01-01T00:00:00Z").0, 200);
+    let file = "reference,miles\n2,2\n3,3\n4,4\n";
+    // The agent takes no time that is past, so a slow machine needs a later one.
+    let mut lifetimes = (1..9).map(|it| Duration::from_secs(1 << it));
+    let lifetime = lifetimes.find(|it| {
+        let expires = jiff::Timestamp::UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap() + *it;
+        let request = format!("POST /v1/loads?first_round=2&expires={expires}");
+        market.shipper.upload(&request, file).0 == 200
+    });
+    drop(running);
+    thread::sleep(lifetime.unwrap());
+    let _running = market.shipper.start();
+    market.await_withdrawals(1, 1);
+    market.await_states(&["waiting"; 4]);
+    market.list(1, &[]);
+    market.await_states(&["waiting", "expired", "expired", "expired"]);
+    assert_eq!(market.story(4, "load."), "waiting expired");
+    market.list(2, &[1]);
 }
 
 #[test]
@@ -219,4 +341,13 @@ fn loads_beyond_the_quota_take_turns() {
     market.list(3, &[1, 2, 3]);
     market.list(4, &[4, 5, 6]);
     market.list(5, &[1, 2, 7]);
+
+    // A full quota leaves room to take a posting back, but not to withdraw what it does not have.
+    market.shipper.until("/v1/rounds/6/postings", |it| it[2]["status"] == "saved");
+    assert_eq!(market.shipper.ask("POST /v1/loads/cancel", "[1, 3]").0, 200);
+    market.list(6, &[4, 5]);
+    market.await_withdrawals(7, 1);
+    market.await_states(&["waiting", "waiting", "cancelled", "open", "open", "waiting", "waiting"]);
+    market.list(7, &[2, 6]);
+    market.shipper.until("/v1/loads/1", |it| it["state"] == "cancelled");
 }

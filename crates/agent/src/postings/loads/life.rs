@@ -1,23 +1,28 @@
 //! When a load is posted, and when it ends. This has no I/O, so that a test can try every order of events.
 //!
-//! A load is posted for round R + 1 only if
+//! A folder posts a load for round R + 1 only if, since the load was made,
 //!
-//! 1. the verified results of every round before R show that it was not awarded, and
-//! 2. the final listing of round R lacks it.
+//! 1. the verified results of every round before R show no award of it,
+//! 2. the final listing of round R has no auction of it, and
+//! 3. no final listing has ended it. If the operators have forgotten one, the load is held for its owner.
 //!
-//! So no two of its auctions both end in an award. Both facts are the operators' word, and neither is
-//! the folder's memory, so that holds for a restored folder too.
+//! A load ends only by such a result or listing. All of that is the operators' word, and none is the
+//! folder's memory. So a restored folder, or a second one, comes to the same end or holds the load.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum LoadState {
     /// For its first auction, or its next.
     Waiting,
     /// Its auction takes bids, or has no result yet.
     Open,
+    /// This folder cannot know whether it was cancelled, and does not post it until it is resumed.
+    Held,
     Awarded,
     Expired,
     Cancelled,
@@ -36,35 +41,51 @@ pub struct Life {
     pub state: LoadState,
     /// Its latest auction. Null before the first.
     pub run: Option<Run>,
-    /// An auction that is listed already may still award it.
+    /// It may still be awarded, until its state is `cancelled` or `expired`.
     pub cancel_requested: bool,
     /// The first round whose results are not yet in `state`.
     pub unread_round: u64,
 }
 
-/// What one round's results say of a load.
+/// What a round's final listing has under the load's reference.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Listed {
+    Auction(u32),
+    Withdrawal,
+    Nothing,
+    Forgotten,
+}
+
+/// What a round's results say of the load.
 #[derive(Clone, Copy)]
 pub enum Finding {
-    Awarded(u32),
-    Unawarded(u32),
-    /// None is known to be its auction, but one with its parameters and no known reference was awarded.
-    Lookalike,
-    Nothing,
+    Awarded,
+    /// Some award of the round may be the load's.
+    Unclear,
+    Unawarded,
 }
 
-/// The last thing that the party has signed under the load's id, for the next round.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Signed {
-    Posting,
-    Withdrawal,
-}
-
-/// Whether the load may run in the next round.
-#[derive(Clone, Copy)]
+/// Whether the load may run in the next round. That may go by a clock, so no end follows from it.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Timing {
     Early,
     Due,
     Late,
+}
+
+/// What the next round's listing should have of the load.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    Posting,
+    Withdrawal,
+    /// Its [expiry mark](super::span).
+    Expiry,
+}
+
+impl LoadState {
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Waiting | Self::Open | Self::Held)
+    }
 }
 
 impl Life {
@@ -77,55 +98,79 @@ impl Life {
         }
     }
 
-    pub fn is_live(&self) -> bool {
-        matches!(self.state, LoadState::Waiting | LoadState::Open)
-    }
-
     pub fn is_at(&self, round: u64) -> bool {
-        self.is_live() && self.unread_round == round
+        self.state.is_live() && self.unread_round == round
     }
 
-    /// Takes in the results of its unread round.
-    pub fn read(&mut self, finding: Finding) {
-        let round = self.unread_round;
-        self.unread_round += 1;
-        if let Finding::Awarded(auction) | Finding::Unawarded(auction) = finding {
-            self.run = Some(Run { round, auction });
+    /// Its auction in its unread round, if it has been seen to have one.
+    pub fn auction(&self) -> Option<u32> {
+        let run = self.run.filter(|run| run.round == self.unread_round)?;
+        Some(run.auction)
+    }
+
+    /// Takes in the listing of its unread round, once or again. `is_last` is whether every folder can tell that
+    /// the load runs in no later one.
+    pub fn see(&mut self, listed: Listed, is_last: bool) {
+        match listed {
+            Listed::Auction(auction) => {
+                let round = self.unread_round;
+                self.run = Some(Run { round, auction });
+                // That lifts a hold too: the folder that posted it knew of no end, or its owner had resumed it.
+                self.state = LoadState::Open;
+            }
+            Listed::Withdrawal => self.state = LoadState::Cancelled,
+            Listed::Nothing if is_last => self.state = LoadState::Expired,
+            Listed::Nothing => {}
+            // It may have ended the load, and another folder may have said so.
+            Listed::Forgotten => self.state = LoadState::Held,
         }
+    }
+
+    /// Takes in the results of its unread round, whose listing it has seen.
+    pub fn read(&mut self, finding: Finding, is_last: bool) {
+        if !self.state.is_live() {
+            return;
+        }
+        self.unread_round += 1;
         self.state = match finding {
-            Finding::Awarded(_) => LoadState::Awarded,
-            Finding::Lookalike => LoadState::Unknown,
-            Finding::Unawarded(_) | Finding::Nothing => LoadState::Waiting,
+            Finding::Awarded => LoadState::Awarded,
+            Finding::Unclear => LoadState::Unknown,
+            Finding::Unawarded if is_last => LoadState::Expired,
+            Finding::Unawarded if self.state == LoadState::Held => LoadState::Held,
+            Finding::Unawarded => LoadState::Waiting,
         };
     }
 
-    /// What to sign for the round after `round`, whose final listing has the load as auction `listed`.
-    pub fn decide(
-        &mut self,
-        round: u64,
-        listed: Option<u32>,
-        signed: Option<Signed>,
-        timing: Timing,
-    ) -> Option<Signed> {
+    /// For the round after `round`, whose listing it has seen.
+    pub fn step(&self, round: u64, timing: Timing) -> Option<Step> {
+        // An earlier auction may yet turn out to be awarded.
         if !self.is_at(round) {
             return None;
         }
-        if let Some(auction) = listed {
-            self.state = LoadState::Open;
-            self.run = Some(Run { round, auction });
-            return None;
-        }
-        // Only the next listing says which version has counted, so the load cannot end before that.
-        if let Some(signed) = signed {
-            let must_withdraw = self.cancel_requested && signed == Signed::Posting;
-            return must_withdraw.then_some(Signed::Withdrawal);
-        }
         match timing {
-            _ if self.cancel_requested => self.state = LoadState::Cancelled,
-            Timing::Late => self.state = LoadState::Expired,
-            Timing::Due => return Some(Signed::Posting),
-            Timing::Early => {}
+            _ if self.cancel_requested => Some(Step::Withdrawal),
+            Timing::Late => Some(Step::Expiry),
+            Timing::Due if self.state == LoadState::Waiting => Some(Step::Posting),
+            Timing::Due | Timing::Early => None,
         }
-        None
+    }
+
+    pub fn cancel(&mut self) {
+        self.cancel_requested |= self.state.is_live();
+    }
+
+    pub fn resume(&mut self) {
+        if self.state == LoadState::Held {
+            self.state = LoadState::Waiting;
+        }
+    }
+
+    /// A refounding has undone the listings and results from this round on. One of them may have ended the load.
+    pub fn void_from(&mut self, round: u64) {
+        let has_lost_run = self.run.take_if(|run| run.round >= round).is_some();
+        if self.state.is_live() || (self.state == LoadState::Awarded && has_lost_run) {
+            self.state = LoadState::Held;
+            self.unread_round = self.unread_round.min(round);
+        }
     }
 }

@@ -1,35 +1,38 @@
 //! Loads: postings that the agent repeats under one reference until they are awarded, expire or are cancelled.
 //!
-//! [`life`] says why none is awarded twice. All are in one file, which also names those that its last
-//! change has moved on. So their events can be added after a crash too.
+//! [`life`] says why none is awarded twice, or after its end. [`reading`] gives each life the operators'
+//! word, [`signing`] signs what it asks for, and [`store`] keeps them all.
 
+mod adding;
 mod life;
+mod list;
+mod reading;
 mod routes;
-mod running;
+mod signing;
+mod span;
+mod store;
 #[cfg(test)]
 mod tests;
 
 pub use routes::routes;
+pub use store::Loads;
 
-use super::sending::ReadPosting;
 use crate::{
-    events::{Event, Events, News},
-    files,
-    problem::{Complaint, Problem},
+    bidder::Bidder,
+    events::{Event, News},
 };
 use anyhow::Result;
 use life::{Life, LoadState};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
-use tokio::sync::{Mutex, RwLock, watch};
+use span::Span;
+use std::{convert::Infallible, time::Duration};
 use utoipa::ToSchema;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+/// How long a sheet may take to be saved, and the pause after a failure.
+const TRY_AGAIN: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Load {
     /// Its id. Each of its postings has this reference, and so has its award.
     reference: u64,
@@ -41,144 +44,83 @@ pub struct Load {
     life: Life,
 }
 
-/// When a load may run.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-struct Span {
-    first_round: Option<u64>,
-    last_round: Option<u64>,
-    /// It is posted for no round that is due to close after this.
-    #[schema(format = DateTime)]
-    expires: Option<String>,
-}
-
 /// A load, with what no event shows.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     load: Load,
     inputs: Map<String, Value>,
     /// The public output that says whether it is awarded.
     won_by: String,
+    expiry_mark: Option<u64>,
     /// Names its cluster, deployment and party, since one folder may serve several in turn.
     market: String,
-    made_in_round: u64,
-    /// How many refoundings the cluster had had when its results were read.
-    refoundings: usize,
-}
-
-/// By reference.
-type Entries = BTreeMap<u64, Entry>;
-
-#[derive(Default, Serialize, Deserialize)]
-struct LoadFile {
-    entries: Entries,
-    /// Names the last change's batch of events.
-    change: String,
-    /// The references of which those events tell.
-    moved: Vec<u64>,
-}
-
-pub struct Loads {
-    path: PathBuf,
-    /// As on disk.
-    file: Arc<Mutex<LoadFile>>,
-    events: Arc<Events>,
-    changed: watch::Sender<()>,
-    /// Shared while a posting is signed by hand. Loads are added alone, so that no reference gets both uses.
-    pub(super) claiming: RwLock<()>,
-    /// Why some that are due have not been posted or withdrawn.
-    hindrance: parking_lot::Mutex<Option<String>>,
 }
 
 impl Entry {
-    fn event(&self) -> Event {
-        let Life { state, run, .. } = self.load.life;
+    fn event(&self, refoundings: usize) -> Event {
+        let Load {
+            reference, life, ..
+        } = &self.load;
+        let state = life.state;
         let news = match state {
             LoadState::Waiting => News::LoadWaiting,
             LoadState::Open => News::LoadOpen,
+            LoadState::Held => News::LoadHeld,
             LoadState::Awarded => News::LoadAwarded,
             LoadState::Expired => News::LoadExpired,
             LoadState::Cancelled => News::LoadCancelled,
             LoadState::Unknown => News::LoadUnknown,
         };
-        let round = run.map_or(self.made_in_round, |run| run.round);
-        let subject = format!("load/{}/{state:?}/{round}", self.load.reference);
+        let subject = format!(
+            "load/{reference}/{state:?}/{refoundings}/{}",
+            life.unread_round
+        );
         Event::new(&self.market, &subject, news(self.load.clone()))
     }
 }
 
-impl Loads {
-    pub fn open(party_folder: &Path, events: Arc<Events>) -> Result<Self> {
-        let path = party_folder.join("loads.json");
-        let file = files::read_checked_blocking(&path)?.unwrap_or_default();
-        Ok(Self {
-            path,
-            file: Arc::new(Mutex::new(file)),
-            events,
-            changed: watch::Sender::new(()),
-            claiming: RwLock::default(),
-            hindrance: Default::default(),
-        })
+impl Bidder {
+    fn market(&self) -> String {
+        let cluster = self.client.roster().origin().to_string();
+        let deployment = self.client.welcome().deployment;
+        format!("{cluster:.16}-d{deployment}-{}", self.description.party)
     }
 
-    /// Makes all of a change durable, with its events, or none of it.
-    async fn change<T, E: From<anyhow::Error>>(
-        &self,
-        edit: impl FnOnce(&mut Entries) -> Result<T, E>,
-    ) -> Result<T, E> {
-        let held = self.file.clone().lock_owned().await;
-        self.announce(&held).await?;
-        let mut entries = held.entries.clone();
-        let outcome = edit(&mut entries)?;
-        if entries == held.entries {
-            return Ok(outcome);
+    /// Takes the loads through one round after another. Ends only if the disk fails, or results cannot be read.
+    pub(crate) async fn run_loads(&self) -> Result<Infallible> {
+        let market = self.market();
+        let mut awaited = self.awaited.subscribe();
+        let mut changes = self.loads.subscribe();
+        let mut last_seen: Option<(reading::OwnListing, signing::Signing)> = None;
+        loop {
+            changes.mark_unchanged();
+            let Some(round) = self.loads.first_unread_round(&market).await? else {
+                self.loads.hindrance.lock().take();
+                changes.changed().await?;
+                continue;
+            };
+            let (listing, signing) = match &mut last_seen {
+                Some(seen) if seen.0.round == round => seen,
+                other => other.insert((self.own_listing(round).await, Default::default())),
+            };
+            if round < awaited.borrow_and_update().round {
+                self.read_for_loads(listing).await?;
+                continue;
+            }
+            let steps = self.see_for_loads(listing).await?;
+            let working = async {
+                let is_done = self.sign_for_loads(round, steps, signing).await;
+                tokio::select! {
+                    biased;
+                    _ = changes.changed() => {}
+                    () = self.host.sleep(TRY_AGAIN), if !is_done => {}
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = awaited.wait_for(|it| it.round > round) => {}
+                () = working => {}
+            }
         }
-        let progress = |all: &Entries, reference: &u64| {
-            let life = all.get(reference)?.load.life;
-            Some((life.state, life.run))
-        };
-        let has_moved = |it: &u64| progress(&entries, it) != progress(&held.entries, it);
-        let next = LoadFile {
-            moved: entries.keys().copied().filter(has_moved).collect(),
-            change: format!("loads-{:032x}", rand::random::<u128>()),
-            entries,
-        };
-        // Whoever hears this waits for the lock, and finishes the job if our caller hangs up.
-        self.changed.send_replace(());
-        let held = files::replace_checked(self.path.clone(), held, next).await?;
-        self.announce(&held).await?;
-        Ok(outcome)
     }
-
-    async fn announce(&self, file: &LoadFile) -> Result<()> {
-        let events = file.moved.iter().map(|it| file.entries[it].event());
-        self.events.add(&file.change, events.collect()).await
-    }
-
-    /// A posting by hand could run beside a load's own auction, and both could be awarded.
-    pub(super) async fn check_none_in(&self, rows: &[ReadPosting]) -> Result<(), Problem> {
-        let file = self.file.lock().await;
-        refuse_rows(rows, |row| {
-            let is_load = file.entries.contains_key(&row.reference);
-            is_load.then_some(
-                "is a load, which only the agent posts; cancel the load, or use another reference",
-            )
-        })
-    }
-}
-
-fn refuse_rows<'a>(
-    rows: impl IntoIterator<Item = &'a ReadPosting>,
-    flaw_of: impl Fn(&ReadPosting) -> Option<&'static str>,
-) -> Result<(), Problem> {
-    let complaint = |read: &ReadPosting| {
-        Some(Complaint {
-            row: read.row,
-            error: format!("reference {} {}", read.reference, flaw_of(read)?),
-        })
-    };
-    let complaints: Vec<_> = rows.into_iter().filter_map(complaint).collect();
-    if complaints.is_empty() {
-        return Ok(());
-    }
-    Err(Problem::in_rows("posting", complaints))
 }

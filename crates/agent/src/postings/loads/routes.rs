@@ -1,200 +1,159 @@
-//! The API of loads. A load never changes and a cancellation is final, so any request can be repeated.
+//! The API of loads. A load never changes and a cancellation is final, so requests need no order.
 
 use super::{
-    Entries, Entry, Load, Span,
-    life::{Life, LoadState, Timing},
-    refuse_rows,
+    Entry, Load,
+    adding::Options,
+    life::{Life, LoadState},
+    list::{FIRST_COLUMNS, LoadSearch},
+    store::Contents,
 };
 use crate::{
-    bidder::{AgentContext, Bidder},
+    bidder::{AgentContext, Bidder, TIMEOUT},
     orders,
-    postings::{
-        doubts::{Confirmed, REMEMBERED_ROUNDS},
-        first_round_from, rows,
-        sending::ReadPosting,
-    },
-    problem::{Doubt, Problem},
+    postings::rows::{self, NewPosting},
+    problem::Problem,
     routes::{ReadBack, is_csv},
-    standing::winning_output,
+    spreadsheet,
 };
 use axum::{
     Json,
     body::Bytes,
     extract::{Path, Query, State},
-    http::{HeaderMap, StatusCode},
+    http::{HeaderMap, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use bulkhead_language::table::Parsed;
-use rows::NewPosting;
+use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
-use utoipa::{IntoParams, ToSchema};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-/// With those that have ended and are still remembered. Each change writes them all.
-const LOADS_MAX: usize = 100_000;
+const PAGE_LOADS: usize = 1_000;
 
 type Shared = State<Arc<AgentContext>>;
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
         .routes(routes!(list_loads, add_loads))
-        .routes(routes!(cancel_load))
+        .routes(routes!(export_loads))
+        .routes(routes!(load, cancel_load))
+        .routes(routes!(cancel_loads))
+        .routes(routes!(resume_loads))
 }
 
 #[derive(Serialize, ToSchema)]
 struct LoadList {
-    /// By reference.
+    /// The highest reference first.
     loads: Vec<Load>,
+    /// How many of all the party's loads are in each state.
+    #[schema(value_type = HashMap<String, u32>)]
+    counts: BTreeMap<LoadState, usize>,
     /// Why some that were due could not be posted or withdrawn at the last try, such as a full quota.
     hindrance: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
-struct Added {
+struct AddedLoads {
     /// How many of the rows were not loads already.
     new: usize,
     /// What was passed over in a CSV file.
     notes: Vec<String>,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-struct Options {
-    /// They are posted for no round that is due to close after this time. Give this, or `last_round`, or both.
-    #[param(format = DateTime)]
-    expires: Option<String>,
-    /// The default is the first that takes postings.
-    first_round: Option<u64>,
-    last_round: Option<u64>,
-    /// The public party or bool that says whether an auction is awarded. The default is the rule's only public party.
-    won_by: Option<String>,
-    /// Take dates that are past and amounts of zero.
-    #[serde(default)]
-    unusual: bool,
-    /// Keep nothing, and answer with the rows as the agent has understood them.
-    #[serde(default)]
-    dry_run: bool,
+#[derive(Deserialize, ToSchema, PartialEq, Eq, PartialOrd, Ord)]
+struct LoadReference(#[serde(deserialize_with = "crate::digits::number_or_string")] u64);
+
+fn find(contents: &Contents, reference: u64) -> Result<&Entry, Problem> {
+    contents.entries.get(&reference).ok_or_else(|| {
+        let reason = format!("no load has the reference {reference}, so nothing was done");
+        Problem::new(StatusCode::NOT_FOUND, reason)
+    })
 }
 
-impl Options {
-    fn span(&self) -> Result<Span, Problem> {
-        let expires = self.expires.as_deref().map(str::parse::<jiff::Timestamp>);
-        let Ok(expires) = expires.transpose() else {
-            return Err(Problem::invalid(
-                "`expires` must be a time such as 2027-01-12T18:00:00Z",
-            ));
-        };
-        if expires.is_none() && self.last_round.is_none() {
-            return Err(Problem::invalid("give `expires` or `last_round`"));
+fn references_in(body: &[u8]) -> Result<BTreeSet<LoadReference>, Problem> {
+    orders::check_size(body)?;
+    serde_json::from_slice(body).map_err(|error| {
+        Problem::invalid(format!(
+            "give the references as a JSON array, such as [7, 8]: {error}"
+        ))
+    })
+}
+
+/// Edits all of these or none, and gives them as they then are.
+async fn edit(
+    context: &AgentContext,
+    references: BTreeSet<LoadReference>,
+    edit: fn(&mut Life),
+) -> Result<Vec<Load>, Problem> {
+    let editing = context.loads.change(|contents, change| {
+        let mut loads = Vec::new();
+        for LoadReference(reference) in references {
+            let entry = find(contents, reference)?;
+            let life = change.edit(entry, edit);
+            loads.push(Load {
+                life,
+                ..entry.load.clone()
+            });
         }
-        if self.last_round.is_some() && self.first_round > self.last_round {
-            return Err(Problem::invalid("`first_round` is after `last_round`"));
-        }
-        Ok(Span {
-            first_round: self.first_round,
-            last_round: self.last_round,
-            expires: expires.map(|it| it.to_string()),
-        })
-    }
+        Ok(loads)
+    });
+    editing.await
 }
 
 impl Bidder {
-    /// Keeps all the rows or none. Gives how many are new.
-    async fn add_loads(&self, rows: &[ReadPosting], options: Options) -> Result<usize, Problem> {
-        let span = options.span()?;
-        let won_by = winning_output(self.interface(), options.won_by).map_err(Problem::invalid)?;
-        let won_by = won_by.ok_or_else(|| {
-            Problem::invalid("no public output names a winner, so say in `won_by` which public bool tells of an award")
-        })?;
-        self.check_admitted()?;
-        let open = self.calendar().open;
-        let next_round = first_round_from(open);
-        let mut confirmed = Confirmed::from([Doubt::Replace, Doubt::Repost]);
-        confirmed.extend(options.unusual.then_some(Doubt::Unusual));
-        self.check_meant(next_round, rows, confirmed).await?;
-
-        // Nothing is posted by hand between this look and our write.
-        let _alone = self.loads.claiming.write().await;
-        self.client.flush().await.map_err(anyhow::Error::from)?;
-        let references = rows.iter().map(|row| row.reference).collect();
-        let mut used = self.other_rounds_with(next_round, &references).await?;
-        used.extend(self.other_rounds_with(next_round + 1, &references).await?);
-
-        let timing_of = self.timing_of(next_round);
-        let is_over = |span: &Span| matches!(timing_of(span), Timing::Late);
+    /// Waits until the loads are past every listing that is forgotten, each of which would hold them again.
+    async fn await_current_loads(&self) -> anyhow::Result<()> {
+        let open = self.client.calendar().await.open;
         let market = self.market();
-        let entry_of = |row: &ReadPosting| Entry {
-            load: Load {
-                reference: row.reference,
-                deployment: self.description.deployment.clone(),
-                parameters: row.parameters.clone().unwrap_or_default(),
-                span: span.clone(),
-                life: Life::new(open.round),
-            },
-            inputs: row.inputs.clone(),
-            won_by: won_by.clone(),
-            market: market.clone(),
-            made_in_round: open.round,
-            refoundings: self.refoundings(),
-        };
-        let is_same = |old: &Entry, row: &ReadPosting| {
-            row.parameters.as_ref() == Some(&old.load.parameters)
-                && row.inputs == old.inputs
-                && span == old.load.span
-                && market == old.market
-        };
-        let add = |entries: &mut Entries| {
-            refuse_rows(rows, |row| match entries.get(&row.reference) {
-                Some(old) if is_same(old, row) => None,
-                Some(_) => {
-                    Some("is a load with other values; cancel that, and use another reference")
-                }
-                None if used.contains_key(&row.reference) => Some("has been posted before"),
-                None => is_over(&span).then_some("would expire before its first round closes"),
-            })?;
-            // Once its span is over, a repeat of its request cannot bring it back.
-            entries.retain(|_, Entry { load, .. }| {
-                let is_recent = open.round < load.life.unread_round + REMEMBERED_ROUNDS;
-                load.life.is_live() || is_recent || !is_over(&load.span)
-            });
-            let before = entries.len();
-            for row in rows {
-                entries
-                    .entry(row.reference)
-                    .or_insert_with(|| entry_of(row));
-            }
-            if entries.len() > LOADS_MAX {
-                let reason =
-                    format!("nothing was kept, because the agent holds {LOADS_MAX} loads at most");
-                return Err(Problem::invalid(reason));
-            }
-            Ok(entries.len() - before)
-        };
-        self.loads.change(add).await
-    }
-
-    fn flaw_as_load(&self, row: &ReadPosting) -> Option<&'static str> {
-        let inputs = &self.description.inputs;
-        let may_go = |name: &String| inputs.iter().any(|it| it.with_posting && it.name == *name);
-        if row.parameters.is_none() {
-            Some("is a withdrawal; cancel the load instead")
-        } else if !row.inputs.keys().all(may_go) {
-            Some("has an input that cannot go with a posting")
-        } else {
-            None
+        let is_behind = |round| round + OPEN_ROUNDS < open.round;
+        let mut changes = self.loads.subscribe();
+        while self
+            .loads
+            .first_unread_round(&market)
+            .await?
+            .is_some_and(is_behind)
+        {
+            changes.changed().await?;
         }
+        Ok(())
     }
 }
 
 /// This party's loads, and what has become of each
-#[utoipa::path(get, path = "/v1/loads", responses((status = OK, description = "From its own disk", body = LoadList)))]
-async fn list_loads(State(context): Shared) -> Json<LoadList> {
-    let file = context.loads.file.lock().await;
-    let loads: Vec<_> = file.entries.values().map(|it| it.load.clone()).collect();
-    let hindrance = context.loads.hindrance.lock().clone();
-    Json(LoadList { loads, hindrance })
+#[utoipa::path(get, path = "/v1/loads", params(LoadSearch), responses(
+    (status = OK, description = "From its own disk", body = LoadList),
+))]
+async fn list_loads(State(context): Shared, Query(search): Query<LoadSearch>) -> Json<LoadList> {
+    let store = context.loads.lock().await;
+    let mut counts = BTreeMap::new();
+    for entry in store.contents.entries.values() {
+        *counts.entry(entry.load.life.state).or_default() += 1;
+    }
+    Json(LoadList {
+        loads: search.run(&store.contents, PAGE_LOADS),
+        counts,
+        hindrance: context.loads.hindrance.lock().clone(),
+    })
+}
+
+/// The same for a spreadsheet
+///
+/// Text that looks like a formula gets an apostrophe in front.
+#[utoipa::path(get, path = "/v1/loads.csv", params(LoadSearch), responses(
+    (status = OK, description = "A row for each load", body = String, content_type = "text/csv"),
+))]
+async fn export_loads(
+    State(context): Shared,
+    Query(search): Query<LoadSearch>,
+) -> Result<impl IntoResponse, Problem> {
+    let loads = search.run(&context.loads.lock().await.contents, usize::MAX);
+    let write = move || spreadsheet::to_csv(&FIRST_COLUMNS, loads.iter().map(Load::cells));
+    let file = context.host.compute(write).await?;
+    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], file))
 }
 
 /// Have auctions posted until they are awarded
@@ -203,7 +162,7 @@ async fn list_loads(State(context): Shared) -> Json<LoadList> {
 #[utoipa::path(post, path = "/v1/loads", params(Options),
     request_body(content((Vec<NewPosting> = "application/json"), (String = "text/csv"))),
     responses(
-        (status = OK, description = "They are on disk, and the agent posts them while it runs", body = Added),
+        (status = OK, description = "They are on disk, and the agent posts them while it runs", body = AddedLoads),
         (status = UNPROCESSABLE_ENTITY, description = "None was kept", body = Problem),
     ))]
 async fn add_loads(
@@ -215,20 +174,34 @@ async fn add_loads(
     orders::check_size(&body)?;
     let bidder = context.bidder().await?;
     bidder.check_poster()?;
-    let Parsed { rows, notes } = rows::read(&body, is_csv(&headers), bidder.interface())?;
-    let (_, rows) = bidder.check_postings(rows)?;
-    refuse_rows(&rows, |row| bidder.flaw_as_load(row))?;
+    let reader = bidder.clone();
+    let read = move || {
+        let Parsed { rows, notes } = rows::read(&body, is_csv(&headers), reader.interface())?;
+        let (_, rows) = reader.check_postings(rows)?;
+        reader.check_as_loads(&rows).map(|()| (rows, notes))
+    };
+    let (rows, notes) = context.host.compute(read).await?;
     if options.dry_run {
         return Ok(Json(ReadBack { rows, notes }).into_response());
     }
-    let new = bidder.add_loads(&rows, options).await?;
-    Ok(Json(Added { new, notes }).into_response())
+    let new = bidder.add_loads(rows, options).await?;
+    Ok(Json(AddedLoads { new, notes }).into_response())
+}
+
+/// One load
+#[utoipa::path(get, path = "/v1/loads/{reference}", params(("reference" = u64, Path)), responses(
+    (status = OK, description = "From the party's own disk", body = Load),
+    (status = NOT_FOUND, description = "There is no such load", body = Problem),
+))]
+async fn load(State(context): Shared, Path(reference): Path<u64>) -> Result<Json<Load>, Problem> {
+    let store = context.loads.lock().await;
+    Ok(Json(find(&store.contents, reference)?.load.clone()))
 }
 
 /// Cancel a load
 ///
-/// It is posted no more, and a posting that is not listed yet is withdrawn. An auction that is open may still award it,
-/// so it is free only once its state is `cancelled`.
+/// It is posted no more, and withdrawn from the next listing. An auction that is open may still award it,
+/// so it is free only once its state is `cancelled` or `expired`.
 #[utoipa::path(delete, path = "/v1/loads/{reference}", params(("reference" = u64, Path)), responses(
     (status = OK, description = "It has ended without an award", body = Load),
     (status = ACCEPTED, description = "The request is on disk", body = Load),
@@ -239,25 +212,47 @@ async fn cancel_load(
     State(context): Shared,
     Path(reference): Path<u64>,
 ) -> Result<(StatusCode, Json<Load>), Problem> {
-    let cancel = |entries: &mut Entries| {
-        let Some(Entry { load, .. }) = entries.get_mut(&reference) else {
-            return Err(Problem::new(
-                StatusCode::NOT_FOUND,
-                "no load has that reference",
-            ));
-        };
-        let status = match load.life.state {
-            LoadState::Cancelled | LoadState::Expired => StatusCode::OK,
-            LoadState::Waiting | LoadState::Open => {
-                load.life.cancel_requested = true;
-                StatusCode::ACCEPTED
-            }
-            LoadState::Awarded | LoadState::Unknown => {
-                let reason = "it is too late to cancel this load; look among your awards";
-                return Err(Problem::new(StatusCode::CONFLICT, reason));
-            }
-        };
-        Ok((status, Json(load.clone())))
+    let references = [LoadReference(reference)].into();
+    let load = edit(&context, references, Life::cancel).await?.remove(0);
+    let status = match load.life.state {
+        LoadState::Cancelled | LoadState::Expired => StatusCode::OK,
+        LoadState::Waiting | LoadState::Open | LoadState::Held => StatusCode::ACCEPTED,
+        LoadState::Awarded | LoadState::Unknown => {
+            let reason = "it is too late to cancel this load; look among your awards";
+            return Err(Problem::new(StatusCode::CONFLICT, reason));
+        }
     };
-    context.loads.change(cancel).await
+    Ok((status, Json(load)))
+}
+
+/// Cancel many loads
+///
+/// Those that have ended stay as they are.
+#[utoipa::path(post, path = "/v1/loads/cancel", request_body = Vec<LoadReference>, responses(
+    (status = OK, description = "The requests are on disk. Each load is free only once its state is `cancelled` or `expired`", body = Vec<Load>),
+    (status = NOT_FOUND, description = "One is no load, so none is cancelled", body = Problem),
+))]
+async fn cancel_loads(State(context): Shared, body: Bytes) -> Result<Json<Vec<Load>>, Problem> {
+    Ok(Json(
+        edit(&context, references_in(&body)?, Life::cancel).await?,
+    ))
+}
+
+/// Let held loads run again
+///
+/// The caller vouches that none was cancelled from another folder, or since this one's backup. Those that are not held stay as they are.
+#[utoipa::path(post, path = "/v1/loads/resume", request_body = Vec<LoadReference>, responses(
+    (status = OK, description = "It is on disk", body = Vec<Load>),
+    (status = NOT_FOUND, description = "One is no load, so none is resumed", body = Problem),
+))]
+async fn resume_loads(State(context): Shared, body: Bytes) -> Result<Json<Vec<Load>>, Problem> {
+    let references = references_in(&body)?;
+    let bidder = context.bidder().await?;
+    let waiting = context.host.timeout(TIMEOUT, bidder.await_current_loads());
+    waiting.await.ok_or_else(|| {
+        let reason =
+            "nothing was resumed, because the agent has not yet read the rounds that it missed";
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
+    })??;
+    Ok(Json(edit(&context, references, Life::resume).await?))
 }

@@ -1,18 +1,25 @@
-//! Every order of closes, late results, lost sheets, cancellations, restored folders and forgotten listings.
+//! Every order of closes, late results, lost sheets, cancellations, expiries, copied folders and forgotten listings.
 //!
-//! A kill loses what is not on disk, which is at most a decision. Restoring the folder loses that and more.
+//! Two folders have the load, and either may be copied over the other at any time. One that rests is a
+//! backup, and one that runs is a second device. A kill loses less than a restore. Clocks say anything.
 
-use super::life::{Finding, Life, LoadState, Signed, Timing};
-use std::collections::HashSet;
+use super::life::{Finding, Life, Listed, LoadState, Step, Timing};
+use std::collections::{HashSet, VecDeque};
 
-const ROUNDS: usize = 7;
+/// The load is made in round 0, and this is the last of its span.
+const LAST_ROUND: usize = 4;
 
 /// A rule that the agent might break.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 enum Slip {
     SkipsLateResults,
-    IgnoresTheListing,
-    IgnoresLookalikes,
+    IgnoresItsAuction,
+    IgnoresUnclearAwards,
+    CancelsInItsFolder,
+    CancelsOnceSaved,
+    ExpiresByItsClock,
+    IgnoresOthersWithdrawals,
+    TakesForgottenForEmpty,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -20,137 +27,214 @@ struct World {
     open: usize,
     /// The rounds before this have results.
     published: usize,
-    listed: [bool; ROUNDS + 1],
-    awarded: [bool; ROUNDS],
-    signed: Option<Signed>,
-    life: Life,
-    backup: Life,
-    /// Some folder has said that the load is cancelled.
-    was_cancelled: bool,
+    listed: [Listed; LAST_ROUND + 2],
+    has_expiry_mark: [bool; LAST_ROUND + 2],
+    awarded: [bool; LAST_ROUND + 1],
+    folders: [Life; 2],
+    /// Some folder has said `cancelled` or `expired`.
+    was_called_off: bool,
+    /// The owner has resumed the load after a listing had ended it.
+    is_revived: bool,
 }
 
 impl World {
+    fn is_last(&self, round: usize, is_forgotten: bool) -> bool {
+        round >= LAST_ROUND || (self.has_expiry_mark[round] && !is_forgotten)
+    }
+
+    fn see(&mut self, is_forgotten: bool, slip: Option<Slip>) {
+        let round = self.folders[0].unread_round as usize;
+        let is_last = self.is_last(round, is_forgotten);
+        let life = &mut self.folders[0];
+        let listed = match (self.listed[round], slip) {
+            (_, Some(Slip::TakesForgottenForEmpty)) if is_forgotten && !is_last => Listed::Nothing,
+            _ if is_forgotten => Listed::Forgotten,
+            (Listed::Auction(_), Some(Slip::IgnoresItsAuction)) if !is_last => Listed::Nothing,
+            (Listed::Withdrawal, Some(Slip::IgnoresOthersWithdrawals))
+                if !life.cancel_requested =>
+            {
+                Listed::Nothing
+            }
+            (listed, _) => listed,
+        };
+        life.see(listed, is_last);
+    }
+
     fn read(&mut self, is_forgotten: bool, slip: Option<Slip>) {
-        let round = self.life.unread_round as usize;
-        let sees_lookalikes = slip != Some(Slip::IgnoresLookalikes);
-        self.life.read(match (is_forgotten, self.awarded[round]) {
-            (true, true) if sees_lookalikes => Finding::Lookalike,
-            (false, true) => Finding::Awarded(0),
-            (false, false) if self.listed[round] => Finding::Unawarded(0),
-            _ => Finding::Nothing,
-        });
+        self.see(is_forgotten, slip);
+        let round = self.folders[0].unread_round as usize;
+        let finding = match (self.awarded[round], self.folders[0].auction()) {
+            (true, Some(_)) => Finding::Awarded,
+            (true, None) if slip != Some(Slip::IgnoresUnclearAwards) => Finding::Unclear,
+            _ => Finding::Unawarded,
+        };
+        let is_last = self.is_last(round, is_forgotten);
+        self.folders[0].read(finding, is_last);
     }
 
-    fn decide(&mut self, timing: Timing, is_saved: bool, slip: Option<Slip>) {
-        if slip == Some(Slip::SkipsLateResults) {
-            self.life.unread_round = self.open as u64;
+    /// The last sheet to be saved stands. One that is lost is as if it had not been signed.
+    fn sign(&mut self, timing: Timing, slip: Option<Slip>) {
+        if slip == Some(Slip::SkipsLateResults) && self.folders[0].unread_round < self.open as u64 {
+            self.see(false, slip);
+            let is_last = self.is_last(self.folders[0].unread_round as usize, false);
+            self.folders[0].read(Finding::Unawarded, is_last);
+            return;
         }
-        let is_listed = self.listed[self.open] && slip != Some(Slip::IgnoresTheListing);
-        let step = self.life.decide(
-            self.open as u64,
-            is_listed.then_some(0),
-            self.signed,
-            timing,
-        );
-        self.signed = step.or(self.signed);
-        if step.is_some() && is_saved {
-            self.listed[self.open + 1] = step == Some(Signed::Posting);
+        self.see(false, slip);
+        let next = self.open + 1;
+        let life = &mut self.folders[0];
+        match (life.step(self.open as u64, timing), slip) {
+            (None, _) => {}
+            (Some(Step::Posting), _) => self.listed[next] = Listed::Auction(0),
+            (Some(Step::Withdrawal), Some(Slip::CancelsInItsFolder | Slip::CancelsOnceSaved))
+                if life.auction().is_none() && self.listed[next] == Listed::Nothing =>
+            {
+                life.state = LoadState::Cancelled;
+                if slip == Some(Slip::CancelsOnceSaved) {
+                    self.listed[next] = Listed::Withdrawal;
+                }
+            }
+            (Some(Step::Withdrawal), _) => self.listed[next] = Listed::Withdrawal,
+            (Some(Step::Expiry), Some(Slip::ExpiresByItsClock)) if life.auction().is_none() => {
+                life.state = LoadState::Expired;
+            }
+            (Some(Step::Expiry), _) => self.has_expiry_mark[next] = true,
         }
     }
 
+    fn resume(&mut self) {
+        let ends = |round| self.listed[round] == Listed::Withdrawal || self.has_expiry_mark[round];
+        self.is_revived |= (0..self.folders[0].unread_round as usize).any(ends);
+        self.folders[0].resume();
+    }
+
+    /// The first folder is the one that acts.
     fn successors(self, slip: Option<Slip>) -> Vec<Self> {
         let mut all = Vec::new();
         let mut may = |step: &dyn Fn(&mut Self)| {
             let mut next = self;
             step(&mut next);
-            next.was_cancelled |= next.life.state == LoadState::Cancelled;
+            let state = next.folders[0].state;
+            next.was_called_off |= matches!(state, LoadState::Cancelled | LoadState::Expired);
             all.push(next);
         };
-        may(&|it| it.life.cancel_requested = true);
-        may(&|it| it.backup = it.life);
-        may(&|it| it.life = it.backup);
-        if self.open < ROUNDS {
-            may(&|it| (it.open, it.signed) = (it.open + 1, None));
+        let life = self.folders[0];
+        may(&|it| it.folders.reverse());
+        may(&|it| it.folders[0] = it.folders[1]);
+        may(&|it| it.folders[0].cancel());
+        if life.state == LoadState::Held {
+            may(&Self::resume);
+        }
+        if self.open <= LAST_ROUND {
+            may(&|it| it.open += 1);
         }
         for choice in [false, true] {
             if self.published < self.open {
                 may(&|it| {
-                    it.awarded[it.published] = choice && it.listed[it.published];
+                    it.awarded[it.published] = choice && it.is_listed(it.published);
                     it.published += 1;
                 });
             }
-            if self.life.is_live() && self.life.unread_round < self.published as u64 {
+            if life.state.is_live() {
+                may(&|it| it.see(choice, slip));
+            }
+            if life.state.is_live() && life.unread_round < self.published as u64 {
                 may(&|it| it.read(choice, slip));
             }
-            if self.open < ROUNDS {
-                for timing in [Timing::Early, Timing::Due, Timing::Late] {
-                    may(&|it| it.decide(timing, choice, slip));
-                }
-            }
+        }
+        if life.state.is_live() && self.open < LAST_ROUND {
+            may(&|it| it.sign(Timing::Due, slip));
+            may(&|it| it.sign(Timing::Late, slip));
         }
         all
     }
 
-    fn is_sound(&self) -> bool {
+    fn is_listed(&self, round: usize) -> bool {
+        matches!(self.listed[round], Listed::Auction(_))
+    }
+
+    fn flaw(&self) -> Option<&'static str> {
         let awards = self.awarded.iter().filter(|it| **it).count();
-        let may_yet_be_awarded = self.listed[self.published..].contains(&true);
-        match self.life.state {
-            LoadState::Awarded => awards == 1,
-            LoadState::Cancelled | LoadState::Expired => awards == 0 && !may_yet_be_awarded,
-            _ => awards <= 1,
+        if awards > 1 {
+            Some("awarded twice")
+        } else if awards == 1 && self.was_called_off && !self.is_revived {
+            Some("awarded, though it was called off")
+        } else if awards == 0 && self.folders[0].state == LoadState::Awarded {
+            Some("called awarded without an award")
+        } else {
+            None
         }
     }
 }
 
-fn reachable(slip: Option<Slip>) -> HashSet<World> {
-    let mut seen = HashSet::new();
-    let mut due = vec![World {
+/// All that can come about, or the first flaw.
+fn search(slip: Option<Slip>) -> Result<HashSet<World>, &'static str> {
+    let start = World {
         open: 0,
         published: 0,
-        listed: Default::default(),
+        listed: [Listed::Nothing; LAST_ROUND + 2],
+        has_expiry_mark: Default::default(),
         awarded: Default::default(),
-        signed: None,
-        life: Life::new(0),
-        backup: Life::new(0),
-        was_cancelled: false,
-    }];
-    while let Some(world) = due.pop() {
-        if seen.insert(world) && world.is_sound() {
-            due.extend(world.successors(slip));
+        folders: [Life::new(0); 2],
+        was_called_off: false,
+        is_revived: false,
+    };
+    let mut seen = HashSet::from([start]);
+    let mut due = VecDeque::from([start]);
+    while let Some(world) = due.pop_front() {
+        if let Some(flaw) = world.flaw() {
+            return Err(flaw);
         }
+        let successors = world.successors(slip).into_iter();
+        due.extend(successors.filter(|it| seen.insert(*it)));
     }
-    seen
+    Ok(seen)
 }
 
 #[test]
-fn a_load_is_awarded_once_at_most_and_never_after_its_end() {
-    let worlds = reachable(None);
-    assert!(worlds.iter().all(World::is_sound));
-    let states: HashSet<_> = worlds.iter().map(|it| it.life.state).collect();
-    assert_eq!(states.len(), 6);
-    assert!(
-        worlds
-            .iter()
-            .any(|it| it.listed[1] && it.listed[3] && it.awarded[5])
-    );
+fn a_load_is_awarded_once_at_most_and_never_after_any_folder_has_called_it_off() {
+    let worlds = search(None).unwrap();
+    println!("{} worlds", worlds.len());
+    let states: HashSet<_> = worlds.iter().map(|it| it.folders[0].state).collect();
+    assert_eq!(states.len(), 7);
+    let runs_again = |it: &World| it.is_listed(1) && it.awarded[3];
+    assert!(worlds.iter().any(runs_again));
 }
 
 #[test]
 fn each_rule_is_needed() {
     for slip in [
         Slip::SkipsLateResults,
-        Slip::IgnoresTheListing,
-        Slip::IgnoresLookalikes,
+        Slip::IgnoresItsAuction,
+        Slip::IgnoresUnclearAwards,
+        Slip::CancelsInItsFolder,
+        Slip::CancelsOnceSaved,
+        Slip::ExpiresByItsClock,
+        Slip::IgnoresOthersWithdrawals,
+        Slip::TakesForgottenForEmpty,
     ] {
-        assert!(!reachable(Some(slip)).iter().all(World::is_sound));
+        assert!(search(Some(slip)).is_err(), "{slip:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "awarded after it was cancelled")]
-fn a_cancellation_outlasts_a_restored_folder() {
-    for world in reachable(None) {
-        let is_wrong = world.was_cancelled && world.awarded.contains(&true);
-        assert!(!is_wrong, "awarded after it was cancelled");
+fn a_refounding_holds_what_is_live_or_has_lost_its_award() {
+    let after = |listed, finding, first_void_round| {
+        let mut life = Life::new(3);
+        life.see(listed, false);
+        life.read(finding, false);
+        life.void_from(first_void_round);
+        (life.state, life.unread_round, life.run.is_some())
+    };
+    let auction = Listed::Auction(0);
+    let withdrawn = after(Listed::Withdrawal, Finding::Unawarded, 2);
+    assert_eq!(withdrawn.0, LoadState::Cancelled);
+    for (finding, first_void_round, expected) in [
+        (Finding::Awarded, 4, (LoadState::Awarded, 4, true)),
+        (Finding::Awarded, 3, (LoadState::Held, 3, false)),
+        (Finding::Unawarded, 2, (LoadState::Held, 2, false)),
+        (Finding::Unawarded, 9, (LoadState::Held, 4, true)),
+    ] {
+        assert_eq!(after(auction, finding, first_void_round), expected);
     }
 }

@@ -1,0 +1,186 @@
+//! Signing what the loads want in the next listing, as far as the quota goes.
+//!
+//! Nothing here bears on safety. Whatever is lost, refused or overtaken, the next listing shows it.
+
+use super::TRY_AGAIN;
+use crate::{
+    bidder::{Bidder, TIMEOUT},
+    postings::check,
+    problem::Problem,
+};
+use anyhow::{Context, Result, anyhow, bail};
+use bulkhead_client::{Error, Post, Ticket};
+use bulkhead_language::table;
+use bulkhead_primitives::Window;
+use bulkhead_protocol::sheet::Refusal;
+use futures::future::try_join_all;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// References, for the next listing.
+#[derive(Default)]
+pub(super) struct Steps {
+    pub withdrawals: BTreeSet<u64>,
+    /// The most urgent first.
+    pub postings: Vec<u64>,
+}
+
+/// How far the signing in one round has come.
+#[derive(Default)]
+pub(super) struct Signing {
+    /// Whether the operators have shown what the party's other processes have signed.
+    is_caught_up: bool,
+    /// Why the client has refused a posting. To try again would only spend the quota on inputs.
+    refusal: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Row {
+    Posting,
+    Withdrawal,
+}
+
+impl Bidder {
+    /// Signs in `round`, for the one after. Gives whether nothing is left to try.
+    pub(super) async fn sign_for_loads(
+        &self,
+        round: u64,
+        steps: Steps,
+        signing: &mut Signing,
+    ) -> bool {
+        let window = self.window(round, 0);
+        if window < self.calendar().open {
+            return true;
+        }
+        let failure = self.sign_steps(window, steps, signing).await.err();
+        let hindrance = failure.as_ref().map(|it| format!("{it:#}"));
+        *self.loads.hindrance.lock() = hindrance.or(signing.refusal.clone());
+        failure.as_ref().is_none_or(is_refusal)
+    }
+
+    async fn sign_steps(
+        &self,
+        window: Window,
+        mut steps: Steps,
+        signing: &mut Signing,
+    ) -> Result<()> {
+        if steps.withdrawals.is_empty() && steps.postings.is_empty() {
+            return Ok(());
+        }
+        let opening = self.open_posting_window(window.round + 1).await;
+        opening.map_err(Problem::into_error)?;
+        if !signing.is_caught_up {
+            let catching_up = self.host.timeout(TIMEOUT, self.catch_up(window.round));
+            catching_up.await.context("too few operators answer")??;
+            signing.is_caught_up = true;
+        }
+        let (signed, objection) = self.signed_postings(window.round).await?;
+        steps.postings.retain(|it| !signed.contains_key(it));
+        let withdrawing = |last: Option<&Row>| {
+            let references = steps.withdrawals.iter().copied();
+            let references = references.filter(|it| signed.get(it) == last).collect();
+            self.sign_rows(window, Row::Withdrawal, references)
+        };
+        // To take a posting back needs none of the quota, so it must not wait behind what does.
+        let taken_back = withdrawing(Some(&Row::Posting)).await;
+        let withdrawn = withdrawing(None).await;
+        if signing.refusal.is_none() {
+            if let Some(objection) = objection {
+                bail!("{objection}");
+            }
+            match self.sign_rows(window, Row::Posting, steps.postings).await {
+                Err(error) if is_refusal(&error) => signing.refusal = Some(format!("{error:#}")),
+                outcome => outcome?,
+            }
+        }
+        taken_back.and(withdrawn)
+    }
+
+    /// The last that the party has signed in this round under each reference. With that, what the operators hold
+    /// against one of those postings or its inputs, since any more would fare no better.
+    async fn signed_postings(&self, round: u64) -> Result<(BTreeMap<u64, Row>, Option<Refusal>)> {
+        // A sheet is reported only once it is durable.
+        self.client.flush().await?;
+        let mut objections = Vec::from_iter(self.client.objection_to_terms(round + 1).await);
+        let mut versions = Vec::new();
+        let sheets = self.client.sheets(round).await?;
+        for progress in &sheets {
+            let header = &progress.sheet.sheet.header;
+            versions.extend(&header.postings);
+            if progress.fate.is_none() && !header.postings.is_empty() && !header.only_withdraws() {
+                objections.extend(progress.objection);
+            }
+        }
+        versions.sort_by_key(|it| (it.reference, it.version));
+        let mut signed = BTreeMap::new();
+        for posting in versions {
+            let row = posting
+                .parameters
+                .as_ref()
+                .map_or(Row::Withdrawal, |_| Row::Posting);
+            signed.insert(posting.reference, row);
+        }
+        Ok((signed, objections.into_iter().find(|it| it.is_objection())))
+    }
+
+    /// The client signs all of a request or none, and nobody can tell how much the operators will lend. So
+    /// requests double until one is not saved. If it was not even signed, they then halve.
+    async fn sign_rows(&self, window: Window, row: Row, references: Vec<u64>) -> Result<()> {
+        let mut rest = &references[..];
+        let mut size = 1;
+        let mut is_growing = true;
+        while !rest.is_empty() {
+            let (some, later) = rest.split_at(size.min(rest.len()));
+            let posts = match row {
+                Row::Posting => self.posts_of(some).await?,
+                Row::Withdrawal => some.iter().copied().map(Post::withdrawal).collect(),
+            };
+            match self.save_posts(window, posts).await {
+                Ok(()) => rest = later,
+                Err(error) if is_refusal(&error) && some.len() > 1 => is_growing = false,
+                Err(error) => return Err(error),
+            }
+            size = if is_growing {
+                size * 2
+            } else {
+                some.len().div_ceil(2)
+            };
+        }
+        Ok(())
+    }
+
+    /// Without those that the owner has cancelled meanwhile.
+    async fn posts_of(&self, references: &[u64]) -> Result<Vec<Post>> {
+        let store = self.loads.lock().await;
+        let entries = references.iter().map(|it| &store.contents.entries[it]);
+        let wanted = entries.filter(|it| !it.load.life.cancel_requested);
+        let postings = wanted.map(|entry| table::Posting {
+            reference: entry.load.reference,
+            parameters: Some(entry.load.parameters.clone()),
+            inputs: entry.inputs.clone(),
+        });
+        let rows = postings.map(Ok).enumerate().collect();
+        check(rows, self.interface(), self.client.party())
+            .map_err(|wrong| anyhow!("{}", wrong[0].1))
+    }
+
+    async fn save_posts(&self, window: Window, posts: Vec<Post>) -> Result<()> {
+        if posts.is_empty() {
+            return Ok(());
+        }
+        let preparing = self.prepare_to_sign(window).await;
+        preparing.map_err(Problem::into_error)?;
+        let posting = self.host.timeout(TIMEOUT, self.client.post(window, posts));
+        let tickets = posting
+            .await
+            .context("the operators have not saved their inputs")??;
+        let verdicts = try_join_all(tickets.into_iter().map(Ticket::verdict));
+        let verdicts = self.host.timeout(TRY_AGAIN, verdicts).await;
+        verdicts.context("the operators have not saved them yet")??;
+        Ok(())
+    }
+}
+
+/// Whether the client would not sign the rows, as beyond the quota.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Orders(_)))
+}
