@@ -70,7 +70,11 @@ mod socket;
 #[cfg(not(target_family = "wasm"))]
 mod tls;
 #[cfg(not(target_family = "wasm"))]
-pub use {port::HttpPort, server::Agent, tls::Remote};
+pub use {
+    port::HttpPort,
+    server::{Agent, SOCKET_FILE},
+    tls::Remote,
+};
 
 // A web page calls it directly.
 #[cfg(target_family = "wasm")]

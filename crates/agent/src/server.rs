@@ -41,7 +41,7 @@ use tokio::net::{TcpListener, UnixListener};
 
 /// In the bidder's folder while the agent runs. It is all that programs are told of: unlike a port, no other
 /// user can take it over when the agent has gone.
-const SOCKET_FILE: &str = "agent.sock";
+pub const SOCKET_FILE: &str = "agent.sock";
 /// In the bidder's folder. It has no address and no secret in it.
 const PAGE_FILE: &str = "page.html";
 /// On the port, which other users of the machine can reach.

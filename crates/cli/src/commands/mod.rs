@@ -31,6 +31,7 @@ mod registrar;
 mod renew;
 mod roster;
 pub mod run;
+mod shipper;
 mod status;
 mod test;
 mod up;
@@ -80,6 +81,7 @@ subcommands! {
     Account => account,
     Agent => agent,
     Bidder => bidder,
+    Shipper => shipper,
     Verify => verify,
 
     // For an operator.

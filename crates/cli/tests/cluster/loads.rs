@@ -2,11 +2,20 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, close},
-    bulkhead, example,
+    agent::{Agent, close, follow},
+    bulkhead,
+    documents::blocks,
+    example,
 };
 use serde_json::Value as Json;
-use std::{fs, ops::Range, path::{Path, PathBuf}, process::Command, thread, time::{Duration, UNIX_EPOCH}};
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
 use tempfile::TempDir;
 
 struct Market {
@@ -91,10 +100,13 @@ impl Market {
     }
 
     fn await_withdrawals(&self, round: u64, count: usize) {
-        self.shipper.until(&format!("/v1/rounds/{round}/postings"), |all| {
-            let all = all.as_array().unwrap().iter();
-            all.filter(|it| it["withdrawn"] == true && it["status"] == "saved").count() == count
-        });
+        self.shipper
+            .until(&format!("/v1/rounds/{round}/postings"), |all| {
+                let all = all.as_array().unwrap().iter();
+                all.filter(|it| it["withdrawn"] == true && it["status"] == "saved")
+                    .count()
+                    == count
+            });
     }
 
     fn clear(&self, rounds: Range<u64>) {
@@ -226,7 +238,10 @@ fn a_restored_folder_does_not_post_a_load_that_was_awarded_since() {
     let _running = restore();
     market.await_states(&["unknown", "held"]);
     let resumed = shipper.ask("POST /v1/loads/resume", "[1, 2]").1;
-    assert_eq!([0, 1].map(|it| &resumed[it]["state"]), ["unknown", "waiting"]);
+    assert_eq!(
+        [0, 1].map(|it| &resumed[it]["state"]),
+        ["unknown", "waiting"]
+    );
     market.list(13, &[2]);
 }
 
@@ -295,7 +310,10 @@ fn two_devices_bring_a_load_to_one_end() {
     }
     let _running = third.start();
     let (status, problem) = third.upload(request, &file);
-    assert_eq!((status, problem["rows"].as_array().unwrap().len()), (422, 4));
+    assert_eq!(
+        (status, problem["rows"].as_array().unwrap().len()),
+        (422, 4)
+    );
 }
 
 #[test]
@@ -303,7 +321,12 @@ fn one_mark_ends_all_loads_whose_time_is_past() {
     let _turn = Turn::take();
     let market = Market::open();
     let running = market.shipper.start();
-    assert_eq!(market.add(1, "first_round=2&expires=2099-01-01T00:00:00Z").0, 200);
+    assert_eq!(
+        market
+            .add(1, "first_round=2&expires=2099-01-01T00:00:00Z")
+            .0,
+        200
+    );
     let file = "reference,miles\n2,2\n3,3\n4,4\n";
     // The agent takes no time that is past, so a slow machine needs a later one.
     let mut lifetimes = (1..9).map(|it| Duration::from_secs(1 << it));
@@ -343,11 +366,63 @@ fn loads_beyond_the_quota_take_turns() {
     market.list(5, &[1, 2, 7]);
 
     // A full quota leaves room to take a posting back, but not to withdraw what it does not have.
-    market.shipper.until("/v1/rounds/6/postings", |it| it[2]["status"] == "saved");
+    market
+        .shipper
+        .until("/v1/rounds/6/postings", |it| it[2]["status"] == "saved");
     assert_eq!(market.shipper.ask("POST /v1/loads/cancel", "[1, 3]").0, 200);
     market.list(6, &[4, 5]);
     market.await_withdrawals(7, 1);
-    market.await_states(&["waiting", "waiting", "cancelled", "open", "open", "waiting", "waiting"]);
+    market.await_states(&[
+        "waiting",
+        "waiting",
+        "cancelled",
+        "open",
+        "open",
+        "waiting",
+        "waiting",
+    ]);
     market.list(7, &[2, 6]);
-    market.shipper.until("/v1/loads/1", |it| it["state"] == "cancelled");
+    market
+        .shipper
+        .until("/v1/loads/1", |it| it["state"] == "cancelled");
+}
+
+#[test]
+fn the_guide_and_the_commands_work() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let shipper = |words: &str| {
+        let mut command = bulkhead(&format!("shipper {{}} {words}"), &[&market.shipper.home]);
+        command.current_dir(&market.folder);
+        command
+    };
+    assert!(shipper("list").fails().contains("start `bulkhead agent"));
+    let _running = market.shipper.start();
+    let mut guide = blocks(include_str!("../../../../docs/loads.md"));
+    follow(guide.next().unwrap().2, market.folder.path());
+
+    fs::write(
+        market.folder.path().join("bad.csv"),
+        "reference,miles\n7,7\n8,far\n",
+    )
+    .unwrap();
+    let complaint = shipper("add bad.csv --last-round 9").fails();
+    assert!(complaint.contains("bad.csv, line 3: "), "{complaint}");
+    assert!(shipper("cancel 500 7").fails().contains("reference 7"));
+    assert!(
+        shipper("resume 500")
+            .succeeds()
+            .contains(r#""cancel_requested":false"#)
+    );
+    assert_eq!(shipper("list --state held").succeeds(), "");
+    let file = shipper("list --csv").succeeds();
+    assert!(
+        file.ends_with("\n500,waiting,false,,,5,,2099-03-01T18:00:00Z,lane,320\n"),
+        "{file}"
+    );
+    for (query, reference) in [("limit=1", 501), ("before=501", 500)] {
+        let page = market.shipper.ask(&format!("GET /v1/loads?{query}"), "").1;
+        assert_eq!(page["loads"][0]["reference"], reference);
+        assert!(page["loads"][1].is_null() && page["counts"]["waiting"] == 2);
+    }
 }
