@@ -399,7 +399,9 @@ fn the_guide_and_the_commands_work() {
     assert!(shipper("list").fails().contains("start `bulkhead agent"));
     let _running = market.shipper.start();
     let mut guide = blocks(include_str!("../../../../docs/loads.md"));
-    follow(guide.next().unwrap().2, market.folder.path());
+    let binaries = Path::new(env!("CARGO_BIN_EXE_bulkhead")).with_file_name("");
+    let script = format!("PATH={binaries:?}:$PATH\n{}", guide.next().unwrap().2);
+    follow(&script, market.folder.path());
 
     fs::write(
         market.folder.path().join("bad.csv"),
