@@ -24,3 +24,5 @@ A load with `won_by=winner` then needs nothing new: without a winner it goes bac
 | --- | --- |
 | A drop hours later, as an auction of its own that the carrier posts | One rule has one kind of auction and one posting role. A second deployment would do with no node code, but the agent would have to attend two at once, and prove the award to the second |
 | A signed note in the log | It needs node code: an entry, a quota, a subscription, and a row in the threat model. It is the right way if late drops matter more than a frozen protocol |
+
+It was built afterwards, with other prices than these: see [1170](1170-confirming-and-dropping.md).

@@ -28,11 +28,17 @@ async function give({ page, see }, input) {
   await see(".held", new RegExp(`^${input.name},.*saved`));
 }
 
+async function answerAnOffer({ tab, button, see }) {
+  await tab("To confirm");
+  await button(/^(Confirm|Stand by) \d/).first().click();
+  await see("#confirming td", "saved");
+}
+
 async function playARound(context, example, options) {
   const title = [basename(example, ".bh"), ...options].join("");
   const visit = await visitAgain(context, "--auctions", "12", "--rule", join(root, "examples", example), ...options);
   const { see, tab, close, picture, ask } = visit;
-  const { stages, inputs, source } = await ask("program");
+  const { stages, inputs, source, confirming_stage: confirming } = await ask("program");
   // Where parties post the auctions, round 0 only takes those of round 1.
   const round = source.includes(") posted by ") ? "Round 1" : "Round 0";
   for (const [stage, name] of stages.entries()) {
@@ -40,7 +46,7 @@ async function playARound(context, example, options) {
     await see("#window", window);
     await tab("Auctions");
     const input = inputs.find((it) => it.mine && !it.of_group && it.stage === stage);
-    if (input) await give(visit, input);
+    if (input) await (stage === confirming ? answerAnOffer(visit) : give(visit, input));
     if (stage === 0) await picture(`${title}-form`);
     await close();
     await tab("Results");

@@ -14,6 +14,7 @@ import {
   columnsOf,
   count,
   fill,
+  isAnswer,
   make,
   receipts,
   refill,
@@ -93,7 +94,7 @@ export class Bidding {
       onChange: () => this.#draw(),
       onStanding,
     });
-    const mine = program.inputs.filter((input) => input.mine && !input.of_group);
+    const mine = program.inputs.filter((input) => input.mine && !input.of_group && !isAnswer(program, input));
     this.#uploads = new Map(mine.map((input) => [input, this.#upload(input)]));
     fill(this.#listing.tools, this.#search.element);
     this.#panel.onkeydown = ({ key }) => {
@@ -236,13 +237,15 @@ export class Bidding {
     this.#openedAt = seen?.round === window.round ? seen.time : Date.now();
     remember("opening", { round: window.round, time: this.#openedAt });
     this.#window = window;
-    this.#inputs = this.#program.inputs.filter((input) => input.mine && input.stage === window.stage);
+    const due = this.#program.inputs.filter((input) => input.mine && input.stage === window.stage);
+    this.#inputs = due.filter((input) => !isAnswer(this.#program, input));
     this.#auctions = this.#chosen = this.#revision = null;
     this.#forms = new Map();
     this.#bids = new Map();
     this.#checkedAt = this.#shownCheckedAt = null;
     this.#relistAt = 0;
-    const advice = this.#inputs.length ? "Choose an auction in the table." : "You have nothing to give at this stage.";
+    const idle = due.length ? "The bidding is over. Answer under “To confirm”." : "You have nothing to give at this stage.";
+    const advice = this.#inputs.length ? "Choose an auction in the table." : idle;
     fill(this.#panel, make("h2.writes", "Make a bid"), lost, make("p.faint", advice));
     for (const [input, upload] of this.#uploads) upload.open(this.#inputs.includes(input) ? window.round : null);
     this.#openGroups();

@@ -4,8 +4,9 @@ import { call, isRemote, keepTo } from "./api.js";
 import { Awards } from "./awards.js";
 import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
+import { Confirming } from "./confirming.js";
 import { Loads } from "./loads.js";
-import { fill, make, names, pips, roundName } from "./parts.js";
+import { fill, isAnswer, make, names, pips, roundName } from "./parts.js";
 import { Posting } from "./posting.js";
 import { loadPreferences, recall, remember } from "./preferences.js";
 import { Results } from "./results.js";
@@ -72,10 +73,14 @@ function tradingViews(needed) {
     board.turnTo(auction);
   };
   const posting = program.posted_parameters && new Posting(byId("posting"), program, needed, showAuction);
+  const confirming =
+    program.inputs.some((input) => input.mine && isAnswer(program, input)) &&
+    new Confirming(byId("confirming"), byId("unconfirmed"), program, needed, () => showView("confirming"));
+  tabOf("confirming").hidden = !confirming;
   tabOf("standing").hidden = !standing;
   tabOf("posting").hidden = !posting;
   const loads = posting && new Loads(byId("loads"), tabOf("loads"), program);
-  return [board, standing, posting, loads].filter(Boolean);
+  return [board, confirming, standing, posting, loads].filter(Boolean);
 }
 
 function identity(colleague) {

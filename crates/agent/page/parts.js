@@ -43,6 +43,9 @@ export const withCode = (text) => text.split("`").map((piece, place) => (place %
 export const roundName = (program, { round, stage }) =>
   `Round ${round}${program.stages.length > 1 ? `, ${program.stages[stage]}` : ""}`;
 
+// Whether an input is the one that confirms or drops, which has a view of its own.
+export const isAnswer = (program, input) => program.confirming_stage !== null && input.name === "confirm";
+
 // What the party calls other parties, if anything.
 export const names = new Map();
 export const nameOf = (party) => names.get(party) ?? party;

@@ -6,7 +6,7 @@ import { stringify } from "./api.js";
 import { Fields, fieldsOf, inWords, isNumber, isPrice } from "./fields.js";
 import { LimitControls, covers, describeScope } from "./limits.js";
 import { doubts } from "./outliers.js";
-import { brief, count, fill, make, required, show, withUnits } from "./parts.js";
+import { brief, count, fill, isAnswer, make, required, show, withUnits } from "./parts.js";
 import { SHAM_POSTINGS, ask, giveNotice } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
 
@@ -19,7 +19,8 @@ const FLAT = "-";
  * A group's input is for no one auction, so limits and wins mean nothing to it.
  * @param {Program} program
  */
-export const standingInputs = (program) => program.inputs.filter((it) => it.mine && !it.of_group && !it.with_posting);
+export const standingInputs = (program) =>
+  program.inputs.filter((it) => it.mine && !it.of_group && !it.with_posting && !isAnswer(program, it));
 
 /** @param {string} name */
 export const pathOf = (name) => `standing-bids/${encodeURIComponent(name)}`;
@@ -87,7 +88,9 @@ export class StandingForm {
     this.#limits = new LimitControls(program, () => this.follow());
     const outputs = program.outputs.filter((output) => output.public);
     const parties = outputs.filter(({ schema }) => required(schema).format === "party");
-    const signs = [...parties, ...outputs.filter(({ schema }) => required(schema).type === "boolean")];
+    parties.sort((one, other) => Number(other.name === "winner") - Number(one.name === "winner"));
+    const flags = outputs.filter(({ schema }) => required(schema).type === "boolean");
+    const signs = program.confirming_stage === null ? [...parties, ...flags] : [parties[0]];
     const option = (/** @type {{name: string}} */ it) => make("option", it.name);
     this.#wonBy = make("select", { name: "won_by" }, signs.map(option));
     this.#kind = make("select", { name: "input", onchange: () => this.#drawValue() }, this.#inputs.map(option));

@@ -49,6 +49,7 @@ export interface Program {
   hash: string;
   party: string;
   stages: string[];
+  confirming_stage: number | null;
   parameters: RecordSchema;
   posted_parameters: RecordSchema | null;
   posting_csv_template: string | null;
@@ -154,6 +155,13 @@ export interface AuctionResult extends Auction {
   public: Values | null;
   private: Values | null;
   guilty: string | null;
+}
+
+export interface OfferedAuction extends Auction {
+  offered: string;
+  bids: Bid[];
+  answer: Bid | null;
+  profiles?: Record<string, Profile>;
 }
 
 export interface Award extends Auction {

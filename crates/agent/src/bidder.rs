@@ -93,6 +93,7 @@ pub struct Bidder {
     pub signing: RwLock<()>,
     pub posting_cache: PostingCache,
     pub listed_profiles: ListedProfiles,
+    pub events: Arc<Events>,
 }
 
 /// How the agent has come to a version of the rule.
@@ -206,6 +207,7 @@ impl AgentContext {
             signing: RwLock::default(),
             posting_cache: PostingCache::default(),
             listed_profiles: ListedProfiles::default(),
+            events: self.events.clone(),
         });
         self.awards.add_version(&bidder);
         bidder.void_for_loads().await?;

@@ -184,6 +184,17 @@ impl Bid {
         self.status != BidStatus::Saved || !self.content.withdrawn
     }
 
+    /// Whether it may count, and is for its auction. What is given for a whole group only travels there.
+    pub fn competes(&self, interface: &Interface) -> bool {
+        let mut inputs = interface.inputs.iter();
+        self.may_count() && inputs.any(|it| it.name == self.input && !it.of_group)
+    }
+
+    /// The value must be in the form that its schema gives.
+    pub fn is_saved_as(&self, value: &Value) -> bool {
+        self.status == BidStatus::Saved && self.content.value == *value
+    }
+
     /// For a bid whose window is over.
     fn give_up(&mut self) {
         let undecided = self.undecided.iter_mut().map(|bid| &mut bid.status);

@@ -23,6 +23,7 @@ mod bidder;
 mod bids;
 mod caller;
 mod changes;
+pub mod confirming;
 mod digits;
 mod events;
 mod files;

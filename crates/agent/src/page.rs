@@ -33,6 +33,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("bid-form.js"),
     page_file!("bidding.js"),
     page_file!("colleagues.js"),
+    page_file!("confirming.js"),
     page_file!("failures.js"),
     page_file!("fields.js"),
     page_file!("following.js"),

@@ -4,7 +4,7 @@
 //! that they are read. So a crash can only make the agent fetch a window again. Windows from before
 //! the agent's time are fetched when somebody asks for them.
 
-use crate::{archive::Archive, bidder::Bidder, profiles::Profile};
+use crate::{archive::Archive, bidder::Bidder, confirming::OFFERS, profiles::Profile};
 use anyhow::Result;
 use bulkhead_client::{Client, Ending, Opened, Published};
 use bulkhead_primitives::Window;
@@ -89,13 +89,16 @@ impl Bidder {
         self.keep(window, &published).await
     }
 
-    /// The awards come first, since a window whose results are archived is not looked at again.
+    /// The offers and awards come first, since a window whose results are archived is not looked at again.
     async fn keep(&self, window: Window, published: &Published) -> Result<Results> {
         let mut results = self.describe(window, published)?;
         let mut profiles = self.client.counterparties(published).await?;
         for result in &mut results.auctions {
             result.profiles = self.by_name(profiles.remove(&result.auction).unwrap_or_default());
         }
+        let offers = self.offer_events(window, &results).await?;
+        let source = format!("{OFFERS}{}", self.batch_name(window));
+        self.events.add(&source, offers).await?;
         self.keep_awards(window, &results).await?;
         self.archive.keep_results(window, &results).await?;
         Ok(results)

@@ -83,6 +83,7 @@ pub fn api(context: Arc<AgentContext>) -> Router {
         .merge(preferences::routes())
         .merge(crate::profiles::routes())
         .merge(awards::routes())
+        .merge(crate::confirming::routes())
         .merge(crate::events::routes())
         .merge(successor::routes())
         .merge(tokens::routes())
@@ -177,10 +178,10 @@ pub struct Round {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
-struct Target {
-    round: u64,
+pub struct Target {
+    pub round: u64,
     /// The program's name for this kind of bid.
-    input: String,
+    pub input: String,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -194,7 +195,7 @@ struct Slot {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Options {
+pub struct Options {
     /// How long to wait for what is sent to be saved. The default is 20,000.
     wait_ms: Option<u32>,
     /// Send nothing, and answer with the rows as the agent has understood them.
@@ -271,7 +272,7 @@ pub enum Sending {
     Unreachable(Problem),
 }
 
-async fn send(
+pub async fn send(
     context: &AgentContext,
     change: Change,
     Target { round, input }: Target,

@@ -17,7 +17,7 @@ use crate::{
     bidder::{Bidder, TIMEOUT},
     files,
     profiles::Profile,
-    results::Results,
+    results::{AuctionResult, Results},
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_primitives::{Digest, Time, Window};
@@ -36,7 +36,7 @@ pub const AWARDS_FOLDER: &str = "awards";
 /// A verified result that gives this party something, or that settles an auction of its own.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Award {
-    /// Counts from 1 in this party's folder, without gaps.
+    /// Counts from 1 in this party's folder, without gaps. An offer, which is in no list of awards, has 0.
     id: u64,
     /// The window's close by the schedule, in UTC. If the schedule does not say, when the agent verified the result.
     #[schema(format = DateTime)]
@@ -91,7 +91,7 @@ impl Awards {
     }
 
     /// The window that a batch is named for, if it is of a version that the agent attends.
-    fn origin_of(&self, name: &str) -> Option<(Arc<Bidder>, Window)> {
+    pub fn origin_of(&self, name: &str) -> Option<(Arc<Bidder>, Window)> {
         self.find_version(name, |bidder, window| bidder.batch_name(window) == name)
     }
 
@@ -217,8 +217,19 @@ impl Bidder {
             .await
     }
 
-    /// They have no ids yet.
     async fn awards_in(&self, window: Window, results: &Results) -> Result<Vec<Award>> {
+        let party = &self.description.party;
+        let is_award = |it: &AuctionResult| recognition::is_award(self.interface(), party, it);
+        self.as_awards(window, results, is_award).await
+    }
+
+    /// The results that pass the test, in the form of awards. They have no ids yet.
+    pub async fn as_awards(
+        &self,
+        window: Window,
+        results: &Results,
+        is_wanted: impl Fn(&AuctionResult) -> bool,
+    ) -> Result<Vec<Award>> {
         // An award is written once, so it waits for its reference.
         let own = self.await_own_auctions(window.round).await;
         let seconds = self.time_of(window).unix_micros / 1_000_000;
@@ -226,7 +237,7 @@ impl Bidder {
         let units = export::units_of(&self.description);
         let mut awards = Vec::new();
         for result in &results.auctions {
-            if !recognition::is_award(self.interface(), &self.description.party, result) {
+            if !is_wanted(result) {
                 continue;
             }
             let mut outputs = Map::new();
@@ -253,7 +264,7 @@ impl Bidder {
         Ok(awards)
     }
 
-    fn batch_name(&self, window: Window) -> String {
+    pub fn batch_name(&self, window: Window) -> String {
         let roster = self.client.roster();
         batch_name_in(
             roster.reopened_under(window).unwrap_or(roster.origin()),
@@ -270,7 +281,7 @@ impl Bidder {
     }
 
     /// A result carries no time. An agent that was away for days must not date all by its return.
-    fn time_of(&self, window: Window) -> Time {
+    pub fn time_of(&self, window: Window) -> Time {
         let schedule = self.calendar().schedule;
         let now = self.host.wall_clock();
         // An earlier round closed by some earlier schedule.

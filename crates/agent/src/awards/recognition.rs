@@ -1,6 +1,9 @@
-//! Which results are awards. The agent knows no rule, so it goes by the outputs' types.
+//! Which results are awards. The agent knows no rule, so it goes by the outputs' types, and by the name `winner`.
 
-use crate::results::AuctionResult;
+use crate::{
+    confirming::{Confirming, WINNER, public_party},
+    results::AuctionResult,
+};
 use bulkhead_client::account::{is_something, parties_named};
 use bulkhead_language::interface::{Interface, Shape};
 use serde_json::Value;
@@ -9,10 +12,17 @@ use serde_json::Value;
 ///
 /// - an output names the party;
 /// - a private output of the party is something;
-/// - a parameter names the party, so that the auction is its own, and a public output is something.
+/// - the auction is the party's own, and a public output is something.
+///
+/// Outputs of a stage before that of a public `winner` do not count. If winners confirm, only `winner` does.
 pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> bool {
-    let is_own = names(&interface.parameter_shape(), &result.parameters, party);
+    let is_own = result.is_of(interface, party);
+    let final_stage = public_party(interface, WINNER).map_or(0, |it| it.stage);
+    let must_confirm = Confirming::of(interface).is_some();
     for output in &interface.outputs {
+        if output.stage < final_stage || (must_confirm && output.name != WINNER) {
+            continue;
+        }
         let outputs = if output.public {
             &result.public
         } else {
@@ -27,6 +37,17 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
         }
     }
     false
+}
+
+impl AuctionResult {
+    /// Whether a parameter names the party. A list, such as that of the invited, makes the auction nobody's own.
+    pub fn is_of(&self, interface: &Interface, party: &str) -> bool {
+        let mut parameters = interface.parameters.iter();
+        parameters.any(|it| {
+            !matches!(it.shape, Shape::Bounded(..))
+                && names(&it.shape, &self.parameters[&it.name], party)
+        })
+    }
 }
 
 fn names(shape: &Shape, value: &Value, party: &str) -> bool {

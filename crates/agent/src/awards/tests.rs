@@ -96,3 +96,43 @@ fn an_award_is_told_by_types_and_not_by_what_a_string_says() {
     assert!(!is_award("shipper-0", json!(null), json!(null)));
     assert!(!is_award("carrier-2", json!("carrier-1"), json!(null)));
 }
+
+/// Whether a result of one of the examples is an award, for `shipper-0` and for the first two carriers.
+fn awarded(source: &str, invited: Value, public: Value, private: Value) -> [bool; 3] {
+    let interface = bulkhead_language::lower(source).unwrap().interface;
+    let result = json!({
+        "auction": 0, "parameters": {"shipper": "shipper-0", "invited": invited},
+        "public": public, "private": private, "named": [],
+    });
+    let result = serde_json::from_value(result).unwrap();
+    ["shipper-0", "carrier-0", "carrier-1"].map(|it| recognition::is_award(&interface, it, &result))
+}
+
+#[test]
+fn only_the_final_winner_has_an_award() {
+    let source = include_str!("../../../../examples/freight_confirmed.bh");
+    let awarded = |public| awarded(source, Value::Null, public, Value::Null);
+    assert_eq!(awarded(json!({"offered": "carrier-0"})), [false; 3]);
+    assert_eq!(
+        awarded(json!({"dropped": "carrier-0", "winner": null})),
+        [false; 3]
+    );
+    assert_eq!(
+        awarded(json!({"dropped": "carrier-0", "winner": "carrier-1"})),
+        [true, false, true]
+    );
+}
+
+#[test]
+fn an_invitation_is_no_award() {
+    let source = include_str!("../../../../examples/business/multi_stop.bh");
+    let both = json!(["carrier-0", "carrier-1"]);
+    let public = json!({"winner": "carrier-1"});
+    assert_eq!(
+        awarded(source, both, public, Value::Null),
+        [true, false, true]
+    );
+    let source = include_str!("../../../../examples/business/private_load.bh");
+    let shown = json!({"load": {"stops": ["Reno"], "pickup": "2027-03-01"}});
+    assert_eq!(awarded(source, Value::Null, json!({}), shown), [false; 3]);
+}

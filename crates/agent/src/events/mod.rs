@@ -16,6 +16,8 @@ pub use webhook::Webhook;
 use crate::{
     awards::{Award, Awards},
     batches::{Batch, Batches, Numbered},
+    bidder::TIMEOUT,
+    confirming::OFFERS,
     files,
     postings::loads::Load,
 };
@@ -46,6 +48,12 @@ pub struct Event {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", content = "data")]
 pub enum News {
+    /// An auction is offered to a carrier, which has yet to confirm it.
+    #[serde(rename = "award.offered")]
+    AwardOffered(Award),
+    /// That carrier has not confirmed it.
+    #[serde(rename = "award.dropped")]
+    AwardDropped(Award),
     #[serde(rename = "award.made")]
     AwardMade(Award),
     /// The operators have lost disks, and declared the round of an earlier award void.
@@ -128,7 +136,10 @@ impl Events {
 
     async fn remake(&self, batch: &Batch) -> Result<Vec<Event>> {
         let party = self.party.get().context("no operator has answered yet")?;
-        let mut events = self.of_awards(party, &batch.source).await?;
+        let mut events = match batch.source.strip_prefix(OFFERS) {
+            Some(window) => self.of_offers(window).await?,
+            None => self.of_awards(party, &batch.source).await?,
+        };
         let is_whole = events.len() as u64 == batch.last + 1 - batch.first;
         ensure!(is_whole, "its awards have changed");
         batch.number(&mut events);
@@ -159,6 +170,18 @@ impl Events {
             }
             seen = last;
         }
+    }
+
+    async fn of_offers(&self, window: &str) -> Result<Vec<Event>> {
+        let origin = self.awards.origin_of(window);
+        let (bidder, window) = origin.context("nothing else has what it held")?;
+        let making = async {
+            bidder
+                .offer_events(window, &bidder.results(window).await?)
+                .await
+        };
+        let made = bidder.host.timeout(TIMEOUT, making).await;
+        made.context("too few operators answer")?
     }
 
     async fn of_awards(&self, party: &str, source: &str) -> Result<Vec<Event>> {

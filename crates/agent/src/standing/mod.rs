@@ -10,6 +10,7 @@
 //! are sent and come back from the operators after a lost disk. Wins are counted from the results, in
 //! the same write that moves on to the next round, so a crash counts none twice.
 
+mod confirming;
 mod preview;
 mod routes;
 mod terms;
@@ -238,6 +239,7 @@ impl Bidder {
         if window.round < self.client.first_round_of_key() {
             return Ok(());
         }
+        self.confirm_standing_bids(window).await?;
         // A window that is closed by hand has no time to compare an expiry with.
         let close = if close == Time::NEVER {
             self.host.wall_clock()
@@ -258,6 +260,15 @@ impl Bidder {
         let choose = |all: &[StandingBid], held: &[Bid]| {
             choose(all, self.interface(), window, close, &auctions, held)
         };
+        self.sign_chosen(window, choose).await
+    }
+
+    /// Sends what `choose` picks, given the standing bids and all that the party holds in the round.
+    async fn sign_chosen(
+        &self,
+        window: Window,
+        choose: impl Fn(&[StandingBid], &[Bid]) -> Vec<Order>,
+    ) -> Result<(), Problem> {
         // Taking stock takes over from any other process of the party, so it needs a reason.
         let held = self.open_bids(window.round).await?;
         if choose(&self.standing.lock().await, &held).is_empty() {

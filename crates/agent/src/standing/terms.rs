@@ -1,7 +1,10 @@
 //! What a standing bid says: where it bids, how much, and what counts as a win. All of it is in the
 //! program's own types.
 
-use crate::results::AuctionResult;
+use crate::{
+    confirming::{CONFIRM, Confirming, WINNER},
+    results::AuctionResult,
+};
 use bulkhead_language::{
     date,
     interface::{Field, Interface, Shape},
@@ -35,8 +38,8 @@ pub struct StandingTerms {
     pub expires: String,
     /// The most auctions that may be won within the limits, in all rounds together.
     pub wins_max: u32,
-    /// The public output that names the winner, or is true for it. The default is the only one that is a party. With no
-    /// such output, every auction within the limits of which this party gets a result counts as won.
+    /// The public output that names the winner, or is true for it. The default is `winner`, or else the only one that is a
+    /// party. With no such output, every auction within the limits of which this party gets a result counts as won.
     #[serde(default)]
     pub won_by: Option<String>,
 }
@@ -63,6 +66,9 @@ impl StandingTerms {
     /// The same terms with every value in the form that its schema gives, or what is wrong with them.
     pub fn checked(mut self, interface: &Interface) -> Result<Self, String> {
         let input = &interface.inputs[usize::from(interface.input_named(&self.input)?)];
+        if self.input == CONFIRM && Confirming::of(interface).is_some() {
+            return Err("a standing bid confirms its own bids by itself".into());
+        }
         self.value = canonical(interface, &input.shape, &self.value)?;
         let parameter = |name: &str| {
             shape_of(&interface.parameters, name)
@@ -258,10 +264,15 @@ pub fn winning_output(
         }
     }
     match named {
+        // Whoever counted offers would miss what a backup wins.
+        Some(name) if name != WINNER && Confirming::of(interface).is_some() => {
+            Err(format!("under this rule only `{WINNER}` is final"))
+        }
         Some(name) if parties.contains(&name) || flags.contains(&name) => Ok(Some(name)),
         Some(name) => Err(format!(
             "the program has no output `{name}` that is public, and a party or a bool"
         )),
+        None if parties.iter().any(|it| it == WINNER) => Ok(Some(WINNER.into())),
         None if parties.len() > 1 => Err(format!(
             "say in `won_by` which output names the winner: {}",
             parties.join(" or ")

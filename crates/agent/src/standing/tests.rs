@@ -277,3 +277,41 @@ fn a_preview_tells_a_rate_from_a_price() {
         "{rate}"
     );
 }
+
+#[test]
+fn it_confirms_its_own_bids_within_its_cap_and_no_others() {
+    let source = include_str!("../../../../examples/freight_confirmed.bh");
+    let interface = bulkhead_language::lower(source).unwrap().interface;
+    let offer = |(auction, offered): (u32, Option<&str>)| {
+        let result = json!({
+            "auction": auction, "parameters": load(auction), "public": {"offered": offered}, "named": [],
+        });
+        serde_json::from_value(result).unwrap()
+    };
+    let (us, other) = (Some("carrier-0"), Some("carrier-1"));
+    let offers = Vec::from_iter((0..).zip([other, us, None, us, us, us, other]).map(offer));
+    let saved = |auction: u32, input: &str, value: &Value| -> Bid {
+        let bid = json!({
+            "auction": auction, "input": input, "slot": 0, "version": 1, "withdrawn": false,
+            "value": value, "status": "saved", "receipts": 5,
+        });
+        serde_json::from_value(bid).unwrap()
+    };
+    let own = terms(json!({})).unwrap().value;
+    let mut by_hand = own.clone();
+    by_hand["transit"] = 25.into();
+    let mut held = Vec::from([0, 1, 2, 4].map(|auction| saved(auction, "offers", &own)));
+    held.extend([3, 5].map(|auction| saved(auction, "offers", &by_hand)));
+    held.push(saved(4, "confirm", &json!(false)));
+    held.push(saved(5, "confirm", &json!(true)));
+    held.extend([0, 6].map(|auction| saved(auction, "fleet", &json!({"trucks": 9}))));
+    let confirmed = |changes: Value| {
+        let live = [&standing(changes)];
+        let orders = confirming::choose(&live, &interface, "carrier-0", &offers, &held);
+        Vec::from_iter(orders.iter().map(|order| order.auction))
+    };
+    assert_eq!(confirmed(json!({})), [1, 0]);
+    assert_eq!(confirmed(json!({"wins_max": 2})), [1]);
+    assert!(confirmed(json!({"wins_max": 1})).is_empty());
+    assert!(confirmed(json!({"times": {"linehaul": "distance"}})).is_empty());
+}

@@ -23,6 +23,11 @@ const FREIGHT: Source = Source {
     text: include_str!("../../../../examples/freight.bh"),
 };
 
+const FREIGHT_CONFIRMED: Source = Source {
+    path: "freight_confirmed.bh",
+    text: include_str!("../../../../examples/freight_confirmed.bh"),
+};
+
 /// With `--serve`, so few that the user can win.
 const RIVAL_BIDS: u32 = 6;
 const SECONDS_IN_A_DAY: u64 = 24 * 60 * 60;
@@ -67,6 +72,9 @@ struct Serving {
     /// Serve this program instead of freight
     #[arg(long, value_name = "FILE", requires = "serve")]
     rule: Option<PathBuf>,
+    /// Serve examples/freight_confirmed.bh, in which a carrier confirms or drops what it is offered
+    #[arg(long, requires = "serve", conflicts_with = "rule")]
+    confirm: bool,
     /// Whom you play, such as shipper-0 [default: the first member of the program's first family]
     #[arg(long = "as", value_name = "PARTY", requires = "serve")]
     party: Option<String>,
@@ -106,6 +114,7 @@ fn serve(
 ) -> Result<()> {
     let rule = match &serving.rule {
         Some(file) => options.compilation.compile_file(file)?,
+        None if serving.confirm => options.compilation.compile(FREIGHT_CONFIRMED)?,
         None => options.compilation.compile(FREIGHT)?,
     };
     let interface = rule.interface();

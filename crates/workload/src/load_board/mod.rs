@@ -56,6 +56,8 @@ const CARRIERS: [&str; LoadBoard::MEMBERS as usize] = [
     "Larkmile Express",
 ];
 const EQUIPMENT: [&str; 5] = ["Van", "Van", "Van", "Reefer", "Flatbed"];
+/// The chance that a carrier confirms or stands by, if the rule asks it to.
+const RELIABILITY: f64 = 0.75;
 const EARTH_RADIUS_MILES: f64 = 3959.0;
 /// How much longer a road is than the great circle.
 const DETOUR: f64 = 1.18;
@@ -178,6 +180,10 @@ impl<'a> LoadBoard<'a> {
                 "available": load["pickup"],
             });
             rows.push(self.row(auction, "offers", carrier, &offer)?);
+            if self.interface.input_named("confirm").is_ok() {
+                let will_haul = json!(self.rng.random_bool(RELIABILITY));
+                rows.extend(self.row(auction, "confirm", carrier, &will_haul));
+            }
         }
         Some(rows)
     }

@@ -1,0 +1,40 @@
+// A carrier confirms one load, drops another and stands by on a third, in the demo.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { PHONE, visitAgain } from "./visit.js";
+
+const TRUCK = { fuel: 0, transit: 1, payload: 45_000, available: "2020-01-01" };
+
+test("confirming and dropping", async (context) => {
+  const { page, see, button, answer, tab, close, ask, picture } = await visitAgain(context, "--confirm", "--auctions", "20");
+  const loads = await ask("rounds/1/auctions");
+  const bid = (linehaul, auction) => ({ auction, value: { linehaul, trailer: loads[auction].parameters.equipment, ...TRUCK } });
+  await ask("rounds/1/bids/offers", "POST", [99_000, 9, 9, 9, 9].map(bid));
+  await close();
+
+  await see("#unconfirmed", "4 auctions offered to you will be dropped");
+  await button("Confirm or drop").click();
+  await button("Confirm 1").click();
+  await button("Drop 2").click();
+  await button("Stand by 0").click();
+  for (const words of ["Confirmed", "Dropping", "Standing by"]) await see("#confirming td", `${words}saved`);
+  await see("#unconfirmed", "2 auctions");
+  await picture("confirming");
+  assert.deepEqual(await ask("awards"), []);
+  await page.setViewportSize(PHONE);
+  await picture("confirming-phone", true);
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  await button("Confirm: all 2 unanswered").click();
+  await answer("Confirm");
+  await see("#unconfirmed", "You have answered every offer.");
+  await page.locator("#confirming td", { hasText: "Confirmedsaved" }).nth(2).waitFor();
+  await close();
+
+  await page.locator("#unconfirmed").waitFor({ state: "hidden" });
+  await tab("Awards");
+  await see("#awards td", "round 1");
+  assert.deepEqual((await ask("awards")).map((it) => it.auction), [4, 3, 1]);
+  const [, verdicts] = await ask("rounds/1/results");
+  assert.equal(verdicts.auctions.find((it) => it.auction === 2).public.dropped, "carrier-0");
+});

@@ -1,0 +1,168 @@
+// The auctions that are offered to this party, to confirm or drop, and those for which it can stand by.
+
+/** @import { OfferedAuction, Program, Status } from "./types.js" */
+
+import { call } from "./api.js";
+import { Listing, cellsOf, columnsOf, count, fill, make, receipts, refill, summary, withSchemas } from "./parts.js";
+import { learnNames, showProfile } from "./profiles.js";
+import { ask } from "./questions.js";
+import { outcomeBox, send } from "./sending.js";
+
+// Another device of the party may answer without the agent hearing of it.
+const RECHECK_MS = 15_000;
+const OURS = { yes: "Confirm", no: "Drop", said: ["Dropping", "Confirmed"], silent: "Offered to you" };
+const OTHERS = { yes: "Stand by", no: "Pass", said: ["Passed", "Standing by"], silent: "Offered to another" };
+
+export class Confirming {
+  #program;
+  #needed;
+  #notice;
+  #noticeWords = make("strong");
+  /**
+   * The round that takes answers now.
+   * @type {number | null}
+   */
+  #round = null;
+  /** @type {OfferedAuction[] | null} */
+  #offers = null;
+  #shown = "";
+  #recheckAt = 0;
+  #heading = make("div");
+  #forAll = make("div.row.for-all");
+  #outcome = outcomeBox();
+  #listing = new Listing(make("div.grow", this.#heading), "Only those offered to me");
+
+  /**
+   * @param {HTMLElement} element
+   * @param {HTMLElement} notice It is above every view, since no answer drops a load.
+   * @param {Program} program
+   * @param {number} needed
+   * @param {() => void} onOpen
+   */
+  constructor(element, notice, program, needed, onOpen) {
+    this.#program = program;
+    this.#needed = needed;
+    this.#notice = notice;
+    fill(notice, this.#noticeWords, " ", make("button.link", { onclick: onOpen }, "Confirm or drop"));
+    fill(this.#listing.tools, this.#forAll);
+    fill(element, make("div.card", this.#listing.element, this.#outcome));
+    this.#draw();
+  }
+
+  /** @param {Status} status */
+  keepUp({ window }) {
+    const round = window && window.stage === this.#program.confirming_stage ? window.round : null;
+    if (round === this.#round) return;
+    this.#round = round;
+    this.#offers = null;
+    this.#shown = "";
+    fill(this.#outcome);
+    this.#draw();
+  }
+
+  /** @param {Status} status */
+  async follow({ bids_revision: revision }) {
+    const round = this.#round;
+    if (round === null || (this.#shown === `${round} ${revision}` && performance.now() < this.#recheckAt)) return;
+    // The board has the agent check this round's bids with the operators, and tells of any that fail.
+    /** @type {OfferedAuction[]} */
+    const offers = await call(`rounds/${round}/offered?unchecked=true`);
+    if (round !== this.#round) return;
+    learnNames(Object.fromEntries(offers.flatMap((it) => Object.entries(it.profiles ?? {}))));
+    this.#offers = offers.sort((one, other) => Number(this.#isOurs(other)) - Number(this.#isOurs(one)));
+    this.#shown = `${round} ${revision}`;
+    this.#recheckAt = performance.now() + RECHECK_MS;
+    this.#draw();
+  }
+
+  /** @param {OfferedAuction} offer */
+  #isOurs({ offered }) {
+    return offered === this.#program.party;
+  }
+
+  #draw() {
+    const offers = this.#offers ?? [];
+    const open = offers.filter((it) => !it.answer || it.answer.withdrawn || it.answer.status === "refused");
+    const due = open.filter((it) => this.#isOurs(it));
+    const ours = offers.filter((it) => this.#isOurs(it));
+    const warning = `${count(due.length, "auction")} offered to you will be dropped at the close, unless you confirm.`;
+    // It stays after the last answer, or the rows would jump under the pointer.
+    fill(this.#noticeWords, due.length > 0 ? warning : "You have answered every offer.");
+    this.#notice.hidden = ours.length === 0;
+    fill(
+      this.#heading,
+      make("h2", this.#offers ? `${count(ours.length, "auction")} offered to you` : "Offered to you"),
+      make("p.faint", "No answer is a drop. Stand by on the others, and you may get one that is dropped."),
+    );
+    const others = open.filter((it) => !this.#isOurs(it));
+    refill(this.#forAll, offers.length > 0 ? [this.#all(OURS, due), this.#all(OTHERS, others)] : []);
+    const { headings, keys } = columnsOf(this.#program.parameters);
+    const waiting = this.#round === null ? "Offers come a moment after the bidding closes." : "Waiting for the offers…";
+    this.#listing.show({
+      headings: ["Auction", ...headings, "Your bid", "With", "Status", "Answer"],
+      keys: [(/** @type {OfferedAuction} */ it) => it.auction, ...keys],
+      items: offers,
+      row: (/** @type {OfferedAuction} */ it) => this.#row(it),
+      words: (/** @type {OfferedAuction} */ it) => [it.auction, ...Object.values(it.parameters)],
+      isChosen: (/** @type {OfferedAuction} */ it) => this.#isOurs(it),
+      none: this.#offers ? "Nothing needs your answer in this round." : waiting,
+    });
+  }
+
+  /**
+   * @param {typeof OURS} words
+   * @param {OfferedAuction[]} offers
+   */
+  #all({ yes }, offers) {
+    const round = this.#round;
+    const label = `${yes}: all ${offers.length.toLocaleString("en")} unanswered`;
+    const onclick = async () => {
+      const warning = "You may win every one of them, whatever the search shows.";
+      if (await ask(`${label}?`, [warning], yes)) this.#answer(round, offers, "confirm");
+    };
+    return make("button.writes", { onclick, disabled: offers.length === 0 }, label);
+  }
+
+  /** @param {OfferedAuction} offer */
+  #row(offer) {
+    const { auction, parameters, bids, answer, profiles = {} } = offer;
+    const round = this.#round;
+    const words = this.#isOurs(offer) ? OURS : OTHERS;
+    /** @type {(label: string, verb: string) => HTMLElement} */
+    const button = (label, verb) => {
+      const onclick = () => this.#answer(round, [offer], verb);
+      return make("button.writes", { ariaLabel: `${label} ${auction}`, onclick }, label);
+    };
+    const said = answer?.value == null ? "Answered on another device" : words.said[Number(answer.value)];
+    const status = answer && [make("div", answer.withdrawn ? words.silent : said), receipts(answer, this.#needed)];
+    const cells = [
+      String(auction),
+      ...cellsOf(parameters, this.#program.parameters),
+      bids.length > 0 && summary(withSchemas(this.#program, bids), this.#needed)[0],
+      Object.entries(profiles).flatMap((it) => (it[0] === this.#program.party ? [] : showProfile(it))),
+    ];
+    return make(
+      this.#isOurs(offer) ? "tr.marked" : "tr",
+      cells.map((cell) => make("td", cell)),
+      make("td.answer", status ?? words.silent),
+      make("td.answer", make("div.row", button(words.yes, "confirm"), button(words.no, "drop"))),
+    );
+  }
+
+  /**
+   * @param {number | null} round That in which the user saw these auctions.
+   * @param {OfferedAuction[]} offers
+   * @param {string} verb
+   */
+  #answer(round, offers, verb) {
+    const which = offers.length === 1 ? `auction ${offers[0].auction}` : count(offers.length, "auction");
+    send({
+      what: `Your answer in round ${round}, ${which}`,
+      outcome: this.#outcome,
+      method: "POST",
+      path: `rounds/${round}/${verb}`,
+      query: { wait_ms: 0 },
+      body: JSON.stringify(offers.map((it) => it.auction)),
+    });
+  }
+}
