@@ -39,6 +39,7 @@ RETUNINGS = {
     "heats": ("engine/src/machine/tournament/stages.rs", "WIDE_ANDS_A_BID_MAX: u64 = 48;", "WIDE_ANDS_A_BID_MAX: u64 = 0;"),
     "pending": ("circuit/src/schedule.rs", "PENDING_GATES: usize = 1 << 18;", "PENDING_GATES: usize = 1 << 9;"),
     "weight": ("worker/src/shard/clearing/table.rs", "AUCTION_WEIGHT: usize = 2;", "AUCTION_WEIGHT: usize = 200;"),
+    "tuning": ("deployment/src/tuning.rs", "::Network {\n        round_trip_micros,", "::Network {\n        round_trip_micros: round_trip_micros / 100,"),
 }
 PANIC = (
     "engine/src/committee/mod.rs",
