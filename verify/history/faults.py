@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs a fixed list of fault schedules on real processes, and holds each run against the promises.
 
-Each is a full Tidewater load, with equivocators and planted winners, played by `bulkhead-lab run` and then checked
-by history.py and `bulkhead audit`. A run that fails keeps its folder. Exits as history.py does: with 1 if a promise
+Each is a full Tidewater load with equivocators, or Region's. It has planted winners, is played by `bulkhead-lab run`, and is
+then checked by history.py and `bulkhead audit`. A run that fails keeps its folder. Exits as history.py does: with 1 if a promise
 is broken, and with 3 if only one that depends on speed is.
 """
 import argparse
@@ -30,6 +30,7 @@ SMALL = "--auctions 40 --bids 30 --carriers 8 --shippers 12 --sheets 40"
 FAULT = re.compile(r"([a-z-]+):([\w,]+)(?:\.\d+)?(?:@(?:(-?[\d.]+)|result\d+)(?:\+([\d.]+))?)?")
 CHEATS = {"lie", "omit", "two-faced", "silent", "false-outage", "overload", "false-extracts", "stingy"}
 FAR = "--rtt-ms 60 --mbit 1000"
+REGION = {"options": "--rtt-ms 60 --mbit 10000 --follow miles --workers 2", "window_s": 60, "real_pace": True, "region": True}
 SPARE = "--workers 2 --spares 1"
 FIRST_WORKERS = [f"{operator}.0" for operator in range(5)]
 
@@ -56,6 +57,8 @@ class Schedule:
     must_inherit: str = ""
     # A path that some node must have logged, or the faults have missed their aim.
     must_log: str = ""
+    # The load is Region's: 10,000 parties, 5,000 auctions and a million bids a round.
+    region: bool = False
 
     def parsed(self):
         """Each fault as (kind, operator, start, end), with times in seconds from the first close or None."""
@@ -207,6 +210,10 @@ SCHEDULES = [
     # Only four honest operators are whole, so bidders must turn to proofs, and some through a sibling.
     Schedule("extracts-and-dead-homes", "lane", 3, "false-extracts:5 false-extracts:6 kill:0.0@0.05+8 pause:1.1@0.1+5 kill:2.2@result1+4",
              "--workers 3", many_faulty=True),
+    Schedule("region-two-cheaters", "lane", 1, "lie:0 two-faced:4", **REGION),
+    Schedule("region-lost-disks", "lane", 1, "omit:2 rollback:5@-25+1 pause:5@-12+4 wipe:5@-2+1 kill:5.1@0.8+2", **REGION),
+    Schedule("region-cut-off", "lane", 1, "lie:3 omit:6 isolate:1@-28+5 kill:all@-18+2 partition:0,1,2@-3+6", **REGION,
+             many_faulty=True),
 ]
 # What `--best` plays: each mechanism under its worst faults, in a few minutes with `--small --jobs 3`.
 BEST = """full-speed all-killed-in-the-rush leaders rolling-wipes single-workers shards-partitioned state-and-wipes
@@ -228,7 +235,10 @@ def write_workload(schedule, folder, small):
     rule = "tender" if schedule.rule == "budget" else schedule.rule
     options = f"--rule {rule} --rounds {schedule.rounds} --equivocate 0.0005 --seed {seed} "
     options += SMALL if small else f"--bids {schedule.bids}"
-    subprocess.run([sys.executable, ROOT / "verify/oracle/generate.py", folder, *options.split()], check=True)
+    generator = "generate.py"
+    if schedule.region:
+        generator, options = "nation.py", f"--scale {0.002 if small else 0.1} --rounds {schedule.rounds} --seed {seed}"
+    subprocess.run([sys.executable, ROOT / "verify/oracle" / generator, folder, *options.split()], check=True)
     if schedule.real_pace:
         subprocess.run([sys.executable, ROOT / "verify/oracle/realtime.py", folder], check=True)
     moments = [moment for _, _, *times in schedule.parsed() for moment in times if moment is not None]
