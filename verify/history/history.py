@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Holds the folder of a `bulkhead run` against the promises of PROMISES.md.
+"""Holds the folder of a `bulkhead run` against the promises of verify/promises.md.
 
 It was written from the documents and not from the code. It believes nothing that the run says of itself: what was
 saved is worked out again from the receipts, and the right results come from verify/oracle/oracle.py or budget.py.
@@ -72,6 +72,8 @@ class Conditions:
     early_s: float = 0
     # The parties posted the workload's auctions, so its round k ran as round k + 1, under other numbers.
     posted: bool = False
+    # The keys that changed, as the items of `signatures.Roster.new_keys`.
+    new_keys: tuple = ()
 
 
 @dataclass
@@ -195,7 +197,9 @@ class Run:
 
     @cached_property
     def roster(self):
-        return signatures.Roster(json.loads((self.folder / "record/record.json").read_text())["genesis"]["statement"])
+        roster = signatures.Roster(json.loads((self.folder / "record/record.json").read_text())["genesis"]["statement"])
+        roster.new_keys.update(self.conditions.new_keys)
+        return roster
 
     @cached_property
     def expected(self):
@@ -845,6 +849,10 @@ def main():
         node, span = text.split("@")
         return node, *interval(span)
 
+    def new_key(text):
+        operator, key, round_ = text.split(":")
+        return int(operator), (bytes.fromhex(key), int(round_))
+
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=Path, help="the run's --out")
     parser.add_argument("--workload", type=Path, help="what the run was given to play")
@@ -864,6 +872,8 @@ def main():
     parser.add_argument("--must-inherit", type=numbers, default=frozenset(), help="rounds that go on with a stock")
     parser.add_argument("--early", type=float, default=0, dest="early_s", help="seconds that a fast clock may take off a round")
     parser.add_argument("--posted", action="store_true", help="the run had --posted")
+    parser.add_argument("--new-key", type=new_key, action="append", default=[], dest="new_keys", metavar="OPERATOR:KEY:ROUND",
+                        help="an operator's key changed once, and the old one is void from that round on")
     arguments = vars(parser.parse_args())
 
     gc.disable()  # Millions of small objects and no cycles: collecting only takes time.

@@ -233,6 +233,8 @@ class Roster:
             encoded += encode_predecessor(genesis["predecessor"])
         self.genesis = digest("genesis", encoded)
         self.keys = [bytes.fromhex(key) for key in genesis["keys"]]
+        # By operator: the key that has taken the founder's place, and the first round for which the founder's is void.
+        self.new_keys = {}
 
     def genesis_of(self, deployment, round_):
         """A round that a refounding has kept stays under the genesis in which it was agreed."""
@@ -245,8 +247,15 @@ class Roster:
 
     def has_signed(self, operator, domain, statement, signature):
         window = Reader(statement.hex())
-        genesis = self.genesis_of(window.number(), window.number())
+        deployment, round_ = window.number(), window.number()
+        genesis = self.genesis_of(deployment, round_)
         message = with_length(NAMESPACE) + digest(domain, with_length(genesis) + statement)
+        if operator in self.new_keys:
+            key, void_from = self.new_keys[operator]
+            if ed25519_holds(key, message, signature):
+                return True
+            if round_ >= void_from:
+                return False
         return operator < len(self.keys) and ed25519_holds(self.keys[operator], message, signature)
 
     def receipt(self, signed):

@@ -53,9 +53,13 @@ EDITS: dict[str, list[Edit]] = {
 }
 
 
-def edits_of(name: str) -> list[Edit]:
+def renaming(name: str) -> Edit:
     version = 'env!("CARGO_PKG_VERSION")'
-    return [*releases.PROBES, *EDITS[name], ("deployment/src/release.rs", version, f'concat!({version}, "+{name}")')]
+    return "deployment/src/release.rs", version, f'concat!({version}, "+{name}")'
+
+
+def edits_of(name: str) -> list[Edit]:
+    return [*releases.PROBES, *EDITS[name], renaming(name)]
 
 
 def build(name: str, folder: Path) -> Path:
