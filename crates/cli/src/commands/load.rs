@@ -51,7 +51,7 @@ pub struct Arguments {
     /// Where to write this slice's report
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// How long each round takes bids
+    /// How long each round takes bids. From 60 on, a generated round's last 30 s keep their real pace
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     window: Duration,
     /// Play this workload, and generate none. Every slice and `merge` must find it at this path
@@ -187,7 +187,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         slices: of,
         posted: arguments.posted,
     };
-    let script = Arc::new(Slice::new(load.clone(), index)?);
+    let script = Arc::new(Slice::new(load.clone(), index)?.played_in(arguments.window));
 
     let beside = std::path::absolute(&arguments.out)?.with_file_name("");
     let disks = tempfile::Builder::new()

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_language::ir::Program;
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_protocol::circuits::Cost;
-use bulkhead_workload::{Listing, ResultRow, Row, Workload, evaluate};
+use bulkhead_workload::{Listing, ResultRow, Row, Tidewater, Workload, evaluate};
 use market::Market;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -45,6 +45,7 @@ pub struct Slice {
     central: Program,
     market: Market,
     index: u32,
+    window: Duration,
 }
 
 /// Tells a row from the others of its round: its auction, input, party, slot and version. A report
@@ -103,7 +104,13 @@ impl Slice {
             central,
             market,
             index,
+            window: Duration::ZERO,
         })
+    }
+
+    /// Has generated rounds [keep their pace](Tidewater::keep_pace) in a window of this length.
+    pub fn played_in(self, window: Duration) -> Self {
+        Self { window, ..self }
     }
 
     /// Sums up a round for the report, using every core.
@@ -237,7 +244,12 @@ impl Script for Slice {
     }
 
     fn round(&self, round: u64) -> Round {
-        let rows = self.market.rows_from(round, self.index);
+        let mut rows = self.market.rows_from(round, self.index);
+        if let Traffic::Generated(_) = self.load.whole {
+            for row in &mut rows {
+                row.at_ms = Tidewater::keep_pace(row.at_ms, self.window.as_millis() as u64);
+            }
+        }
         Round {
             auctions: self.auctions(round),
             rows,

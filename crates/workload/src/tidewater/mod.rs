@@ -17,6 +17,8 @@ use rand::{
 use std::{collections::BTreeMap, f64::consts::TAU};
 
 pub(crate) const WINDOW_MS: u64 = 600_000;
+/// Half of all sheets are sent in the last so many milliseconds.
+const RUSH_MS: u64 = 30_000;
 const SLOTS: usize = 256;
 
 /// The default is one normal round: 2,000 auctions and 400,000 bids.
@@ -78,6 +80,19 @@ impl Kind {
 }
 
 impl Tidewater {
+    /// Moves a generated moment, so that the closing rush lasts its real time when the round is played
+    /// in `played_ms`. A window of under twice that time is pressed evenly.
+    pub fn keep_pace(at_ms: u64, played_ms: u64) -> u64 {
+        if played_ms < 2 * RUSH_MS {
+            return at_ms;
+        }
+        let rush_ms = RUSH_MS * WINDOW_MS / played_ms;
+        match at_ms.checked_sub(WINDOW_MS - RUSH_MS) {
+            Some(into_rush_ms) => WINDOW_MS - rush_ms + into_rush_ms * rush_ms / RUSH_MS,
+            None => at_ms * (WINDOW_MS - rush_ms) / (WINDOW_MS - RUSH_MS),
+        }
+    }
+
     /// `interface` is that of one of the four rules, or of `freight`. The same seed gives the same
     /// workload.
     pub fn generate(&self, interface: &Interface) -> Result<Workload, UnknownRule> {
@@ -141,10 +156,9 @@ pub(crate) struct Family {
 
 impl Family {
     pub fn new(rng: &mut StdRng, role: u8, size: u32, sheets: u32) -> Self {
-        // Half of all sheets are sent in the last 30 seconds.
         let mut rush = || {
             let start = if rng.random_bool(0.5) {
-                WINDOW_MS - 30_000
+                WINDOW_MS - RUSH_MS
             } else {
                 0
             };
@@ -316,4 +330,19 @@ fn busyness(rank: u32) -> f64 {
 /// Draws an index into `ranks`, the busier the more often.
 fn by_busyness(ranks: impl Iterator<Item = u32>) -> WeightedIndex<f64> {
     WeightedIndex::new(ranks.map(busyness)).expect("a family has members")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shorter_window_keeps_the_pace_of_the_rush() {
+        let played = |at_ms| Tidewater::keep_pace(at_ms, 120_000) * 120_000 / WINDOW_MS;
+        assert_eq!(
+            [0, 285_000, 570_000, 598_000].map(played),
+            [0, 45_000, 90_000, 118_000]
+        );
+        assert_eq!(Tidewater::keep_pace(598_000, 20_000), 598_000);
+    }
 }
