@@ -6,6 +6,7 @@ import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
 import { Confirming } from "./confirming.js";
 import { Loads } from "./loads.js";
+import { OwnAccount } from "./own-account.js";
 import { fill, isAnswer, make, names, pips, roundName } from "./parts.js";
 import { Posting } from "./posting.js";
 import { loadPreferences, recall, remember } from "./preferences.js";
@@ -47,6 +48,7 @@ async function start(needed, colleague) {
     ...tradingViews(needed),
     new Results(byId("results"), program, needed, onNews),
     new Awards(byId("awards"), program),
+    new OwnAccount(byId("account"), tabOf("account")),
     new Colleagues(byId("colleagues"), tabOf("colleagues")),
     new Successor(byId("successor"), tabOf("successor"), byId("offer"), program),
   ];

@@ -71,7 +71,15 @@ export interface Status {
   latest_award: number;
   latest_event: number;
   successor: string | null;
+  has_account: boolean;
   colleague: Colleague | null;
+}
+
+export interface Account {
+  profile: Profile;
+  devices: { name: string; is_this: boolean }[];
+  parties: { deployment: string; party: string; revoked: boolean }[];
+  removals_in_force: boolean;
 }
 
 export interface Colleague {

@@ -2,6 +2,7 @@
 //! listed.
 
 use crate::{
+    account::OwnAccount,
     archive::Archive,
     arrivals::Arrivals,
     awards::{AWARDS_FOLDER, Awards},
@@ -69,6 +70,7 @@ pub struct AgentContext {
     pub webhook: Webhook,
     pub loads: Arc<Loads>,
     pub tokens: Tokens,
+    pub account: Option<OwnAccount>,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
 }
@@ -117,6 +119,7 @@ impl AgentContext {
         let awards = Arc::new(Awards::open(party_folder.join(AWARDS_FOLDER))?);
         let events = Arc::new(Events::open(&party_folder, awards.clone())?);
         Ok(Self {
+            account: OwnAccount::of(&host, config),
             host,
             home: home.into(),
             operators,
@@ -159,6 +162,12 @@ impl AgentContext {
             let attending =
                 self.attend_version(config.clone(), home, focus.clone(), Version::Configured);
             let Err(error) = attending.await;
+            // If the owner has removed a device from here, it must hear that this is done.
+            if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account)
+            {
+                self.bidder.send_replace(None);
+                account.at_rest().await;
+            }
             if !matches!(error.downcast_ref(), Some(Error::Refounded)) {
                 return Err(error);
             }

@@ -15,6 +15,7 @@
     expect(dead_code, reason = "a page has no colleagues, and sends no webhooks")
 )]
 
+mod account;
 mod archive;
 mod arrivals;
 mod awards;

@@ -41,6 +41,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("loads.js"),
     page_file!("main.js"),
     page_file!("outliers.js"),
+    page_file!("own-account.js"),
     page_file!("parts.js"),
     page_file!("posting-form.js"),
     page_file!("posting.js"),

@@ -82,6 +82,7 @@ pub fn api(context: Arc<AgentContext>) -> Router {
         .merge(crate::following::routes())
         .merge(preferences::routes())
         .merge(crate::profiles::routes())
+        .merge(crate::account::routes())
         .merge(awards::routes())
         .merge(crate::confirming::routes())
         .merge(crate::events::routes())

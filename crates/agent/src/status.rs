@@ -42,6 +42,8 @@ pub struct Status {
     deployment: Option<String>,
     /// A new version that waits for the owner's acceptance.
     successor: Option<String>,
+    /// False for a party that was admitted by a bare key.
+    has_account: bool,
     /// Whose token this request had. Null for the owner.
     colleague: Option<Colleague>,
 }
@@ -119,6 +121,7 @@ impl AgentContext {
             successor: bidder
                 .and_then(|bidder| bidder.upgrade.offer())
                 .map(|offer| offer.deployment.clone()),
+            has_account: self.account.is_some(),
             colleague: match caller {
                 Caller::Owner => None,
                 Caller::Colleague(colleague) => Some(colleague),

@@ -119,6 +119,13 @@ fn a_token_gives_only_what_it_was_made_for() {
     for method in ["GET", "PUT", "DELETE"] {
         assert_eq!(statuses(&format!("{method} /v1/webhook")), [401, 403, 403]);
     }
+    for request in [
+        "GET /v1/account",
+        "POST /v1/account/contact",
+        "POST /v1/account/remove-devices",
+    ] {
+        assert_eq!(statuses(request), [401, 403, 403]);
+    }
     let from_elsewhere = writer.curl("GET /v1/status", &["-H", "Origin: https://other.example"]);
     assert_eq!(finish(from_elsewhere, b"").0, 403);
 

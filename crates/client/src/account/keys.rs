@@ -93,6 +93,7 @@ impl Config {
         let role = role.or(record.keys.first().map(|it| it.role.as_str()))?;
         Some(Self {
             former_keys: keys.former_keys(role),
+            device: Some((device.clone(), record.clone())),
             ..Self::new(cluster, deployment, keys.working_key(role))
         })
     }

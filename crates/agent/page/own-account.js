@@ -1,0 +1,110 @@
+// The owner's account: what others see of it, and which devices act for it.
+
+/** @import { Account, Status } from "./types.js" */
+
+import { call } from "./api.js";
+import { count, fill, make, sentence } from "./parts.js";
+import { ask } from "./questions.js";
+import { card } from "./rule.js";
+import { outcomeBox, send } from "./sending.js";
+
+const CAPTIONS = /** @type {const} */ ([
+  ["contact", "Contact"],
+  ["phone", "Phone"],
+  ["email", "E-mail"],
+]);
+
+export class OwnAccount {
+  #element;
+  #tab;
+  #identity = make("div.stack");
+  #contact = make("div.fields");
+  #devices = make("div.stack");
+  #isDrawn = false;
+
+  /**
+   * @param {HTMLElement} element
+   * @param {HTMLElement} tab
+   */
+  constructor(element, tab) {
+    this.#element = element;
+    this.#tab = tab;
+    const contact = this.#form("contact", "Save the contact", async (typed) => Object.fromEntries(typed), [
+      this.#contact,
+      make("p.faint", "Every party can read this. Another company or carrier number takes the registrar."),
+    ]);
+    const removal = this.#form("remove-devices", "Remove the chosen devices", (typed) => this.#removal(typed), [
+      this.#devices,
+      make("p.faint", "To add a device, give the recovery code on that one."),
+    ]);
+    fill(element, card("Your profile", this.#identity, contact), card("Your devices", removal));
+  }
+
+  /**
+   * @param {string} path
+   * @param {string} action
+   * @param {(typed: FormData) => Promise<object | null>} read Gives the request, unless the user goes back.
+   * @param {HTMLElement[]} parts
+   */
+  #form(path, action, read, parts) {
+    // It has no name and is no password, so that the browser does not offer to keep it on the device.
+    const code = make("input", { required: true, autocomplete: "off", spellcheck: false });
+    const outcome = outcomeBox();
+    const onsubmit = async (/** @type {Event} */ event) => {
+      event.preventDefault();
+      const request = await read(new FormData(form));
+      if (!request) return fill(outcome, make("p.wait", "Nothing was changed."));
+      const body = JSON.stringify({ ...request, recovery_code: code.value });
+      const account = await send({ what: "The change to your account", outcome, method: "POST", path: `account/${path}`, body });
+      if (!account) return;
+      code.value = "";
+      this.#draw(account);
+      fill(outcome, make("p.good", "It is done."));
+    };
+    const secret = make("div.fields", make("label.wide", "Recovery code", code));
+    const form = make("form.stack", { onsubmit, ariaLabel: action }, parts, secret, make("button.primary", action), outcome);
+    return form;
+  }
+
+  /** @param {FormData} typed */
+  async #removal(typed) {
+    const devices = typed.getAll("device");
+    const warnings = [
+      devices.join(", "),
+      "What is saved in this round and the next stands. In those two, no device of yours can bid, post, confirm or withdraw.",
+      "Your agent then starts afresh. If you run it yourself, open the new address that it prints.",
+    ];
+    const isMeant = devices.length > 0 && (await ask(`Remove ${count(devices.length, "device")}?`, warnings, "Remove"));
+    return isMeant ? { devices } : null;
+  }
+
+  /** @param {Status} status */
+  async follow({ colleague, has_account: hasAccount }) {
+    this.#tab.hidden = colleague !== null || !hasAccount;
+    if (this.#element.hidden || this.#tab.hidden) this.#isDrawn = false;
+    else if (!this.#isDrawn) {
+      const account = await call("account").catch(({ error }) => void fill(this.#identity, make("p.bad", sentence(error))));
+      if (account) this.#draw(account);
+    }
+  }
+
+  /** @param {Account} account */
+  #draw({ profile, devices, parties, removals_in_force: isInForce }) {
+    this.#isDrawn = true;
+    const roles = parties.map((it) => make("p.faint", `${it.party} in ${it.deployment}${it.revoked ? ", revoked" : ""}`));
+    fill(this.#identity, make("div.profile", make("strong", profile.company), make("p", profile.carrier_number), roles));
+    fill(
+      this.#contact,
+      CAPTIONS.map(([name, caption]) => make("label.wide", caption, make("input", { name, value: profile[name] }))),
+    );
+    const rows = devices.map(({ name, is_this: isThis }) =>
+      make(
+        "label.held.row",
+        make("input", { type: "checkbox", name: "device", value: name, disabled: isThis }),
+        make("strong", name),
+        isThis && make("span.faint", "this one"),
+      ),
+    );
+    fill(this.#devices, rows, !isInForce && make("p.wait", "A removal is not yet in force."));
+  }
+}
