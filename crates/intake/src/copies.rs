@@ -48,6 +48,30 @@ pub(crate) struct Copies {
     books: BTreeMap<BookName, Copy>,
     searches: BTreeMap<BookName, Search>,
     peers: BTreeMap<OperatorId, Peer>,
+    first_asked: FirstAsked,
+}
+
+/// Of which author each sheet was first asked, and at which tick.
+///
+/// A sheet is in every book. If our line is slow enough to delay the bidders' copies, six more of each
+/// would keep it so. Before the close, the first author therefore gets one chance to answer alone.
+#[derive(Default)]
+struct FirstAsked(HashMap<SheetId, (OperatorId, u64)>);
+
+impl FirstAsked {
+    fn note(&mut self, ids: &[SheetId], author: OperatorId, ticks: u64) {
+        if self.0.len() > LEAD_IDS_MAX {
+            self.0.clear();
+        }
+        for id in ids {
+            self.0.entry(*id).or_insert((author, ticks));
+        }
+    }
+
+    fn is_awaited_from_another(&self, id: &SheetId, author: OperatorId, ticks: u64) -> bool {
+        let first = self.0.get(id);
+        first.is_some_and(|(asked, tick)| *asked != author && ticks < tick + RETRY_TICKS)
+    }
 }
 
 #[derive(Default)]
@@ -240,16 +264,19 @@ impl Copy {
     }
 
     /// The next sheets to ask for, if it is time to.
-    fn missing(&mut self, is_urgent: bool, store: &Store, ticks: u64) -> Option<Vec<SheetId>> {
+    fn missing(
+        &mut self,
+        is_urgent: bool,
+        is_wanted: impl Fn(&SheetId) -> bool,
+        ticks: u64,
+    ) -> Option<Vec<SheetId>> {
         let end = if is_urgent {
             self.ids.len()
         } else {
             self.overdue
         };
         let ids = self.ids.get(self.indexes.len()..end)?;
-        let is_stuck = ids
-            .first()
-            .is_some_and(|id| store.sighted_index(id).is_none());
+        let is_stuck = ids.first().is_some_and(&is_wanted);
         let count = if self.fetch_retry.is_unanswered() {
             REFETCH_SHEETS
         } else {
@@ -259,7 +286,7 @@ impl Copy {
             return None;
         }
         self.asked_until = end;
-        let lacking = ids.iter().filter(|id| store.sighted_index(id).is_none());
+        let lacking = ids.iter().filter(|id| is_wanted(id));
         Some(lacking.take(count).copied().collect())
     }
 }
@@ -426,6 +453,7 @@ impl Intake {
             books,
             searches,
             peers,
+            ..
         } = &mut self.copies;
         books.retain(|book, copy| {
             if !current.contains(book) {
@@ -685,6 +713,7 @@ impl Intake {
             books,
             searches,
             peers,
+            first_asked,
         } = &mut self.copies;
         let mut requests = Vec::new();
         let mut late_sheets = Vec::new();
@@ -694,7 +723,12 @@ impl Intake {
                 let start = copy.ids.len() as u32;
                 requests.push((book.author, IntakeMessage::WantPage { book, start }));
             }
-            let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else {
+            let is_wanted = |id: &SheetId| {
+                self.store.sighted_index(id).is_none()
+                    && (is_urgent
+                        || !first_asked.is_awaited_from_another(id, book.author, self.ticks))
+            };
+            let Some(mut ids) = copy.missing(is_urgent, is_wanted, self.ticks) else {
                 continue;
             };
             let take_late = |id| self.late.take(id, &self.sightings.early, ledger);
@@ -702,6 +736,7 @@ impl Intake {
             let taken: BTreeSet<SheetId> = late_sheets.iter().map(CheckedSheet::id).collect();
             ids.retain(|id| !taken.contains(id));
             if !is_urgent {
+                first_asked.note(&ids, book.author, self.ticks);
                 tracing::info!(
                     path = "fetch-early",
                     sheets = ids.len(),

@@ -103,6 +103,34 @@ fn take_requests(bench: &mut Bench) -> Vec<SheetId> {
 }
 
 #[test]
+fn before_the_close_one_author_is_asked_for_a_sheet_and_the_others_only_if_it_is_silent() {
+    let mut bench = Bench::new(0);
+    let sheets: Vec<_> = (1..=40).map(|version| bench.sheet(0, version)).collect();
+    let mut ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
+    for author in [0, 2, 3, 4, 5, 6].map(OperatorId) {
+        ids.rotate_left(3);
+        let page = IntakeMessage::Page {
+            book: BookName {
+                author,
+                incarnation: 0,
+            },
+            start: 0,
+            ids: ids.clone(),
+            sheets: 40,
+        };
+        tell(&mut bench, author, page);
+    }
+    let mut asked_by_tick = Vec::new();
+    for _ in 0..2 + RETRY_TICKS {
+        bench.nodes[HOLDER].intake.tick(&bench.ledger);
+        bench.drive(HOLDER);
+        asked_by_tick.push(take_requests(&mut bench).len());
+    }
+    // The silent one is reminded of 16.
+    assert_eq!(asked_by_tick, [0, 40, 0, 0, 16 + 5 * 40]);
+}
+
+#[test]
 fn a_peer_that_is_slow_to_hand_over_sheets_is_not_asked_for_them_all_again() {
     let mut bench = closed_holder();
     let sheets: Vec<_> = (0..400)
