@@ -6,9 +6,6 @@ use bulkhead_lab::simulate::{Cluster, Scenario, stage};
 use bulkhead_protocol::admin::Status;
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
-use std::sync::Arc;
-
-const LANE: &str = include_str!("../../../examples/lane.bh");
 
 /// Of a round whose results are right. Its batches run one after another, so each adds its own
 /// exchanges.
@@ -18,13 +15,8 @@ fn exchanges(batch_bytes: u64) -> u64 {
         auctions: 6,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .program
-        .batch_bytes = batch_bytes;
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().program.batch_bytes = batch_bytes;
     let exchanges = Mutex::new(0);
     let watch_costs = async |cluster: &Cluster| {
         let cost = |status: &Status| Some(status.workers.first()?.computing.costs.first()?.2);

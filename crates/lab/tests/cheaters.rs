@@ -10,7 +10,7 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::{Cheat, bidders::Trick},
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Cluster, Member, Scenario, Staged, stage},
+    simulate::{Cluster, LANE, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Party, codec};
 use bulkhead_protocol::{
@@ -20,7 +20,6 @@ use bulkhead_protocol::{
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const TENDER: &str = include_str!("../../../examples/tender.bh");
 const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
 const ROGUE: Party = Party { role: 0, number: 1 };

@@ -6,9 +6,8 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Fault, Member, Scenario, stage};
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_workload::Arbitrary;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const PERIOD: Duration = Duration::from_secs(10);
 const ROUNDS: u32 = 3;
 const HOUR_MS: i64 = 3_600_000;
@@ -22,10 +21,8 @@ fn jump(skew_ms: i64, lead: Duration) {
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = PERIOD;
     scenario.faults.push(Fault::ClockJump);
     let script = async |cluster: &Cluster| {
         let host = cluster.world.host();

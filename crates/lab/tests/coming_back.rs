@@ -4,15 +4,13 @@
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Cluster, Member, Scenario, stage},
+    simulate::{Cluster, LANE, Member, Scenario, stage},
 };
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::feed::Feed;
 use bulkhead_simulator::Machine;
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
-
-const LANE: &str = include_str!("../../../examples/lane.bh");
 
 fn worker(operator: u8, index: u16) -> Member {
     Member::Node(Node {
@@ -216,15 +214,11 @@ fn lose_two_workers_in_turn(
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
     scenario.policy.grace = grace;
     // Round 1 stays open throughout. Once its seals were in the log, a worker could rebuild from
     // those.
-    std::sync::Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .period = Duration::from_secs(30);
+    scenario.exchange_mut().period = Duration::from_secs(30);
     let script = async |cluster: &Cluster| {
         let world = &cluster.world;
         let silent: Vec<_> = (0..workers)
@@ -354,9 +348,7 @@ fn a_shard_that_moves_is_rebuilt_even_if_nobody_said_that_they_served_it() {
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let scenario = Scenario::of_lane(&workload);
     let script = async |cluster: &Cluster| {
         let (old, control) = (cluster.machine(&worker(0, 0)), cluster.machine(&control(0)));
         while !cluster.has_rejoined(OperatorId(0)).await {}
@@ -398,12 +390,8 @@ fn saved_bids_outlive_every_disk_that_they_were_saved_on() {
         members: 3,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    std::sync::Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .period = Duration::from_secs(30);
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = Duration::from_secs(30);
     let script = async |cluster: &Cluster| {
         until(cluster, || !cluster.history.facts().fates.is_empty()).await;
         for operator in 0..7 {

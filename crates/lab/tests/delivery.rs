@@ -9,7 +9,7 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
-    simulate::{Cluster, Member, Scenario, stage},
+    simulate::{Cluster, LANE, Member, Scenario, stage},
 };
 use bulkhead_primitives::{OperatorId, Party, PublicKey, Time, Window, codec};
 use bulkhead_protocol::{
@@ -28,7 +28,6 @@ use std::{
     time::Duration,
 };
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const OPERATORS: usize = 7;
 /// So many carriers bid across the market. The other members bid nowhere.
 const CARRIERS: u32 = 3;
@@ -173,7 +172,7 @@ fn market(shards: u16, members: u32, rounds: u64) -> Scenario {
     };
     let mut scenario = Scenario::calm().deploying(LANE, generate).unwrap();
     scenario.workers = shards;
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = shards;
     scenario
 }
@@ -273,7 +272,7 @@ fn repeated_watches_are_few_and_only_late_ones_cost_the_siblings_frames() {
 #[test]
 fn the_news_of_a_close_waits_for_the_results() {
     let mut scenario = market(2, 40, 1);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(24);
+    scenario.exchange_mut().period = Duration::from_secs(24);
     let bidders = scenario.exchanges[0].keys.len();
     let seen = deliver(scenario, |_, _| Vec::new());
     assert!(seen.calendars >= seen.answers && seen.answers >= 5 * bidders);
@@ -284,7 +283,7 @@ fn the_news_of_a_close_waits_for_the_results() {
 #[test]
 fn so_do_the_next_rounds_postings() {
     let mut scenario = market(1, 20, 2);
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.is_posted_to = true;
     exchange.list_only_the_first_round();
     let are_early = deliver(scenario, |_, _| Vec::new()).postings_votes;

@@ -14,7 +14,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const VICTIM: OperatorId = OperatorId(1);
 const WORKER: Member = Member::Node(Node {
     operator: VICTIM,
@@ -46,9 +45,7 @@ fn scenario(meddler: impl Fn() -> Box<dyn Meddler> + Send + Sync + 'static) -> S
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
     scenario.cheats = [(VICTIM, Vec::new())].into();
     scenario.may_stop = Some(VICTIM);
     scenario.meddlers.push(Box::new(meddler));

@@ -21,7 +21,6 @@ use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const HOP: Duration = Duration::from_millis(30);
 /// The close that is counted is this round's, so that the cluster has settled.
 const ROUND: u64 = 1;
@@ -235,10 +234,8 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
         members: 8,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = shards;
     exchange.period = Duration::from_secs(4) + 60 * hop;
     let period = exchange.period;
@@ -407,10 +404,8 @@ fn hops_to_verify(
         members: 8,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = shards;
     exchange.period = Duration::from_secs(10);
     let bidders = exchange.keys.len();

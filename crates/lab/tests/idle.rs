@@ -14,7 +14,6 @@ use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 /// To six peers, five times a second, for five seconds.
 const ALL_HEARTBEATS: usize = 150;
 
@@ -69,10 +68,8 @@ fn assert_rests(
         members: 3,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(60);
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = Duration::from_secs(60);
     let heartbeats = Arc::new(Mutex::new(Vec::new()));
     let shared = heartbeats.clone();
     scenario.meddlers.push(Box::new(move || {

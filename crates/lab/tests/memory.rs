@@ -15,7 +15,6 @@ use bulkhead_workload::Arbitrary;
 use bytes::Bytes;
 use rand::RngExt;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 /// Operators 0 and 1 are weighed at the first of these rounds, and 2 and 3 at the second. None has
 /// restarted before.
 const WEIGHINGS: [(u64, [u8; 2]); 2] = [(40, [0, 1]), (200, [2, 3])];
@@ -69,9 +68,7 @@ fn no_node_grows_over_200_rounds() {
         members: 3,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
     scenario.faults = vec![
         Fault::Skew,
         Fault::Isolation,

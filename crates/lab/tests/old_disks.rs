@@ -15,9 +15,8 @@ use bulkhead_protocol::{admin::Word, feed::Report};
 use bulkhead_simulator::{DiskImage, Machine};
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const PERIOD: Duration = Duration::from_secs(60);
 const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
 
@@ -44,10 +43,8 @@ fn scenario() -> Scenario {
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = PERIOD;
     scenario
 }
 

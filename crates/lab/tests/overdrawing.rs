@@ -9,7 +9,7 @@ use bulkhead_client::{Client, Config, Error, Fate, Order, Post};
 use bulkhead_lab::{
     cheaters::bidders::Trick,
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Cluster, Scenario, stage},
+    simulate::{Cluster, LANE, Scenario, stage},
 };
 use bulkhead_primitives::{Party, Window};
 use bulkhead_protocol::{feed::Report, limits::Quota, posting::PostingFate};
@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const POSTED_GROUPS: &str = include_str!("../src/simulate/posted_groups.bh");
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const MEMBERS: u32 = 4;
 const QUOTA: Quota = Quota {
     bids: 60,
@@ -50,7 +49,7 @@ fn market_of(source: &str, rounds: u64) -> Scenario {
     let mut scenario = Scenario::calm()
         .deploying(source, |interface| plan.generate(interface))
         .unwrap();
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = 2;
     exchange.quota = QUOTA;
     exchange.program.capacity.auctions = 3 + u64::from(MEMBERS) * QUOTA.postings;
@@ -84,9 +83,7 @@ impl Meddler for MostBids {
 #[test]
 fn a_round_stays_within_two_quotas_of_each_party() {
     let mut scenario = market(3);
-    Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .is_posted_to = true;
+    scenario.exchange_mut().is_posted_to = true;
     let mut cheaters = BTreeSet::new();
     for number in 1..MEMBERS {
         cheaters.extend([carrier(number), shipper(number)]);
@@ -151,9 +148,7 @@ fn a_round_stays_within_two_quotas_of_each_party() {
 #[test]
 fn a_listing_stays_within_two_quotas_of_each_poster_without_groups_too() {
     let mut scenario = market_of(LANE, 3);
-    Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .is_posted_to = true;
+    scenario.exchange_mut().is_posted_to = true;
     let cheaters = (1..MEMBERS).map(shipper);
     for party in cheaters.clone() {
         scenario.rogues.insert((0, party), Trick::Overdraw);
@@ -230,7 +225,7 @@ async fn withdraw(client: &Client, references: std::ops::Range<u64>) -> Result<(
 #[test]
 fn a_client_signs_nothing_beyond_its_quota_even_after_a_lost_disk() {
     let mut scenario = market(1);
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.period = Duration::from_secs(8);
     exchange.workload.rows.retain(|row| row.party != carrier(1));
     let mut has_ended = false;

@@ -10,7 +10,7 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::{Cheat, bidders::Trick},
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Cluster, Member, Scenario, Staged, stage},
+    simulate::{Cluster, LANE, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Party, Time, codec};
 use bulkhead_protocol::{
@@ -25,7 +25,6 @@ use std::{
     time::Duration,
 };
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const POSTED_TOTAL: &str = include_str!("../src/simulate/posted_total.bh");
 const ROUNDS: u64 = 4;
 
@@ -40,7 +39,7 @@ fn market(source: &str, shards: u16) -> Scenario {
     let mut scenario = Scenario::calm()
         .deploying(source, |interface| plan.generate(interface))
         .unwrap();
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = shards;
     exchange.is_posted_to = true;
     exchange.list_only_the_first_round();
@@ -289,7 +288,7 @@ fn a_long_list_of_postings_goes_to_the_log_a_few_pages_at_a_time() {
     let mut scenario = Scenario::calm()
         .deploying(BULKY, |interface| plan.generate(interface))
         .unwrap();
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.is_posted_to = true;
     exchange.quota.postings = 5;
     let (staged, lost) = with_a_stalled_log(scenario, is_page);
@@ -365,7 +364,7 @@ fn the_audit_finds_a_listing_that_the_sheets_do_not_bear_out() {
 /// Most postings come with terms, and each operator has a worker for each shard.
 fn market_with_terms(source: &str, shards: u16) -> Scenario {
     let mut scenario = market(source, shards);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().has_terms = true;
+    scenario.exchange_mut().has_terms = true;
     scenario.workers = shards;
     scenario
 }

@@ -8,12 +8,11 @@
 use bulkhead_compiler::Network;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Scenario, stage},
+    simulate::{LANE, Scenario, stage},
 };
 use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_workload::Arbitrary;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const APART: Network = Network {
     round_trip_micros: 60_000,
     megabits_per_second: 1_000,

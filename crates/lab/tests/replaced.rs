@@ -7,9 +7,8 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Scenario, Staged, stage};
 use bulkhead_primitives::OperatorId;
 use bulkhead_workload::Arbitrary;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const PERIOD: Duration = Duration::from_secs(20);
 
 /// Replaces these processes of operators 0, 1 and 2. The old ones are then reached by operators 3
@@ -22,10 +21,8 @@ fn split_with_replaced(worker: Option<u16>, one_is_stale: bool) -> Staged {
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = PERIOD;
     let script = async |cluster: &Cluster| {
         while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
             cluster.world.sleep(Duration::from_millis(100)).await;
@@ -96,9 +93,7 @@ fn only_the_successor_begins_an_incarnation(control_node_restarts: bool) {
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let scenario = Scenario::of_lane(&workload);
     let node = Node {
         operator: OperatorId(0),
         worker: Some(0),
@@ -148,9 +143,7 @@ fn nor_does_one_that_calls_just_after_its_successor() {
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let scenario = Scenario::of_lane(&workload);
     let node = Node {
         operator: OperatorId(0),
         worker: Some(0),
@@ -204,9 +197,7 @@ fn a_worker_leaves_a_replaced_control_node_for_its_successor() {
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let scenario = Scenario::of_lane(&workload);
     let node = Node {
         operator: OperatorId(0),
         worker: None,

@@ -8,13 +8,12 @@ use bulkhead_client::{Client, Config};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,
-    simulate::{Cluster, Exchange, Member, Scenario, Staged, stage},
+    simulate::{Cluster, Exchange, LANE, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Party, Window};
 use bulkhead_workload::Arbitrary;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const BUDGET: &str = include_str!("../../../examples/budget.bh");
 const BEST_AND_FINAL: &str = include_str!("../../../examples/best_and_final.bh");
 const FLEET: &str = include_str!("../../../examples/fleet.bh");
@@ -47,7 +46,7 @@ fn grouped(source: &str, parameter: &str) -> String {
 }
 
 fn exchange(scenario: &mut Scenario) -> &mut Exchange {
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap()
+    scenario.exchange_mut()
 }
 
 fn worker(operator: u8, worker: u16) -> Member {

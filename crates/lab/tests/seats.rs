@@ -6,9 +6,8 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Replaced, Scenario, Staged, stage};
 use bulkhead_primitives::OperatorId;
 use bulkhead_workload::Arbitrary;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const CONTROL: Node = Node {
     operator: OperatorId(0),
     worker: None,
@@ -26,10 +25,8 @@ fn run(seconds: u64, script: impl AsyncFnOnce(&Cluster)) -> Staged {
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = Duration::from_secs(10);
     let whole_script = async |cluster: &Cluster| {
         while cluster.bidders.lock().is_empty() {
             pass(cluster, 1).await;
@@ -260,9 +257,7 @@ fn moving_a_shard_retires_nobody() {
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let scenario = Scenario::of_lane(&workload);
     let script = async |cluster: &Cluster| {
         for (moves, worker) in [(1, Some(0)), (2, Some(1))] {
             let node = Node { worker, ..WORKER };
@@ -298,12 +293,10 @@ fn two_workers_that_start_on_each_others_disks_retire_neither() {
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
     scenario.workers = 2;
     scenario.may_stop = Some(WORKER.operator);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
+    scenario.exchange_mut().period = Duration::from_secs(10);
     let script = async |cluster: &Cluster| {
         while cluster.bidders.lock().is_empty() {
             pass(cluster, 1).await;

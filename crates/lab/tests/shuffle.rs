@@ -15,9 +15,8 @@ use bulkhead_protocol::shuffle::Fragment;
 use bulkhead_simulator::Machine;
 use bulkhead_worker::wire::Streamed;
 use bulkhead_workload::Arbitrary;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const PERIOD: Duration = Duration::from_secs(10);
 
 /// Each operator has a worker for each shard.
@@ -28,10 +27,8 @@ fn scenario(shards: u16) -> Scenario {
         members: 10,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = shards;
     exchange.period = PERIOD;
     scenario.workers = shards;

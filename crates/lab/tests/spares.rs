@@ -7,9 +7,8 @@ use bulkhead_lab::simulate::{Cluster, Member, Scenario, Staged, stage};
 use bulkhead_primitives::{OperatorId, Time, Window};
 use bulkhead_simulator::Machine;
 use bulkhead_workload::Arbitrary;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 /// Long enough for the whole least time.
 const PERIOD: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);
@@ -27,10 +26,8 @@ fn staged_with(all_reserve: bool, script: impl AsyncFnOnce(&Cluster, Time)) -> S
         members: 4,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = 2;
     exchange.period = PERIOD;
     scenario.workers = 3;

@@ -18,7 +18,6 @@ use bulkhead_workload::{Listing, Row, Workload};
 use bytes::Bytes;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
@@ -88,10 +87,7 @@ fn scenario_of(source: &str, rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scen
         }
     };
     let mut scenario = Scenario::calm().deploying(source, workload).unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .program
-        .shards = 3;
+    scenario.exchange_mut().program.shards = 3;
     scenario
 }
 
@@ -317,10 +313,7 @@ fn state_of_several_pages_moves_whole_past_forgers_and_a_renewal() {
 /// the record is on any disk, and starts them again after `outage`. Shard 1 stores its record
 /// meanwhile. Nobody cheats.
 fn restart_one_shard_just_after_a_result(mut scenario: Scenario, round: u64, outage: Duration) {
-    Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .program
-        .shards = 2;
+    scenario.exchange_mut().program.shards = 2;
     scenario.workers = 2;
     let workers: Vec<_> = (0..7)
         .map(|operator| {
@@ -378,10 +371,7 @@ fn seeds_are_kept_until_the_windows_that_need_them_are_stored() {
 #[test]
 fn a_record_that_only_two_have_stored_reaches_the_rest() {
     let mut scenario = scenario(&[[1, 2].as_slice(); 3], distinct_deposit);
-    Arc::get_mut(&mut scenario.exchanges[0])
-        .unwrap()
-        .program
-        .shards = 1;
+    scenario.exchange_mut().program.shards = 1;
     let worker = |operator| {
         Member::Node(Node {
             operator: OperatorId(operator),

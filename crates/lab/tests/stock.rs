@@ -9,7 +9,7 @@ use bulkhead_compiler::Network;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Cluster, Member, Scenario, stage},
+    simulate::{Cluster, LANE, Member, Scenario, stage},
 };
 use bulkhead_mpc_core::StockCursor;
 use bulkhead_mpc_net::wire::MpcMessage;
@@ -24,7 +24,6 @@ use std::{
     time::Duration,
 };
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const APART: Network = Network {
     round_trip_micros: 60_000,
     megabits_per_second: 1_000,

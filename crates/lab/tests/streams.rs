@@ -8,7 +8,7 @@
 use bulkhead_compiler::Network;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Scenario, Staged, stage},
+    simulate::{LANE, Scenario, Staged, stage},
 };
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_mpc_net::wire::MpcMessage;
@@ -19,7 +19,6 @@ use std::{
     sync::Arc,
 };
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const APART: Network = Network {
     round_trip_micros: 60_000,
     megabits_per_second: 1_000,
@@ -72,7 +71,7 @@ fn play(network: Network, bids: &[usize]) -> (Vec<usize>, Staged) {
     let mut scenario = Scenario::calm()
         .deploying_on(network, LANE, thinned)
         .unwrap();
-    let program = &mut Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program;
+    let program = &mut scenario.exchange_mut().program;
     program.shape = TripleLayout::new(STREAMS, 3).unwrap();
     program.stream_bids_min = STREAM_BIDS_MIN;
     let seen = Arc::<Mutex<StreamsByRound>>::default();

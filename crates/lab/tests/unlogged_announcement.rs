@@ -15,7 +15,6 @@ use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
-const LANE: &str = include_str!("../../../examples/lane.bh");
 const CHEATERS: [OperatorId; 2] = [OperatorId(5), OperatorId(6)];
 const PERIOD: Duration = Duration::from_secs(60);
 
@@ -114,10 +113,8 @@ fn assert_bids_are_saved_in_time_despite(usage: Use) {
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = PERIOD;
     scenario.workers = 2;
     scenario.cheats = CHEATERS.map(|it| (it, Vec::new())).into();
     let plot = Arc::<Mutex<Plot>>::default();

@@ -7,7 +7,7 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
-    simulate::{Cluster, Member, Scenario, stage},
+    simulate::{Cluster, LANE, Member, Scenario, stage},
 };
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::voucher::Voucher;
@@ -16,8 +16,6 @@ use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-
-const LANE: &str = include_str!("../../../examples/lane.bh");
 
 /// Proves each private output of the first window, and gives the vouchers.
 async fn prove_all(cluster: &Cluster) -> Vec<Voucher> {
@@ -104,7 +102,7 @@ fn a_worker_on_an_empty_disk_does_not_serve_until_it_has_the_true_vouchers() {
     const WAIT: Duration = Duration::from_secs(20);
     let mut scenario = market(2);
     // The script must end before the last round does.
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = 4 * WAIT;
+    scenario.exchange_mut().period = 4 * WAIT;
     scenario.cheats = [0, 1].map(|it| (OperatorId(it), vec![Cheat::Lie])).into();
     let lost = Arc::new(Mutex::new(BTreeSet::new()));
     let shared = lost.clone();

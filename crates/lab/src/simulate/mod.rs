@@ -29,7 +29,7 @@ pub use exchange::Exchange;
 pub use faults::Fault;
 pub use replaced::Replaced;
 pub use scenario::{Scenario, Size};
-pub use staged::{Staged, stage};
+pub use staged::{LANE, Staged, stage};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bidder::Bidder;

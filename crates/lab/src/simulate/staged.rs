@@ -12,10 +12,12 @@ use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, DeploymentId, SecretKey};
 use bulkhead_protocol::operator::Policy;
 use bulkhead_simulator::LinkConditions;
-use bulkhead_workload::Workload;
+use bulkhead_workload::{Arbitrary, Workload};
 use rand::SeedableRng;
 use std::{sync::Arc, time::Duration};
 
+/// The rule that most scenes play.
+pub const LANE: &str = include_str!("../../../../examples/lane.bh");
 const AUDIT_TIME_MAX: Duration = Duration::from_secs(120);
 
 impl Scenario {
@@ -43,6 +45,17 @@ impl Scenario {
             fault_gap: Duration::from_secs(1),
             troubled_founding: false,
         }
+    }
+
+    /// A [calm](Self::calm) cluster on which `lane` plays this workload.
+    pub fn of_lane(workload: &Arbitrary) -> Self {
+        let scenario = Self::calm().deploying(LANE, |interface| workload.generate(interface));
+        scenario.expect("the example compiles")
+    }
+
+    /// The first deployment, to be changed before the scenario is cloned or played.
+    pub fn exchange_mut(&mut self) -> &mut Exchange {
+        Arc::get_mut(&mut self.exchanges[0]).expect("the scenario is not shared yet")
     }
 
     /// Adds a deployment of one shard and one stream.

@@ -73,7 +73,7 @@ impl Meddler for Flood {
 #[test]
 fn a_flood_of_true_continuations_adds_one_each_to_the_log_and_holds_up_no_motion() {
     let mut scenario = lane();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(15);
+    scenario.exchange_mut().period = Duration::from_secs(15);
     scenario.charges_for_work = true;
     scenario.cheats = CHEATERS.map(|it| (it, Vec::new())).into();
     let is_on = Arc::new(AtomicBool::new(false));

@@ -85,7 +85,7 @@ fn control(operator: OperatorId) -> Member {
 fn scenario(plot: &Arc<Mutex<Plot>>, cheats: Vec<Cheat>) -> Scenario {
     // The run must outlast a reading of the log that begins as the third round ends.
     let mut scenario = rounds_of_lane(4);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(20);
+    scenario.exchange_mut().period = Duration::from_secs(20);
     scenario.cheats = CHEATERS.map(|it| (it, cheats.clone())).into();
     let plot = plot.clone();
     let cheater = move || Box::new(Cheater(plot.clone())) as Box<dyn Meddler>;

@@ -16,11 +16,11 @@ mod struck;
 mod stuffed;
 mod thief;
 
+use bulkhead_lab::simulate::LANE;
 use bulkhead_lab::simulate::Scenario;
 use bulkhead_primitives::OperatorId;
 use bulkhead_workload::Arbitrary;
 
-const LANE: &str = include_str!("../../../../examples/lane.bh");
 const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
 
 fn lane() -> Scenario {
@@ -34,7 +34,5 @@ fn rounds_of_lane(rounds: u64) -> Scenario {
         members: 2,
         ..Arbitrary::default()
     };
-    Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap()
+    Scenario::of_lane(&workload)
 }

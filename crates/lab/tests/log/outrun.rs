@@ -81,7 +81,7 @@ impl Meddler for Cheater {
 /// `distance_ms` is one way: among the others, and between them and the victim.
 fn a_restarted_operator_rejoins(finalize_every: u64, distance_ms: (u64, u64)) {
     let mut scenario = lane();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
+    scenario.exchange_mut().period = Duration::from_secs(10);
     scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::AnyEntries])).into();
     let plot = Arc::<Mutex<Plot>>::default();
     let shared = plot.clone();

@@ -63,7 +63,7 @@ fn rewrite(
 
 fn with_period(seconds: u64) -> Scenario {
     let mut scenario = lane();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(seconds);
+    scenario.exchange_mut().period = Duration::from_secs(seconds);
     scenario
 }
 

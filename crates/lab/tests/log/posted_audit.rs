@@ -23,13 +23,13 @@ use std::{
 
 fn with_terms(rounds: u64) -> Scenario {
     let mut scenario = market(rounds);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().has_terms = true;
+    scenario.exchange_mut().has_terms = true;
     scenario
 }
 
 fn quick(rounds: u64) -> Scenario {
     let mut scenario = with_terms(rounds);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(6);
+    scenario.exchange_mut().period = Duration::from_secs(6);
     scenario
 }
 

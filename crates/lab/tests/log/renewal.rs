@@ -8,12 +8,12 @@ use bulkhead_lab::{
 };
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::admin::Status;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 /// Round 8 opens after the wait for all seven has ended.
 fn scenario() -> Scenario {
     let mut scenario = rounds_of_lane(10);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(90);
+    scenario.exchange_mut().period = Duration::from_secs(90);
     scenario.policy.epoch_s = 5;
     scenario.policy.old_seeds_s = 1;
     scenario

@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     bidder::Request, motion::Change, record::Record, sighting::CheckedSighting,
 };
 use bulkhead_worker::wire::Note;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 pub const LAGGARD: OperatorId = OperatorId(6);
 
@@ -50,7 +50,7 @@ impl Meddler for SightEverything {
 fn a_revoked_partys_later_sheet_is_struck_from_a_sealed_book() {
     let mut scenario = rounds_of_lane(1);
     // All bids are made 30 s before the close.
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.period = Duration::from_secs(60);
     let party = exchange.workload.rows.last().unwrap().party;
     scenario.cheats = CHEATERS.map(|cheater| (cheater, Vec::new())).into();

@@ -56,7 +56,7 @@ impl Meddler for Split {
 #[test]
 fn a_change_that_one_administrator_was_told_of_is_in_the_log_that_the_next_one_reads() {
     let mut scenario = lane();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(30);
+    scenario.exchange_mut().period = Duration::from_secs(30);
     let is_split = Arc::new(AtomicBool::new(false));
     let switch = is_split.clone();
     let meddler = move || Box::new(Split(is_split.clone())) as Box<dyn Meddler>;

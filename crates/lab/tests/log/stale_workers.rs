@@ -7,13 +7,13 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, stage};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::motion::Change;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 #[test]
 fn a_motion_is_not_in_force_while_three_displaced_workers_lack_it() {
     let mut scenario = lane();
     scenario.workers = 2;
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(200);
+    scenario.exchange_mut().period = Duration::from_secs(200);
     let script = async |cluster: &Cluster| {
         let host = cluster.world.host();
         while cluster.bidders.lock().is_empty() {

@@ -4,7 +4,7 @@
 //! audit repeats the shuffle.
 
 use crate::{
-    CHEATERS, LANE,
+    CHEATERS,
     revoked::{LAGGARD, SightEverything},
 };
 use bulkhead_audit::fetch_ledger;
@@ -40,11 +40,9 @@ pub fn market(rounds: u64) -> Scenario {
         members: 3,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
+    let mut scenario = Scenario::of_lane(&workload);
     scenario.workers = SHARDS;
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.program.shards = SHARDS;
     exchange.period = Duration::from_secs(60);
     exchange.is_posted_to = rounds > 1;

@@ -16,7 +16,7 @@ use bulkhead_protocol::{
     incarnation::Scope,
     ledger::Entry,
 };
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 const ATTACK: Duration = Duration::from_secs(5);
 /// Room for two full blocks, before the others notice. Honest rounds take under a sixteenth of it.
@@ -102,7 +102,7 @@ impl Meddler for Restless {
 fn two_cheaters_true_entries_stay_within_the_stated_bound_and_keep_out_no_honest_ones() {
     let mut scenario = lane();
     scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::TrueEntries])).into();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
+    scenario.exchange_mut().period = Duration::from_secs(10);
     scenario
         .meddlers
         .push(Box::new(|| Box::new(Restless { claimed: [0; 128] })));

@@ -76,7 +76,7 @@ impl Meddler for Abet {
 #[test]
 fn a_removed_devices_sheet_is_struck_and_no_registrar_gives_the_party_to_its_thief() {
     let mut scenario = rounds_of_lane(1);
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(60);
+    scenario.exchange_mut().period = Duration::from_secs(60);
     scenario.cheats = CHEATERS.map(|cheater| (cheater, Vec::new())).into();
     let sheet = Arc::<OnceLock<_>>::default();
     scenario

@@ -27,7 +27,7 @@ fn two_shards(source: &str, rounds: u64) -> Scenario {
         .unwrap();
     scenario.workers = 2;
     scenario.policy.worker_lost_ms = 60_000;
-    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    let exchange = scenario.exchange_mut();
     exchange.period = PERIOD;
     exchange.program.shards = 2;
     scenario

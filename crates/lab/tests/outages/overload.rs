@@ -129,7 +129,7 @@ fn overload(
     let mut scenario = Scenario::calm()
         .deploying(TENDER, |interface| workload.generate(interface))
         .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    scenario.exchange_mut().period = PERIOD;
     let traffic = Traffic::default();
     let listener = traffic.clone();
     scenario

@@ -106,7 +106,7 @@ fn wait_for_old_results(seed: u64, floods: bool) -> Option<Duration> {
         .deploying(TWO_STAGES, |interface| plan.generate(interface))
         .unwrap();
     // The flood has a gap whenever a window closes. Real windows are ten minutes apart.
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(70);
+    scenario.exchange_mut().period = Duration::from_secs(70);
     // It stands for the time that a record takes to read and decode, which is free here.
     scenario.flush_time_max = Duration::from_millis(50);
     scenario.cheats.insert(CHEATER, Vec::new());

@@ -32,7 +32,7 @@ fn after_a_record_of(auctions: u32, rounds: u64, script: impl AsyncFnOnce(&Clust
         workload
     };
     let mut scenario = Scenario::calm().deploying(BULKY, workload).unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(20);
+    scenario.exchange_mut().period = Duration::from_secs(20);
     let script = async |cluster: &Cluster| {
         until_read(cluster, 6).await;
         script(cluster).await;

@@ -66,7 +66,7 @@ fn after_a_carry_of(mib: u32, script: impl AsyncFnOnce(&Cluster, &SecretKey)) {
         ..Scenario::calm()
     };
     let mut scenario = calm.deploying(HOARD, workload).unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(300);
+    scenario.exchange_mut().period = Duration::from_secs(300);
     scenario.cheats.insert(READER, Vec::new());
     let key = Arc::<OnceLock<_>>::default();
     let loot = key.clone();

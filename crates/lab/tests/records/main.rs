@@ -15,11 +15,10 @@ mod slow_sibling;
 mod swollen;
 
 use bulkhead_devnet::local::Node;
-use bulkhead_lab::simulate::{Cluster, Member};
+use bulkhead_lab::simulate::{Cluster, LANE, Member};
 use bulkhead_primitives::OperatorId;
 use std::time::Duration;
 
-const LANE: &str = include_str!("../../../../examples/lane.bh");
 /// With 60 auctions, a round's record has two pieces.
 const BULKY: &str = "
 committee 7 tolerating 2;

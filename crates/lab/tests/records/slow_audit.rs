@@ -1,6 +1,5 @@
 //! A cheater answers an auditor's request for a record with false pieces, each just in time. The
 //! auditor must get the true record from one of the six honest operators all the same.
-use crate::LANE;
 use bulkhead_client::{Client, Config};
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
@@ -62,10 +61,8 @@ fn fetch_thirty_times(cheats: bool) {
         members: 2,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = 2 * PATIENCE;
+    let mut scenario = Scenario::of_lane(&workload);
+    scenario.exchange_mut().period = 2 * PATIENCE;
     scenario.cheats = [(CHEATER, Vec::new())].into();
     let is_on = Arc::new(AtomicBool::new(cheats));
     let switch = is_on.clone();

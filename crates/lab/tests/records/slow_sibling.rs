@@ -5,7 +5,7 @@ use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Scenario, stage};
 use bulkhead_primitives::OperatorId;
 use bulkhead_workload::Arbitrary;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 /// A piece takes 16 s, which is longer than any step is waited for.
 const BYTES_A_SECOND: u64 = 64 << 10;
@@ -25,7 +25,7 @@ fn records_are_handed_over_on_a_slow_link() {
     };
     let mut scenario = Scenario::calm().deploying(BULKY, workload).unwrap();
     scenario.workers = 2;
-    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(300);
+    scenario.exchange_mut().period = Duration::from_secs(300);
     let script = async |cluster: &Cluster| {
         let world = &cluster.world;
         until_read(cluster, 0).await;

@@ -15,7 +15,7 @@ use bulkhead_lab::{
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_workload::Arbitrary;
 use scene::*;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 const CHEATS: [[Cheat; 2]; 4] = [
     [Cheat::SpoilSeeds, Cheat::SpoilSeeds],
@@ -133,10 +133,7 @@ fn a_busy_rule_in_two_shards_survives_both_changes_on_lossy_links() {
         let mut scenario = Scenario::calm()
             .deploying(lane, |it| workload.generate(it))
             .unwrap();
-        Arc::get_mut(&mut scenario.exchanges[0])
-            .unwrap()
-            .program
-            .shards = 2;
+        scenario.exchange_mut().program.shards = 2;
         scenario.workers = 2;
         scenario.weather.loss = 0.01;
         scenario.weather.repeat = 0.01;

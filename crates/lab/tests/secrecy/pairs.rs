@@ -5,14 +5,13 @@
 use crate::recording::{FOLDED, Frame, GROUP_BYTES, Recording, WIDE};
 use bulkhead_compiler::Network;
 use bulkhead_devnet::local::Node;
-use bulkhead_lab::simulate::{Member, Scenario};
+use bulkhead_lab::simulate::{LANE, Member, Scenario};
 use bulkhead_language::interface::Interface;
 use bulkhead_mpc_core::{BlockName, CircuitsSerial, Coalition};
 use bulkhead_primitives::{OperatorId, Outcome, Party, Window};
 use bulkhead_workload::{Listing, Row, Workload};
 use std::time::Duration;
 
-const LANE: &str = include_str!("../../../../examples/lane.bh");
 pub const WINDOW: Window = Window {
     deployment: 0,
     round: 0,
