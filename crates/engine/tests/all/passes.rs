@@ -118,6 +118,12 @@ fn assert_agrees(source: &str, engine: &Engine, workload: &Workload) {
     }
 }
 
+/// What each of the programs below takes with sharing, by its seed.
+const EXCHANGES_MAX: [u64; 48] = [
+    17, 16, 28, 17, 19, 26, 12, 20, 31, 17, 15, 27, 23, 16, 25, 17, 14, 31, 20, 16, 34, 14, 15, 25,
+    17, 16, 15, 12, 24, 22, 17, 15, 28, 17, 16, 31, 23, 14, 29, 17, 14, 15, 12, 14, 36, 17, 17, 25,
+];
+
 #[test]
 fn passes_on_the_same_keys_share_their_comparisons() {
     let mut ranked = 0;
@@ -132,6 +138,7 @@ fn passes_on_the_same_keys_share_their_comparisons() {
             let rehearsal = rehearse(&engine.with_shape(CostModel::WIDEST), &workload);
             rehearsal.unwrap().joints.remove(0)
         });
+        assert!(shared.exchanges <= EXCHANGES_MAX[seed as usize], "{source}");
         assert!(shared.exchanges <= apart.exchanges, "{source}");
         // Without rankings, all but a few of these pairs would build the same gates.
         ranked += u64::from(shared.ands != apart.ands);
@@ -141,9 +148,9 @@ fn passes_on_the_same_keys_share_their_comparisons() {
         }
     }
     // In the others, tournaments cost less.
-    assert!(ranked >= 32, "{ranked}");
+    assert!(ranked >= 39, "{ranked}");
     // Short lists and the later places of an array take as long either way.
-    assert!(sooner >= 16, "{sooner}");
+    assert!(sooner >= 20, "{sooner}");
 }
 
 #[test]
