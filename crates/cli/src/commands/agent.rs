@@ -36,6 +36,8 @@ pub struct Arguments {
 #[command(next_help_heading = "Colleagues and phones")]
 struct Sharing {
     /// Also serve whoever has a token from the owner, over TLS, as in 192.168.1.20:7443
+    // It lets several people bid for one party. It is off because it opens a port to other machines.
+    // Turn it on where colleagues share an agent (journal 750).
     #[arg(long, value_name = "ADDRESS:PORT")]
     listen: Option<SocketAddr>,
     /// The host name or address by which they reach this machine [default: that of --listen]

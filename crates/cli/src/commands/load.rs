@@ -89,6 +89,8 @@ pub struct Arguments {
     habits: Habits,
     /// Have each auction posted by its shipper in the round before, and not listed by the
     /// administrators
+    // It gains the real path of postings. It is off because not every rule has a poster, and it takes
+    // a round more. Turn it on to measure or test a rule that is `posted by` (journal 242).
     #[arg(long)]
     posted: bool,
     /// Give up when any one step is overdue by this much

@@ -80,6 +80,8 @@ pub struct Options {
     pub habits: Habits,
     /// Have each auction posted by its party in the round before, and not listed by the
     /// administrators. The outputs then count rounds from 1, and number auctions as the cluster did
+    // It gains the real path of postings. It is off because not every rule has a poster, and it takes
+    // a round more. Turn it on to measure or test a rule that is `posted by` (journal 242).
     #[arg(long)]
     pub posted: bool,
     /// Use the running cluster that this cluster.toml describes
