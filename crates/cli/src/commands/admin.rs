@@ -6,6 +6,7 @@ mod registrar;
 mod release;
 mod roster;
 mod shards;
+mod side_by_side;
 mod successor;
 mod time;
 
@@ -628,7 +629,7 @@ impl AdminSession {
         ))
     }
 
-    /// For a trial's short windows, and for changes that were enacted side by side.
+    /// For a trial's short windows, and for commands that were given in the same moment.
     async fn warn_of_overrun(&self, name: &str) -> Result<()> {
         let (deployment, _) = self.find(name).await?;
         if let Some(reason) = Windows::of(&deployment)?.overrun() {
@@ -640,6 +641,8 @@ impl AdminSession {
     /// Makes the next change to a deployment as we have read it, and gives the deployment as the
     /// log shows it afterwards.
     async fn enact(&self, before: &Deployment, change: Change) -> Result<Deployment> {
+        self.check_beside_approved(std::slice::from_ref(&change))
+            .await?;
         let serial = before.serials().next_for(&change);
         self.read_back(&before.program.name, Motion { serial, change })
             .await

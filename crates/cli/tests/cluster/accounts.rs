@@ -12,14 +12,14 @@ use tempfile::TempDir;
 const NEW: &str = "--cluster cluster/cluster.toml --deployment lane";
 const FORMULA: &str = "=HYPERLINK(\"x\") & <b>Söhne</b>";
 
-struct Market {
+pub struct Market {
     _up: Running,
-    folder: TempDir,
+    pub folder: TempDir,
     _turn: Turn,
 }
 
 impl Market {
-    fn open() -> Self {
+    pub fn open() -> Self {
         let _turn = Turn::take();
         let folder = TempDir::new().unwrap();
         let cluster = folder.path().join("cluster");
@@ -33,7 +33,7 @@ impl Market {
         command
     }
 
-    fn admin(&self, words: &str) -> Command {
+    pub fn admin(&self, words: &str) -> Command {
         self.run(&format!("admin --cluster cluster/cluster.toml {words}"))
     }
 

@@ -224,21 +224,25 @@ impl AdminSession {
     async fn enact_batches(
         &self,
         deployment: Deployment,
-        mut batches: Vec<Vec<Bidder>>,
+        batches: Vec<Vec<Bidder>>,
     ) -> Result<Deployment> {
         let admission = |bidders| Change::Admit {
             deployment: deployment.id,
             bidders,
         };
-        let Some(last) = batches.pop() else {
+        let mut changes = Vec::from_iter(batches.into_iter().map(admission));
+        if changes.len() > 1 {
+            self.check_beside_approved(&changes).await?;
+        }
+        let Some(last) = changes.pop() else {
             return Ok(deployment);
         };
-        for change in batches.into_iter().map(admission) {
+        for change in changes {
             let serial = deployment.serials().next_for(&change);
             self.admin.enact(Motion { serial, change }).await?;
             self.progress.notify_one();
         }
-        self.enact(&deployment, admission(last)).await
+        self.enact(&deployment, last).await
     }
 
     pub(super) async fn limit(

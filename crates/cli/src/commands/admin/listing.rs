@@ -3,11 +3,11 @@
 //! The ledger would refuse most of what is checked here, but only once the first part of the file is
 //! listed for good.
 
-use super::AdminSession;
+use super::{AdminSession, time::Windows};
 use crate::tables;
 use anyhow::{Context, Result, ensure};
 use bulkhead_language::interface::Interface;
-use bulkhead_protocol::ledger::Deployment;
+use bulkhead_protocol::{ledger::Deployment, motion::Change};
 use bulkhead_workload::{Listing, check_state_keys};
 use std::path::Path;
 
@@ -24,6 +24,32 @@ impl AdminSession {
         let is_next = |one: &Listing, next: &Listing| {
             one.round == next.round && one.auction + 1 == next.auction
         };
+        let windows = Windows::of(&deployment)?;
+        let mut changes = Vec::new();
+        for run in auctions.chunk_by(is_next) {
+            let Listing {
+                round,
+                auction: first,
+                ..
+            } = run[0];
+            let listed = first as usize + run.len();
+            if round < deployment.first_open().round || listed <= deployment.auctions(round).len() {
+                continue;
+            }
+            windows
+                .check_listing(round, listed as u64)
+                .context("nothing was listed")?;
+            changes.push(Change::List {
+                deployment: deployment.id,
+                round,
+                first,
+                parameters: run.iter().map(|it| it.parameters.clone()).collect(),
+            });
+        }
+        self.check_beside_approved(&changes)
+            .await
+            .context("nothing was listed")?;
+
         for run in auctions.chunk_by(is_next) {
             let parameters = run.iter().map(|listing| listing.parameters.clone());
             self.admin

@@ -89,6 +89,8 @@ impl AdminSession {
             }
             Err(error) => bail!(error),
         };
+        self.check_beside_approved(std::slice::from_ref(&motion.change))
+            .await?;
         self.admin.enact(motion.clone()).await?;
         while !self.ledger().await?.has_enacted(&id) {
             self.host.sleep(super::POLL).await;
@@ -107,6 +109,19 @@ impl AdminSession {
             "enacted: {}",
             summary(&ledger, &motion.change)
         )))
+    }
+
+    /// Those of the waiting motions that one of our operators approves.
+    pub(super) async fn approved_changes(&self) -> Vec<Change> {
+        let ours = self.admin.operators();
+        let mut proposals = self.admin.proposals().await;
+        proposals.retain(|(_, approvers)| approvers.iter().any(|it| ours.contains(it)));
+        // One that is no longer shown has been enacted, or its approval has ended.
+        let fetched = stream::iter(proposals)
+            .map(|(id, _)| self.fetch(id))
+            .buffered(FETCHED_AT_ONCE);
+        let motions = fetched.collect::<Vec<_>>().await.into_iter().flatten();
+        motions.map(|motion| motion.change).collect()
     }
 
     async fn fetch(&self, id: Digest) -> Result<Motion> {

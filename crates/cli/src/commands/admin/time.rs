@@ -24,6 +24,9 @@ const CUT: f64 = 0.9;
 const CUTS_MAX: i32 = 256;
 /// In auctions of this size a bid takes more bytes than in the largest.
 const SMALL_AUCTION_BIDS: u64 = 128;
+/// Default quotas leave time for so many listed auctions, whatever is listed at the moment: they must
+/// not change as rounds go by.
+const USUAL_LISTING: u64 = 2_000;
 
 /// A deployment's windows, under some period and circuits.
 pub(super) struct Windows<'a> {
@@ -97,13 +100,30 @@ impl<'a> Windows<'a> {
         sizing::default_auction_time(Some(self.period))
     }
 
+    /// With the longest listing of any round that has not closed.
     fn load(&self, changes: &[(Party, Quota)]) -> Load {
-        self.load_with(self.pool, changes)
+        let deployment = self.deployment;
+        let round = deployment.first_future_round();
+        let mut load = deployment.load_with(self.pool, round, changes);
+        for open in deployment.first_open().round..round {
+            let listed = deployment.auctions(open).len() as u64;
+            load.auctions = load.auctions.max(self.in_one_shard(listed));
+        }
+        load
     }
 
-    fn load_with(&self, pool: Pool, changes: &[(Party, Quota)]) -> Load {
+    /// What defaults and pools are cut for. Where nobody posts, no listing has a say in it.
+    fn planned_load(&self, pool: Pool, changes: &[(Party, Quota)]) -> Load {
         let round = self.deployment.first_future_round();
-        self.deployment.load_with(pool, round, changes)
+        let mut load = self.deployment.load_with(pool, round, changes);
+        if load.postings == 0 {
+            load.auctions = 0;
+        }
+        load
+    }
+
+    fn in_one_shard(&self, auctions: u64) -> u64 {
+        auctions.div_ceil(self.deployment.next_sharding().even_parts().into())
     }
 
     /// It spends all the quotas on auctions that are as large as the slots allow. A list may be dearer
@@ -175,16 +195,16 @@ impl<'a> Windows<'a> {
         let mut auctions = in_all_shards(all_bids.div_ceil(bids));
         let mut longest = forecast(auctions, &bids_per_input);
 
-        // Parties may instead post as many auctions as they can, and spread their bids over those.
+        // Parties may instead spread their bids over all the auctions that are listed or can be posted.
         // With groups, the bound on one auction below covers any such round.
-        let posted = in_all_shards(load.auctions.saturating_mul(counted.auctions));
-        if load.postings > 0 && posted > auctions && program.form.group_key.is_none() {
-            let thinned = |bids: u64| bids.saturating_mul(auctions).div_ceil(posted);
+        let most = in_all_shards(load.auctions.saturating_mul(counted.auctions));
+        if most > auctions && program.form.group_key.is_none() {
+            let thinned = |bids: u64| bids.saturating_mul(auctions).div_ceil(most);
             let each = bids_per_input.iter().map(|it| thinned(*it as u64) as usize);
-            let spread = forecast(posted, &Vec::from_iter(each));
+            let spread = forecast(most, &Vec::from_iter(each));
             if spread.seconds_max() > longest.seconds_max() {
                 bids = thinned(bids);
-                auctions = posted;
+                auctions = most;
                 longest = spread;
             }
         }
@@ -223,7 +243,7 @@ impl<'a> Windows<'a> {
     }
 
     /// Refuses to go from `before` to these windows and quotas if a round could then overrun.
-    fn check(&self, before: &Self, changes: &[(Party, Quota)]) -> Result<()> {
+    pub fn check(&self, before: &Self, changes: &[(Party, Quota)]) -> Result<()> {
         let round = self.largest_round(self.load(changes));
         let part = self.part_taken(&round);
         // Quotas that are too high already may be lowered one at a time.
@@ -243,6 +263,22 @@ impl<'a> Windows<'a> {
 
     pub fn check_period(&self, period: Duration) -> Result<()> {
         Self::under(self.deployment, period, &self.deployment.circuits())?.check(self, &[])
+    }
+
+    /// Refuses to give a round so many listed auctions if it could then overrun.
+    pub fn check_listing(&self, round: u64, listed: u64) -> Result<()> {
+        let largest = self.largest_round(self.deployment.load_of(listed, round, &[]));
+        if self.part_taken(&largest) <= 1.0 {
+            return Ok(());
+        }
+        // No listing is short enough for quotas that are too high in any case, and trade must go on.
+        let unlisted = self.largest_round(self.deployment.load_of(0, round, &[]));
+        ensure!(
+            self.part_taken(&unlisted) > 1.0,
+            "with {listed} auctions in round {round}, {}, or list fewer",
+            self.describe(&largest)
+        );
+        Ok(())
     }
 
     fn auction_bids_max(&self) -> u64 {
@@ -269,7 +305,7 @@ impl<'a> Windows<'a> {
         };
         let part_of = |load| self.part_taken(&self.largest_round(load));
         let part_with = |pool| {
-            let load = self.load_with(pool, changes);
+            let load = self.planned_load(pool, changes);
             let largest_auction = load.largest_auction.min(SMALL_AUCTION_BIDS);
             part_of(load).max(part_of(Load {
                 largest_auction,
@@ -304,12 +340,21 @@ impl<'a> Windows<'a> {
             }
             defaults
         };
-        let fits = |of_bids: i32, of_postings: i32| {
+        let part_with = |of_bids: i32, of_postings: i32, listed: u64| {
             let defaults = after_cuts(of_bids, of_postings);
             let quotas =
                 Vec::from_iter(parties.iter().map(|party| (*party, defaults[&party.role])));
-            self.part_taken(&self.largest_round(self.load(&quotas))) <= 1.0
+            let mut load = self.planned_load(self.pool, &quotas);
+            load.auctions = load.auctions.saturating_add(self.in_one_shard(listed));
+            self.part_taken(&self.largest_round(load))
         };
+        if part_with(0, 0, USUAL_LISTING) <= 1.0 {
+            return after_cuts(0, 0);
+        }
+        // A rule whose auctions are dear even without bids is not meant for so many.
+        let is_listing_cheap = part_with(CUTS_MAX, CUTS_MAX, USUAL_LISTING) <= 0.5;
+        let listed = if is_listing_cheap { USUAL_LISTING } else { 0 };
+        let fits = |of_bids, of_postings| part_with(of_bids, of_postings, listed) <= 1.0;
         // If no cut helps, the refusal is to speak of the usual quotas.
         if fits(0, 0) || !fits(CUTS_MAX, CUTS_MAX) {
             return after_cuts(0, 0);

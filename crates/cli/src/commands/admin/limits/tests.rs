@@ -1,4 +1,6 @@
 mod crowds;
+mod listings;
+mod side_by_side;
 
 use super::*;
 use crate::{
@@ -434,19 +436,6 @@ fn the_line_carries_all_of_the_largest_round_within_a_window() {
 }
 
 #[test]
-#[should_panic(expected = "the line cannot carry the default quotas in small auctions")]
-fn the_line_carries_the_default_quotas_in_small_auctions_too() {
-    let (mut ledger, rule) = deployed_far(&source_of("market"), 600);
-    admit(&mut ledger, &tidewaters_parties(), QuotaOptions::default());
-    let auctions = ledger.deployments()[1].load(0, &[]).bids as usize / 256;
-    let seconds = of_round(&rule.engine, auctions, &[128, 128]).sent_bytes / (1000 * 125_000);
-    assert!(
-        seconds <= 600,
-        "the line cannot carry the default quotas in small auctions: {seconds} s"
-    );
-}
-
-#[test]
 fn cheap_inputs_buy_no_quota_for_a_dear_one() {
     let seconds = cost_of_divisions(7).wait.total_s;
     assert!(seconds <= 60.0, "results come after {seconds:.0} s");
@@ -571,7 +560,7 @@ fn two_versions_of_lane_with_all_of_tidewater_fit_one_worker() {
     assert!(demand.plus(demand).is_within(worker), "{demand:?}");
 }
 
-/// Each command sees a ledger that lacks the other's change.
+/// Both commands are given in the same moment, so neither sees the other's approval.
 #[test]
 #[should_panic(expected = "two changes that each fit admit a round that overruns its window")]
 fn changes_that_are_enacted_side_by_side_keep_a_round_within_its_window() {
