@@ -24,3 +24,21 @@ and `and_the_defaults_that_are_cut_for_ten_minutes_among_distant_operators`.
 **Still open.** This test in `cli` is expected to fail: `changes_that_are_enacted_side_by_side_keep_a_round_within_its_window`. No mend was tried. Each motion would have to name the state of the ledger for which it was checked.
 
 It was found by a developer, while going through the exceptions in the limits.
+
+## Side by side, mended but for two cases
+An approval stands for 100 rounds, and `admin approve` made no check at all. So "side by side" could mean most of a day apart.
+
+| option | verdict |
+| --- | --- |
+| Each motion names the state for which it was checked | Not built. Of two admissions that wait, one would die, and an administrator who comes late would make another motion |
+| Control nodes make the forecast, as they check room | Not built. It closes the gap, but puts seconds of forecasting into every node's approvals, and would refuse what `run` and the benchmarks admit on purpose |
+| **The command checks against the motions that its own operator has approved** | Two quorums share an honest operator, which sees the first motion when it is asked for the second. No node changes |
+
+The command tries the waiting admissions and listings together, with each choice of one waiting limit, period and network or none. `admin approve` makes the same check.
+An administrator who speaks for a quorum makes none, since it would have to take the list of waiting motions from whichever operator answers first.
+The tests are in `limits::tests::side_by_side`, and `an_administrator_who_has_approved_a_short_window_approves_no_quotas_for_a_long_one` runs the commands.
+
+**Still open.**
+- One administrator gives both commands at once, or speaks for a quorum and approves a stale motion. The test above stays an expected failure, since it asks the ledger to refuse.
+- A registrar's budget is checked when it is given, and later changes do not count what is left of it. We found that while reading for this mend. `a_window_stays_long_enough_for_those_whom_the_registrar_may_still_admit` is expected to fail.
+  To count it, the defaults and the pool must count it too, or the next plain `admit` is refused.

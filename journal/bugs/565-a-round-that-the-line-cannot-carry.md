@@ -14,3 +14,21 @@ The result came 120 s after the close, where 44 s were forecast. On a faster lin
 **The second at first stayed open.** To hold all the bytes of the largest round against the period was tried, and kept the tester's rule within its window by the forecast. It was undone, because it refuses a burst that is promised.
 Under `market`, at 1000 Mbit/s and 600 s, it left the busiest shipper 40,480 bids of its 74,385. The largest round of today's default quotas there takes over 700 s to send, by the same forecast, so no smaller margin helps.
 We guessed that a mend needs default quotas that differ within a role. [Another division between the roles](../1130-one-account-of-time.md) was enough for `the_line_carries_all_of_the_largest_round_within_a_window`. A round of many small auctions is still open.
+
+**Small auctions, mended later.** We had taken this for a matter of 219,000 auctions. The forecast for the same quotas shows that it begins far sooner. No such round was timed.
+
+| auctions | 2,000 | 5,000 | 50,000 | 220,000 | 400,000 | 1,000,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the line, of 600 s | 571 | 627 | 642 | 661 | 727 | 828 |
+
+The capacity allows 925,486 auctions, so quotas that bear any listing would refuse the promised burst by far. But bidders cannot make auctions: those are posted, which was priced, or listed, which was not.
+So the cause was that the check ignored listings. `admin list` now refuses one with which a round could overrun, and every other check goes by the longest listing of a round that has not closed.
+
+Default quotas leave time for 2,000 listed auctions. Otherwise the first ordinary listing could be refused, and if they followed the real listing, administrators would get other defaults as rounds go by.
+Where the quotas are too high even without a listing, as `up` can make them, no listing is refused.
+
+**Cost.** Where time is short, a long listing takes lower `--bids` first. Under `market` with Tidewater's parties that is so for 5,000 auctions.
+The check prices the fewest auctions and the most. Between them the forecast is not quite monotone: 5,000 are 0.5% dearer than 10,000.
+
+**Tests.** `the_line_carries_the_default_quotas_in_small_auctions_too` priced one round that nobody had listed. It now prices seven, that one included, and demands that each is carried or refused, and that 2,000 auctions are accepted.
+`nothing_is_listed_of_more_auctions_than_the_quotas_leave_time_for` runs the command.
