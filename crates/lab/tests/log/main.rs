@@ -16,7 +16,6 @@ mod struck;
 mod stuffed;
 mod thief;
 
-use bulkhead_lab::simulate::LANE;
 use bulkhead_lab::simulate::Scenario;
 use bulkhead_primitives::OperatorId;
 use bulkhead_workload::Arbitrary;
