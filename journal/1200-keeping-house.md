@@ -27,5 +27,5 @@ Each mend was thought through again, and none was built.
 - **[172](bugs/472-a-slower-network-keeps-the-slots.md).** The network is slower whether or not the move is enacted, and an open round's slots may hold saved bids. A late result is the least harm.
 - **[161](bugs/461-a-disk-smaller-than-stated.md).** With the check on, [the demo is refused on a laptop](1130-one-account-of-time.md). The price of the disk must fall first.
 - **[164](bugs/464-outvoted-on-room.md).** Its mend changes who reports after a reboot. The last one made one reboot stop a deployment, and a new one needs a model and a check under faults of its own.
-- **[The bidder that waits for a timer](1131-a-review-of-changed-tests.md).** It needs three or more operators that are connected and silent, or two beside a dead worker: links that are down already end the wait.
+- **[The bidder that waits for a timer](1131-a-review-of-changed-tests.md).** It needs three operators that give no extract, and one of those must still be connected: once too few are in reach, the wait ends at once.
   To ask for proofs once a certificate has come would pass the test. But certificates can outrun a busy gateway's extracts, so a whole market would then ask for proofs at its busiest moment.

@@ -35,10 +35,10 @@ An approval stands for 100 rounds, and `admin approve` made no check at all. So 
 | **The command checks against the motions that its own operator has approved** | Two quorums share an honest operator, which sees the first motion when it is asked for the second. No node changes |
 
 The command tries the waiting admissions and listings together, with each choice of one waiting limit, period and network or none. `admin approve` makes the same check.
-An administrator who speaks for a quorum makes none, since it would have to take the list of waiting motions from whichever operator answers first.
+An administrator who speaks for a quorum checks against the ledger alone, since it would have to take the list of waiting motions from whichever operator answers first.
 The tests are in `limits::tests::side_by_side`, and `an_administrator_who_has_approved_a_short_window_approves_no_quotas_for_a_long_one` runs the commands.
 
 **Still open.**
-- One administrator gives both commands at once, or speaks for a quorum and approves a stale motion. The test above stays an expected failure, since it asks the ledger to refuse.
+- One administrator gives both commands at once, or speaks for a quorum and gives the second while the first still waits. The test above stays an expected failure, since it asks the ledger to refuse.
 - A registrar's budget is checked when it is given, and later changes do not count what is left of it. We found that while reading for this mend. `a_window_stays_long_enough_for_those_whom_the_registrar_may_still_admit` is expected to fail.
   To count it, the defaults and the pool must count it too, or the next plain `admit` is refused.

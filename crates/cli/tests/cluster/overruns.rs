@@ -44,11 +44,9 @@ fn an_administrator_who_has_approved_a_short_window_approves_no_quotas_for_a_lon
     assert!(admin(0, &format!("approve {id}")).fails().contains(OVERRUN));
 
     market.admin(&format!("approve {id}")).succeeds();
-    assert!(
-        admin(2, &format!("approve {haste}"))
-            .fails()
-            .contains(OVERRUN)
-    );
+    let approval = format!("approve {haste}");
+    assert!(admin(2, &approval).fails().contains(OVERRUN));
+    assert!(market.admin(&approval).fails().contains(OVERRUN));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! Any one of them can make any motion, so what is shown comes from the motion itself, which its id covers.
 
-use super::AdminSession;
+use super::{AdminSession, side_by_side};
 use anyhow::{Context, Result, bail};
 use bulkhead_primitives::{Digest, OperatorId, Party};
 use bulkhead_protocol::{
@@ -89,8 +89,12 @@ impl AdminSession {
             }
             Err(error) => bail!(error),
         };
-        self.check_beside_approved(std::slice::from_ref(&motion.change))
-            .await?;
+        let changes = std::slice::from_ref(&motion.change);
+        if self.is_alone {
+            side_by_side::check(&ledger, &[], changes)?;
+        } else {
+            self.check_beside_approved(changes).await?;
+        }
         self.admin.enact(motion.clone()).await?;
         while !self.ledger().await?.has_enacted(&id) {
             self.host.sleep(super::POLL).await;
