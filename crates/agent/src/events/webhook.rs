@@ -1,19 +1,16 @@
 //! Where the owner wants the events sent, and how far the receiver has got.
 
-use crate::files;
+use crate::{changes::ChangeFile, platform};
 use anyhow::Result;
 use axum::http::Uri;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
-use std::{
-    net::IpAddr,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
-use tokio::sync::{Mutex, watch};
+use std::{net::IpAddr, path::Path, sync::Arc};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use utoipa::ToSchema;
 
 const URL_BYTES_MAX: usize = 2_000;
+const APPENDED_LINES_MAX: usize = 1_000;
 
 /// Its address may hold a token, so none of it goes to a log.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -24,10 +21,17 @@ pub(super) struct Endpoint {
     pub delivered: u64,
 }
 
+struct Store {
+    /// As in the file's last line.
+    endpoint: Option<Endpoint>,
+    /// Each event waits for a line. To replace the file takes several times as long.
+    file: ChangeFile,
+    /// How many more lines it takes before it is replaced.
+    room: usize,
+}
+
 pub struct Webhook {
-    file: PathBuf,
-    /// As on disk.
-    endpoint: Arc<Mutex<Option<Endpoint>>>,
+    store: Arc<Mutex<Store>>,
     /// Tells of the owner's changes.
     pub(super) changed: watch::Sender<()>,
     pub(super) failure: parking_lot::Mutex<Option<String>>,
@@ -66,19 +70,39 @@ pub(super) fn check_url(url: &str) -> Result<(), &'static str> {
     }
 }
 
+/// It goes on if the caller hangs up, or else the disk could hold what no status shows.
+async fn keep(mut store: OwnedMutexGuard<Store>, endpoint: Option<Endpoint>) -> Result<()> {
+    let commit = platform::spawn(async move {
+        if store.room == 0 {
+            store.file.replace(&endpoint).await?;
+            store.room = APPENDED_LINES_MAX;
+        } else {
+            store.file.append(&endpoint).await?;
+            store.room -= 1;
+        }
+        store.endpoint = endpoint;
+        Ok(())
+    });
+    commit.await?
+}
+
 impl Webhook {
     pub fn open(party_folder: &Path) -> Result<Self> {
-        let file = party_folder.join("webhook.json");
+        let mut endpoint = None;
+        let file = ChangeFile::open(party_folder.join("webhook.jsonl"), |it| endpoint = it)?;
         Ok(Self {
-            endpoint: Arc::new(Mutex::new(files::read_checked_blocking(&file)?.flatten())),
-            file,
+            store: Arc::new(Mutex::new(Store {
+                endpoint,
+                file,
+                room: 0,
+            })),
             changed: watch::Sender::new(()),
             failure: Default::default(),
         })
     }
 
     pub(super) async fn endpoint(&self) -> Option<Endpoint> {
-        self.endpoint.lock().await.clone()
+        self.store.lock().await.endpoint.clone()
     }
 
     pub(super) async fn status(&self) -> Option<WebhookStatus> {
@@ -112,21 +136,22 @@ impl Webhook {
     }
 
     async fn change(&self, to: impl FnOnce(Option<&Endpoint>) -> Option<Endpoint>) -> Result<()> {
-        let held = self.endpoint.clone().lock_owned().await;
-        let next = to(held.as_ref());
+        let mut store = self.store.clone().lock_owned().await;
+        let next = to(store.endpoint.as_ref());
         // The delivery stops now, and starts again once the lock is free.
         self.changed.send_replace(());
         *self.failure.lock() = None;
-        files::replace_checked(self.file.clone(), held, next).await?;
-        Ok(())
+        // No line keeps an earlier address or secret.
+        store.room = 0;
+        keep(store, next).await
     }
 
     /// Notes that the receiver at `endpoint` has taken an event, unless the owner has changed that meanwhile.
     pub(super) async fn advance(&self, endpoint: &mut Endpoint, id: u64) -> Result<()> {
-        let held = self.endpoint.clone().lock_owned().await;
-        if held.as_ref() == Some(endpoint) {
+        let store = self.store.clone().lock_owned().await;
+        if store.endpoint.as_ref() == Some(endpoint) {
             endpoint.delivered = id;
-            files::replace_checked(self.file.clone(), held, Some(endpoint.clone())).await?;
+            keep(store, Some(endpoint.clone())).await?;
         }
         Ok(())
     }
