@@ -1,8 +1,9 @@
 // A shipper's loads on the page, from the form and from a file to their end.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
-import { until, visitAgain } from "./visit.js";
+import { askAgent, handsOn, openPage, run, start, until, visitAgain } from "./visit.js";
 
 test("a shipper's load runs again until it is cancelled", async (context) => {
   const visit = await visitAgain(context, "--auctions", "5", "--as", "shipper-0");
@@ -40,4 +41,41 @@ test("a shipper's load runs again until it is cancelled", async (context) => {
   await close();
   await see("#loads .fate", /^Cancelled/);
   await arePosted(4, "1");
+});
+
+test("a shipper whose agent was away finds its loads held, and resumes them", async (context) => {
+  const { browser, mistakes, folder, close, ask } = await visitAgain(context, "--auctions", "5");
+  const home = join(folder, "away");
+  const cluster = ["--cluster", join(folder, "cluster.toml")];
+  const { stdout: key } = await run(["bidder", home, "init", ...cluster, "--deployment", "freight"]);
+  await run(["admin", ...cluster, "admit", "freight", `shipper-900=${key.trim()}`]);
+  let agent = await start(["agent", home]);
+  try {
+    const lane = { origin: "Gary", destination: "Laredo", pickup: "2099-03-02", equipment: "Van", weight: 9 };
+    const loads = Array.from({ length: 20 }, (_, it) => ({ reference: it, parameters: { ...lane, distance: 400 + it } }));
+    await askAgent(home, "loads?first_round=90&last_round=99", "POST", loads);
+    await agent.stop("SIGKILL");
+    for (let round = 1; round < 11; round += 1) {
+      await close();
+      await until(`round ${round} is over`, async () => (await ask("status")).latest_results?.round === round);
+    }
+    agent = await start(["agent", home]);
+    const { page, see, button, answer, tab, picture } = handsOn(await openPage(browser, agent.address, mistakes));
+    await tab("20 held");
+    await picture("held-loads");
+    await button("Next").click();
+    await button("Resume load 0").click();
+    await answer("Resume");
+    await see("#loads", "19 loads held");
+    await page.getByLabel("Search loads").fill("gary 417");
+    await button("Resume load 17").waitFor();
+    assert.equal(await page.locator("#loads tbody tr").count(), 1);
+    await button("Resume all").click();
+    await answer("Resume");
+    await see("#loads .fate", "Waiting");
+    assert.deepEqual((await askAgent(home, "loads")).counts, { waiting: 20 });
+    await page.close();
+  } finally {
+    await agent.stop();
+  }
 });

@@ -7,7 +7,7 @@ import { brief, cellsOf, columnsOf, count, fill, make, refill, show } from "./pa
 import { ask } from "./questions.js";
 import { outcomeBox, saveFile, send } from "./sending.js";
 
-// No event tells of a colleague's request to cancel, or of a hindrance.
+// The status does not tell of a hindrance.
 const RECHECK_MS = 15_000;
 const ROWS_IN_A_PAGE = 14;
 
@@ -114,7 +114,7 @@ export class Loads {
   }
 
   /** @param {Status} status */
-  async follow({ latest_event: latest }) {
+  async follow({ loads_revision: latest }) {
     const query = this.#query({ before: this.#pages.at(-1), limit: ROWS_IN_A_PAGE + 1 });
     const revision = `${latest} ${query} ${Math.floor(performance.now() / RECHECK_MS)}`;
     if (revision === this.#shown) return;

@@ -69,7 +69,7 @@ export interface Status {
   latest_results: Window | null;
   bids_revision: number;
   latest_award: number;
-  latest_event: number;
+  loads_revision: number;
   successor: string | null;
   has_account: boolean;
   colleague: Colleague | null;

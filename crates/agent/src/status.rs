@@ -34,6 +34,8 @@ pub struct Status {
     bids_revision: u64,
     /// Changes whenever the party follows other auctions.
     following_revision: u64,
+    /// It changes whenever a load does.
+    loads_revision: u64,
     /// The id of the latest award, or 0.
     latest_award: u64,
     /// The id of the latest event, or 0.
@@ -115,6 +117,7 @@ impl AgentContext {
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision: self.bids_revision.load(Relaxed),
             following_revision: bidder.map_or(0, |bidder| bidder.following.revision()),
+            loads_revision: self.loads.revision(),
             latest_award: self.awards.latest(),
             latest_event: self.events.latest(),
             deployment: bidder.map(|bidder| bidder.description.deployment.clone()),

@@ -59,10 +59,6 @@ pub enum News {
     /// The operators have lost disks, and declared the round of an earlier award void.
     #[serde(rename = "award.voided")]
     AwardVoided(Award),
-    #[serde(rename = "load.waiting")]
-    LoadWaiting(Load),
-    #[serde(rename = "load.open")]
-    LoadOpen(Load),
     #[serde(rename = "load.held")]
     LoadHeld(Load),
     #[serde(rename = "load.awarded")]

@@ -9,7 +9,7 @@ use serde_json::{Value as Json, json};
 use std::fs;
 use tempfile::TempDir;
 
-fn load(reference: u32) -> Json {
+pub fn load(reference: u32) -> Json {
     json!({
         "reference": reference,
         "parameters": {
@@ -20,7 +20,7 @@ fn load(reference: u32) -> Json {
     })
 }
 
-fn offer(dollars: u32) -> Json {
+pub fn offer(dollars: u32) -> Json {
     json!({"linehaul": dollars, "fuel": 0, "transit": 24, "trailer": "Van", "payload": 45_000, "available": "2099-03-01"})
 }
 

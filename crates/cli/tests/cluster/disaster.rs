@@ -2,7 +2,11 @@
 #![cfg(target_os = "linux")]
 
 use crate::{
-    Expect, Running, Turn, agent::Agent, bulkhead, example, processes::until,
+    Expect, Running, Turn,
+    agent::Agent,
+    bulkhead, example,
+    loads::{await_saved, await_states},
+    processes::until,
     refounding::killed_and_repeated,
 };
 use bulkhead_client::proof::{Claim, Proof};
@@ -500,4 +504,35 @@ fn a_refounding_takes_a_cluster_file_from_before_or_after_its_time() {
     exchange.offer(0, 1, 50);
     exchange.close(1);
     exchange.assert_bought(1, 50, 850);
+}
+
+#[test]
+fn a_restored_folder_holds_a_load_whose_cancellation_is_void() {
+    let mut exchange = Exchange::configured();
+    exchange.start(ALL);
+    exchange.run("admin deploy").arg(example("lane")).succeeds();
+    let key = exchange.ok("bidder shipper init --cluster cluster.toml --deployment lane");
+    exchange.ok(&format!("admin admit lane shipper-0={}", key.trim()));
+    let agent = Agent::at(exchange.path("shipper"));
+    let running = agent.start();
+    let request = "POST /v1/loads?first_round=2&last_round=9";
+    assert_eq!(agent.upload(request, "reference,miles\n1,1\n2,2\n").0, 200);
+    drop(running);
+    exchange.copy("shipper", "backup");
+    let running = agent.start();
+    assert_eq!(agent.ask("DELETE /v1/loads/1", "").0, 202);
+    await_saved(&agent, 1, 1);
+    exchange.ok("admin close lane");
+    await_states(&agent, &["cancelled", "waiting"]);
+
+    assert!(exchange.refound(3, once).contains("VOID: round 1 and"));
+    await_states(&agent, &["cancelled", "held"]);
+    drop(running);
+    exchange.copy("backup", "shipper");
+    let _running = agent.start();
+    await_states(&agent, &["held", "held"]);
+    assert_eq!(agent.ask("POST /v1/loads/resume", "[2]").0, 200);
+    await_saved(&agent, 2, 1);
+    exchange.ok("admin close lane");
+    await_states(&agent, &["held", "open"]);
 }

@@ -4,10 +4,11 @@ use crate::{
     Expect, Running, Turn,
     agent::{Agent, close, follow},
     bulkhead,
+    confirming::{load, offer},
     documents::blocks,
     example,
 };
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 use std::{
     fs,
     ops::Range,
@@ -31,7 +32,7 @@ fn copy(from: &Path, to: &Path) {
 }
 
 /// By rising reference.
-fn await_states(agent: &Agent, states: &[&str]) {
+pub fn await_states(agent: &Agent, states: &[&str]) {
     agent.until("/v1/loads", |all| {
         let loads = all["loads"].as_array().unwrap().iter().rev();
         loads.map(|it| &it["state"]).eq(states)
@@ -198,12 +199,9 @@ fn a_load_runs_until_it_is_awarded_expires_or_is_cancelled() {
     market.await_states(&["awarded", "expired", "cancelled", "cancelled", "awarded"]);
 
     assert_eq!(market.add(1, spans[0]).1["new"], 0);
-    assert_eq!(
-        market.story(1, "load."),
-        "waiting open waiting open awarded"
-    );
-    assert_eq!(market.story(2, "load."), "waiting open waiting expired");
-    assert_eq!(market.story(4, "load."), "waiting cancelled");
+    assert_eq!(market.story(1, "load."), "awarded");
+    assert_eq!(market.story(2, "load."), "expired");
+    assert_eq!(market.story(4, "load."), "cancelled");
     assert_eq!(market.story(5, "award."), "made");
     assert!(!shipper.text("/v1/events").contains("reserve"));
 }
@@ -281,7 +279,7 @@ fn a_cancellation_outlasts_a_restored_folder() {
     market.await_withdrawals(14, 1);
     market.list(14, &[2]);
     market.await_states(&["cancelled", "open", "waiting"]);
-    assert_eq!(market.story(2, "load."), "waiting held waiting open");
+    assert_eq!(market.story(2, "load."), "held");
 }
 
 #[test]
@@ -342,7 +340,7 @@ fn one_mark_ends_all_loads_whose_time_is_past() {
     market.await_states(&["waiting"; 4]);
     market.list(1, &[]);
     market.await_states(&["waiting", "expired", "expired", "expired"]);
-    assert_eq!(market.story(4, "load."), "waiting expired");
+    assert_eq!(market.story(4, "load."), "expired");
     market.list(2, &[1]);
 }
 
@@ -427,4 +425,118 @@ fn the_guide_and_the_commands_work() {
         assert_eq!(page["loads"][0]["reference"], reference);
         assert!(page["loads"][1].is_null() && page["counts"]["waiting"] == 2);
     }
+    market.await_withdrawals(1, 1);
+    market.list(1, &[]);
+    market.await_states(&["waiting", "cancelled"]);
+    assert!(shipper("events").succeeds().contains("load.cancelled"));
+    assert_eq!(shipper("events --after 1").succeeds(), "");
+}
+
+pub fn await_saved(agent: &Agent, round: u64, count: usize) {
+    agent.until(&format!("/v1/rounds/{round}/postings"), |all| {
+        let statuses = all.as_array().unwrap().iter().map(|it| &it["status"]);
+        statuses.eq(vec!["saved"; count])
+    });
+}
+
+#[test]
+fn loads_end_with_their_version_of_the_rule() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let staying = Agent::at(market.cluster.join("bidders/shipper-1"));
+    let _running = [market.shipper.start(), staying.start()];
+    for shipper in [&market.shipper, &staying] {
+        let request = "POST /v1/loads?first_round=50&last_round=99";
+        assert_eq!(shipper.upload(request, "reference,miles\n1,1\n").0, 200);
+    }
+    let file = market.cluster.join("cluster.toml");
+    let admin = |words: &str| bulkhead(&format!("admin --cluster {{}} {words}"), &[&file]);
+    admin("deploy --name lane-2")
+        .arg(example("lane"))
+        .succeeds();
+    admin("succeed lane lane-2").succeeds();
+    market.shipper.until("/v1/successor", |_| true);
+    let accepted = market
+        .shipper
+        .ask("POST /v1/successor/accept", r#"{"deployment": "lane-2"}"#);
+    assert_eq!(accepted.0, 200);
+    market.clear(0..1);
+    market
+        .shipper
+        .until("/v1/loads/1", |it| it["cancel_requested"] == true);
+    admin("retire lane").succeeds();
+    market.clear(1..3);
+    await_states(&staying, &["expired"]);
+    market
+        .shipper
+        .until("/v1/loads/1", |it| it["state"] != "waiting");
+    assert_eq!(market.cancel(1), 200);
+}
+
+#[test]
+fn a_dropped_load_goes_to_its_backup_or_back_to_the_board() {
+    const TEXT: &str = "=1+1,\"<b>Zürich\\";
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path();
+    let _operators = Running::up(bulkhead(
+        "up {} {}",
+        &[&cluster, &example("freight_confirmed")],
+    ));
+    let agents = ["shipper-0", "carrier-0", "carrier-1"]
+        .map(|it| Agent::at(cluster.join("bidders").join(it)));
+    let _running = agents.each_ref().map(Agent::start);
+    let [shipper, cheapest, backup] = &agents;
+    let close = |windows| (0..windows).for_each(|_| close(cluster, "freight_confirmed"));
+    let post = |agent: &Agent, path: &str, body: Json| {
+        let (status, answer) = agent.ask(&format!("POST /v1/{path}"), &body.to_string());
+        assert_eq!(status, 200, "{answer}");
+    };
+    let offers = |auctions: Range<u32>, dollars| {
+        Json::from_iter(auctions.map(|it| json!({"auction": it, "value": offer(dollars)})))
+    };
+    let mut loads: Json = (0..4).map(load).collect();
+    loads[3]["parameters"]["origin"] = TEXT.into();
+    post(shipper, "loads?last_round=9", loads);
+    await_saved(shipper, 1, 4);
+    close(2);
+    post(cheapest, "rounds/1/bids/offers", offers(0..4, 500));
+    post(backup, "rounds/1/bids/offers", offers(0..4, 600));
+    post(shipper, "loads/cancel", json!([3]));
+    await_saved(shipper, 2, 1);
+    close(1);
+    post(cheapest, "rounds/1/confirm", json!([0]));
+    post(backup, "rounds/1/confirm", json!([0, 1]));
+    close(1);
+    await_states(shipper, &["awarded", "awarded", "waiting", "cancelled"]);
+    await_saved(shipper, 3, 1);
+    close(2);
+    post(backup, "rounds/3/bids/offers", offers(0..1, 600));
+    close(1);
+    post(backup, "rounds/3/confirm", json!([0]));
+    close(1);
+    await_states(shipper, &["awarded", "awarded", "awarded", "cancelled"]);
+
+    let awards = shipper.ask("GET /v1/awards", "").1;
+    let brief = |it: &Json| json!([it["reference"], it["round"], it["outputs"]["winner"]]);
+    assert_eq!(
+        Json::from_iter(awards.as_array().unwrap().iter().map(brief)),
+        json!([
+            [2, 3, "carrier-1"],
+            [1, 1, "carrier-1"],
+            [0, 1, "carrier-0"]
+        ])
+    );
+    let events = shipper.ask("GET /v1/events", "").1;
+    let cancelled = events
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|it| it["type"] == "load.cancelled");
+    assert_eq!(cancelled.unwrap()["data"]["parameters"]["origin"], TEXT);
+    assert!(
+        shipper
+            .text("/v1/loads.csv")
+            .contains(r#","'=1+1,""<b>Zürich\","#)
+    );
 }

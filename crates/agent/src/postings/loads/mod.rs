@@ -57,14 +57,14 @@ struct Entry {
 }
 
 impl Entry {
-    fn event(&self, refoundings: usize) -> Event {
+    fn event(&self, refoundings: usize) -> Option<Event> {
         let Load {
             reference, life, ..
         } = &self.load;
         let state = life.state;
         let news = match state {
-            LoadState::Waiting => News::LoadWaiting,
-            LoadState::Open => News::LoadOpen,
+            // That would be an event for each load in each round, and awards would wait behind them.
+            LoadState::Waiting | LoadState::Open => return None,
             LoadState::Held => News::LoadHeld,
             LoadState::Awarded => News::LoadAwarded,
             LoadState::Expired => News::LoadExpired,
@@ -75,7 +75,7 @@ impl Entry {
             "load/{reference}/{state:?}/{refoundings}/{}",
             life.unread_round
         );
-        Event::new(&self.market, &subject, news(self.load.clone()))
+        Some(Event::new(&self.market, &subject, news(self.load.clone())))
     }
 }
 

@@ -48,7 +48,8 @@ pub(super) struct Store {
 
 pub struct Loads {
     store: Arc<Mutex<Store>>,
-    changed: watch::Sender<()>,
+    /// Counts the changes since the start.
+    changed: watch::Sender<u64>,
     pub(super) mark_key: MarkKey,
     /// Shared while a posting is signed by hand. Loads are added alone, so that no reference gets both uses.
     pub(in crate::postings) claiming: RwLock<()>,
@@ -109,11 +110,12 @@ impl Store {
         let Some((name, moved)) = &contents.unannounced else {
             return Ok(());
         };
-        for (part, references) in moved.chunks(BATCH_EVENTS_MAX).enumerate() {
-            let entries = references.iter().map(|it| &contents.entries[it]);
-            let events = entries.map(|it| it.event(contents.refoundings_of(&it.market)));
-            let events = events.collect();
-            self.events.add(&format!("{name}-{part}"), events).await?;
+        let entries = moved.iter().map(|it| &contents.entries[it]);
+        let events = entries.filter_map(|it| it.event(contents.refoundings_of(&it.market)));
+        let mut events = Vec::from_iter(events).into_iter();
+        for part in 0..events.len().div_ceil(BATCH_EVENTS_MAX) {
+            let batch = events.by_ref().take(BATCH_EVENTS_MAX).collect();
+            self.events.add(&format!("{name}-{part}"), batch).await?;
         }
         self.contents.unannounced = None;
         Ok(())
@@ -149,7 +151,7 @@ impl Loads {
                 file,
                 events,
             })),
-            changed: watch::Sender::new(()),
+            changed: watch::Sender::new(0),
             mark_key: MarkKey::of(first_key),
             claiming: RwLock::default(),
             hindrance: Default::default(),
@@ -160,7 +162,11 @@ impl Loads {
         self.store.lock().await
     }
 
-    pub(super) fn subscribe(&self) -> watch::Receiver<()> {
+    pub fn revision(&self) -> u64 {
+        *self.changed.borrow()
+    }
+
+    pub(super) fn subscribe(&self) -> watch::Receiver<u64> {
         self.changed.subscribe()
     }
 
@@ -174,7 +180,7 @@ impl Loads {
         let outcome = draft(&store.contents, &mut change)?;
         if change.rows() > 0 {
             // Whoever hears this waits for the lock.
-            self.changed.send_replace(());
+            self.changed.send_modify(|count| *count += 1);
             // It goes on if the caller hangs up, or else the disk could hold what no list shows.
             let commit = platform::spawn(async move { store.commit(change).await });
             commit.await.map_err(anyhow::Error::from)??;
@@ -242,13 +248,13 @@ mod tests {
         let mut batches = fs::read_dir(folder.path().join("events"))
             .unwrap()
             .flatten();
-        let last = batches.find(|it| it.file_name().to_string_lossy().starts_with("2501-3000-"));
+        let last = batches.find(|it| it.file_name().to_string_lossy().starts_with("1001-1500-"));
         fs::remove_file(last.unwrap().path()).unwrap();
-        for events_at_start in [2_500, 3_000] {
+        for events_at_start in [1_000, 1_500] {
             let (loads, events) = open(folder.path());
             assert_eq!(events.latest(), events_at_start);
             assert_eq!(loads.first_unread_round("m").await.unwrap(), Some(20));
-            assert_eq!(events.latest(), 3_000);
+            assert_eq!(events.latest(), 1_500);
         }
     }
 }
