@@ -62,7 +62,7 @@ export class Loads {
   #program;
   #shown = "";
   #heading = make("h2.grow");
-  #notes = make("div");
+  #notes = make("div.row");
   #search = make("input", { type: "search", placeholder: "Search", ariaLabel: "Search loads" });
   #state = make(
     "select",
@@ -131,6 +131,7 @@ export class Loads {
       hindrance && make("p.bad", `Some could not be posted or withdrawn: ${hindrance}`),
       counts.held > 0 && make("p.bad", `${count(counts.held, "load")} held. ${WHY_HELD} `, resumeAll),
     );
+    this.#notes.hidden = !hindrance && !counts.held;
     const loads = found.slice(0, ROWS_IN_A_PAGE);
     this.#lastReference = String(loads.at(-1)?.reference);
     this.#previous.disabled = this.#pages.length === 0;
