@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 rm -rf "$3"
-"$1" --target web --no-typescript --out-dir "$3" "$2"
+"$1" --target web --no-typescript --remove-name-section --out-dir "$3" "$2"
 cp crates/agent/page/*.{js,css,svg} crates/wasm/page/*.{js,css} "$3"
 page=$(<crates/agent/page/index.html)
 cd "$3"

@@ -27,6 +27,7 @@ export const DESKTOP = { width: 1280, height: 840 };
 export const PHONE = { width: 390, height: 844 };
 
 export const launch = () => chromium.launch({ executablePath });
+export const launchOnDisk = (profile, options) => chromium.launchPersistentContext(profile, { executablePath, ...options });
 export const run = (words, options) => promisify(execFile)(bulkhead, words, { timeout: PATIENCE_MS, ...options });
 
 // The running nodes whose command lines have all these words.
