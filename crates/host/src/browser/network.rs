@@ -80,6 +80,11 @@ impl Network for WebSockets {
     }
 }
 
+/// By this kind a bidder knows that a busy node has turned it away, and backs off.
+fn hung_up(error: io::Error) -> io::Error {
+    io::Error::new(ErrorKind::ConnectionReset, error)
+}
+
 struct Session {
     socket: Socket,
     tls: Mutex<rustls::Connection>,
@@ -91,7 +96,7 @@ impl Session {
             let mut records = Vec::new();
             self.tls.lock().write_tls(&mut records)?;
             for message in records.chunks(PAGE_MESSAGE_BYTES_MAX) {
-                outcome(self.socket.send(message)).await?;
+                outcome(self.socket.send(message)).await.map_err(hung_up)?;
             }
         }
         Ok(())
@@ -134,11 +139,9 @@ impl Inward {
         let ask = || outcome(self.session.socket.receive());
         let message = ready!(self.message.get_or_insert_with(ask).poll_unpin(context));
         self.message = None;
+        let message = bytes_of(message.map_err(hung_up)?);
         let mut tls = self.session.tls.lock();
-        Poll::Ready(
-            self.frames
-                .decrypt(&mut tls, &bytes_of(message?), frame_bytes_max),
-        )
+        Poll::Ready(self.frames.decrypt(&mut tls, &message, frame_bytes_max))
     }
 }
 
