@@ -69,6 +69,12 @@ export async function openExchange(context, rule, loads, { misleads = false } = 
   const admin = (line) => type(`admin --cluster cluster/cluster.toml ${line}`);
   const joining = `--cluster cluster/cluster.toml --deployment ${rule}`;
   await admin(`registrar ${rule} ${(await type(`bidder desk init ${joining}`)).trim()} carrier=2 shipper=2`);
+  // Opens an account in a folder, and gives its recovery code.
+  async function admit(home, role) {
+    const code = await type(`account ${home} apply ${joining} --role ${role} --company ${home}`);
+    await type(`registrar desk accept ${home}/application.txt`);
+    return code;
+  }
 
   const cluster = readFileSync(join(cwd, "cluster/cluster.toml"), "utf8");
   const addresses = cluster.match(/gateways = \[[^\]]*\]/g).flatMap((it) => it.match(/[\d.]+:\d+/g));
@@ -104,7 +110,7 @@ export async function openExchange(context, rule, loads, { misleads = false } = 
     }
     return { openTab, kill };
   }
-  return { cwd, origin, joining, proxy, site, mistakes, type, withCode, admin, publish, openPhone };
+  return { cwd, origin, joining, proxy, site, mistakes, type, withCode, admin, admit, publish, openPhone };
 }
 
 // From a browser's first screen to the question of what to follow.
@@ -124,3 +130,9 @@ export async function follow({ button, enter, answer, see }, parameters) {
 }
 
 export const TRUCK = { fuel: 0, transit: 12, trailer: "Van", payload: 45_000, available: "2020-01-01" };
+
+export async function firstBid({ bid, answer }, auction, linehaul) {
+  await bid(auction, { linehaul, ...TRUCK });
+  await answer("I understand");
+  await answer("Yes, send it");
+}

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { PATIENCE_MS, PHONE } from "../../agent/browser/visit.js";
 import { throughProxies } from "../page/exchange.js";
-import { TRUCK, addDevice, follow, openExchange } from "./exchange.js";
+import { TRUCK, addDevice, firstBid, follow, openExchange } from "./exchange.js";
 
 const COMPANY = "<img src=x onerror=alert(1)> & Söhne";
 const PLACE = "<img src=x>, TX";
@@ -82,10 +82,8 @@ test("a carrier with only a phone", { timeout: 5 * PATIENCE_MS }, async (context
   });
 
   await step("bids, amends and withdraws", async () => {
-    const { bid, answer, see, button } = tab;
-    await bid(0, { linehaul: 2401, ...TRUCK });
-    await answer("I understand");
-    await answer("Yes, send it");
+    const { bid, see, button } = tab;
+    await firstBid(tab, 0, 2401);
     await see("#panel .held", /\$2,401\.00.*saved/);
     await bid(null, { transit: 300 });
     await see("#panel .outcome", /transit/i);
@@ -152,10 +150,10 @@ test("a carrier with only a phone", { timeout: 5 * PATIENCE_MS }, async (context
     await tab.button("Open the board").click();
     await tab.see("#tally", "2 saved, 1 withdrawn");
     await holds(0, /no value on this disk.*saved/);
-    await tab.bid(null, { linehaul: 2406 });
+    await firstBid(tab, 0, 2406);
+    await tab.see("#panel .held", /\$2,406\.00.*saved/);
     await tab.bid(3, { linehaul: 1900, ...TRUCK });
     await tab.see("#tally", "3 saved, 1 withdrawn");
-    await holds(0, /\$2,406\.00.*saved/);
   });
 
   await step("sets each price by its last word, and gets an award that it can prove", async () => {
