@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { PATIENCE_MS, PHONE } from "../../agent/browser/visit.js";
+import { PATIENCE_MS, PHONE, until } from "../../agent/browser/visit.js";
 import { throughProxies } from "../page/exchange.js";
 import { TRUCK, addDevice, firstBid, follow, openExchange } from "./exchange.js";
 
@@ -110,6 +110,17 @@ test("a carrier with only a phone", { timeout: 5 * PATIENCE_MS }, async (context
     await second.page.close();
     await unlock(tab);
     await tab.see("#checked", /^Checked/);
+  });
+
+  await step("asks whoever has another key than it expects for the operators' new keys", async () => {
+    // A link's kind is in the clear, in its first message.
+    const sent = [];
+    tab.page.on("websocket", (socket) => socket.on("framesent", ({ payload }) => sent.push(payload)));
+    await tab.page.reload();
+    await unlock(tab);
+    await until("the page asks for the roster", () => sent.some((it) => it.includes("roster")));
+    await tab.see("#checked", /^Checked/);
+    assert.ok(!sent.some((it) => it.includes("freight")), "a proxy can read which deployment the page asks for");
   });
 
   const endings = {

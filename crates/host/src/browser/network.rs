@@ -141,7 +141,9 @@ impl Inward {
         self.message = None;
         let message = bytes_of(message.map_err(hung_up)?);
         let mut tls = self.session.tls.lock();
-        Poll::Ready(self.frames.decrypt(&mut tls, &message, frame_bytes_max))
+        let decrypted = self.frames.decrypt(&mut tls, &message, frame_bytes_max);
+        // By this kind a bidder knows that the node may have a new key.
+        Poll::Ready(decrypted.map_err(|error| io::Error::new(ErrorKind::InvalidData, error)))
     }
 }
 
