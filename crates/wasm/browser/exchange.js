@@ -105,7 +105,8 @@ export async function openExchange(context, rule, loads, { misleads = false } = 
     async function kill() {
       const session = await browser.browser().newBrowserCDPSession();
       const { processInfo } = await session.send("SystemInfo.getProcessInfo");
-      process.kill(processInfo.find((it) => it.type === "browser").id, "SIGKILL");
+      // It leads a group of its own. A helper that outlived it could still have the profile open.
+      process.kill(-processInfo.find((it) => it.type === "browser").id, "SIGKILL");
       await browser.waitForEvent("close");
     }
     return { openTab, kill };
