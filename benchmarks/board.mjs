@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // What a user waits for, through the API, the page and the command line, on boards of so many loads.
 //
-//     BULKHEAD=target/release/bulkhead benchmarks/board.mjs 50 50000
+//     PATIENCE_MS=180000 BULKHEAD=target/release/bulkhead benchmarks/board.mjs 50 50000
 //
 // One shipper posts the whole board, which is the worst case for its agent. It needs what `make browser` needs.
 
@@ -67,6 +67,9 @@ class Exchange {
     for (let left = windows; left > 0; left--) await this.type(`admin ${this.cluster} close ${this.name}`);
   };
 
+  /** @param {string} quota */
+  limit = (quota) => this.type(`admin ${this.cluster} limit ${this.name} ${quota}`);
+
   /** @param {string} party */
   async agent(party) {
     const home = this.home(party);
@@ -98,7 +101,7 @@ class Exchange {
     try {
       const options = "--members 2 --auction-budget 2GiB".split(" ");
       this.endings.push((await visit.start(["up", this.folder, this.rule, ...options])).stop);
-      await this.type(`admin ${this.cluster} limit ${this.name} carrier shipper --slots 1 --bids ${loads + 9} --postings ${loads}`);
+      await this.limit(`carrier shipper --slots 1 --bids ${FOLLOWED_MAX} --postings 0`);
       await play(this, loads);
     } finally {
       for (const end of this.endings.reverse()) await end();
@@ -136,6 +139,7 @@ async function runTheIntegration({ folder, endings }, home) {
 async function trade(exchange, loads) {
   const { type, close } = exchange;
   const followed = Math.min(FOLLOWED_MAX, loads / 2);
+  await exchange.limit(`carrier-0 --bids ${loads}`);
   const code = await openAccounts(exchange, loads);
   await close(4);
   const [shipper, carrier, program] = await Promise.all(["mill", "ortiz", "carrier-1"].map((it) => exchange.agent(it)));
@@ -233,6 +237,7 @@ async function readAwards({ endings }, { home, ask, open, reaches }, events) {
 /** @type {(exchange: Exchange, loads: number) => Promise<void>} A rule with a list of carriers, or a table by carrier. */
 async function chooseCarriers(exchange, loads) {
   const { name, close } = exchange;
+  await exchange.limit(`shipper-0 --bids ${loads} --postings ${loads}`);
   await close(2);
   const [shipper, carrier] = await Promise.all(["shipper-0", "carrier-0"].map((it) => exchange.agent(it)));
   const carriers = (/** @type {number} */ first, count = 32) => many(count, (index) => `carrier-${first + index}`);

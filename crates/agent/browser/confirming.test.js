@@ -38,3 +38,21 @@ test("confirming and dropping", async (context) => {
   const [, verdicts] = await ask("rounds/1/results");
   assert.equal(verdicts.auctions.find((it) => it.auction === 2).public.dropped, "carrier-0");
 });
+
+test("a shipper sees to whom its load is offered, and what it wrote stays text", async (context) => {
+  const options = ["--confirm", "--auctions", "5"];
+  const { page, see, tab, close, ask, restart, rivalsHaveBid } = await visitAgain(context, ...options, "--as", "shipper-0");
+  const origin = "<img src=x onerror=a()>";
+  const parameters = { origin, destination: "=1+1", distance: 300, pickup: "2099-03-01", equipment: "Van", weight: 9000 };
+  await ask("rounds/2/postings/1", "PUT", { parameters, inputs: { terms: { reserve: 5000, max_transit: 99 } } });
+  await close();
+  await close();
+  await rivalsHaveBid(2);
+  await close();
+  await tab("My postings");
+  await see("#posting td", /^Offered to \w+ \w+, to confirm$/);
+  await restart(...options);
+  await tab("To confirm");
+  await see("#confirming td", origin);
+  assert.equal(await page.locator("main img").count(), 0);
+});

@@ -7,7 +7,7 @@ import { announceSetbacks } from "./failures.js";
 import { inWords } from "./fields.js";
 import { SpanFields } from "./loads.js";
 import { doubtsOfRows } from "./outliers.js";
-import { Listing, brief, cellsOf, columnsOf, count, fill, make, receipts, sentence, show, withUnits } from "./parts.js";
+import { Listing, brief, cellsOf, columnsOf, count, fill, make, nameOf, receipts, sentence, show, withUnits } from "./parts.js";
 import { PostingForm } from "./posting-form.js";
 import { ask } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
@@ -226,6 +226,11 @@ export class Posting {
   }
 
   /** @param {Row} posting */
+  #awaitsAnswer({ outputs, isCleared }) {
+    return this.#program.confirming_stage !== null && !isCleared && "offered" in outputs;
+  }
+
+  /** @param {Row} posting */
   #fate(posting) {
     const { outcome, outputs, guilty, status, reason, earlier, withdrawn } = posting;
     if (guilty) return make("div.bad", `Aborted: ${guilty} is to blame.`);
@@ -236,6 +241,8 @@ export class Posting {
       earlier && make("div.faint", "Unless this counts, its earlier version does."),
     ];
     if (!outcome) return unsaved || (withdrawn ? make("div", "Cancelled") : receipts(posting, this.#needed));
+    if (this.#awaitsAnswer(posting))
+      return make("div.wait", outputs.offered ? `Offered to ${nameOf(outputs.offered)}, to confirm` : "Offered to nobody");
     if (!posting.isCleared) return [unsaved, make("div.good", `Open as auction ${outcome.auction}`)];
     const given = this.#program.outputs.filter(({ name }) => name in outputs);
     const lines = given.map(({ name, schema }) =>
@@ -261,6 +268,7 @@ export class Posting {
     }
     const auction = outcome?.auction;
     if (isCleared || (outcome && auction == null)) return again;
+    if (this.#awaitsAnswer(posting)) return false;
     const inputs = this.#inputs.map((it) => inWords(it.name)).join(" and ");
     return auction != null && inputs !== "" && action(`Amend ${inputs}`, () => this.#showAuction({ round, auction }));
   }

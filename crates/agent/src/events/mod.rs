@@ -76,6 +76,8 @@ pub struct Events {
     awards: Arc<Awards>,
     /// Set once the operators have said who the party is.
     party: OnceLock<String>,
+    /// What was read for the last page and did not fit. Without it, each page would decode a whole batch again.
+    leftover: parking_lot::Mutex<Vec<Event>>,
 }
 
 impl Event {
@@ -99,6 +101,7 @@ impl Events {
             batches: Batches::open(party_folder.join("events"))?,
             awards,
             party: OnceLock::new(),
+            leftover: Default::default(),
         })
     }
 
@@ -128,6 +131,24 @@ impl Events {
         };
         events.retain(|event| event.id > id);
         Ok(events)
+    }
+
+    /// Up to so many of those that there are after this id.
+    async fn page(&self, after: u64, length: usize) -> Result<Vec<Event>> {
+        let mut page = std::mem::take(&mut *self.leftover.lock());
+        if page.first().is_some_and(|event| event.id != after + 1) {
+            page.clear();
+        }
+        while page.len() < length {
+            let last = page.last().map_or(after, |event| event.id);
+            if last >= self.latest() {
+                return Ok(page);
+            }
+            page.extend(self.after(last).await?);
+        }
+        let full = page.drain(..length).collect();
+        *self.leftover.lock() = page;
+        Ok(full)
     }
 
     async fn remake(&self, batch: &Batch) -> Result<Vec<Event>> {

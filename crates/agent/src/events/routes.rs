@@ -61,19 +61,13 @@ fn check_id(context: &AgentContext, id: u64) -> Result<(), Problem> {
 ))]
 async fn list_events(
     State(context): Shared,
-    Query(Page { mut after, wait_ms }): Query<Page>,
+    Query(Page { after, wait_ms }): Query<Page>,
 ) -> Result<Json<Vec<Event>>, Problem> {
     check_id(&context, after)?;
     let wait = Duration::from_millis(wait_ms.into());
     let next = context.events.batches.after(after);
     context.host.timeout(wait, next).await;
-    let mut page = Vec::new();
-    while after < context.events.latest() && page.len() < PAGE_EVENTS {
-        page.extend(context.events.after(after).await?);
-        after = page.last().map_or(after, |event| event.id);
-    }
-    page.truncate(PAGE_EVENTS);
-    Ok(Json(page))
+    Ok(Json(context.events.page(after, PAGE_EVENTS).await?))
 }
 
 /// Where events are sent, and how far that has got

@@ -177,3 +177,22 @@ fn prices_leave_the_machine_only_over_tls() {
         assert!(check_url(bad).is_err(), "{bad}");
     }
 }
+
+#[tokio::test]
+async fn pages_have_no_gap_or_repeat_in_whatever_order_they_are_asked_for() {
+    let home = tempfile::tempdir().unwrap();
+    let events = start(home.path()).await;
+    for (after, length) in [
+        (0, 1),
+        (1, 1),
+        (0, 1),
+        (0, 1),
+        (2, 1),
+        (0, 2),
+        (2, 2),
+        (3, 2),
+    ] {
+        let page = events.page(after, length).await.unwrap();
+        assert!(page.iter().map(|it| it.id).eq((after + 1..=3).take(length)));
+    }
+}
