@@ -116,6 +116,7 @@ struct Outcome {
 
 /// The load lasts so many seconds. `fault` runs beside it.
 fn overload(
+    slower_by: u32,
     seconds: f64,
     sheets_of: fn(&Party) -> u32,
     fault: impl AsyncFnOnce(&Clock),
@@ -142,7 +143,7 @@ fn overload(
         let clock = Clock::of(cluster).await;
         clock.at(-12.0).await;
         for worker in cluster.nodes().filter(|node| node.worker.is_some()) {
-            cluster.machine(&Member::Node(worker)).slow_down(SLOWER_BY);
+            cluster.machine(&Member::Node(worker)).slow_down(slower_by);
         }
         // The bidders would end the run before the script has.
         let bidder = cluster.machine(&cluster.members().pop().unwrap());
@@ -182,7 +183,7 @@ fn overload(
 /// For 4 s, 6,000 sheets come in each.
 #[test]
 fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
-    let outcome = overload(4.0, |_| 400, async |_| {});
+    let outcome = overload(SLOWER_BY, 4.0, |_| 400, async |_| {});
     assert_eq!(moves(&outcome.staged), []);
     assert!(outcome.refused > outcome.saved, "that was no overload");
     assert!(outcome.saved > 4 * 1_600);
@@ -192,9 +193,30 @@ fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
     assert!(outcome.last_verdict < Duration::from_secs(3));
 }
 
+/// A worker that took new sheets first would ask again for the sightings that wait in its own queue.
+#[test]
+fn at_six_times_their_speed_the_workers_seldom_ask_for_a_sighting_again() {
+    let outcome = overload(2 * SLOWER_BY, 4.0, |_| 400, async |_| {});
+    assert_eq!(moves(&outcome.staged), []);
+    assert!(outcome.saved > 4 * 800);
+    let Counts { sighted, wanted } = outcome.counts;
+    assert!(wanted < sighted / 5);
+}
+
+#[test]
+#[should_panic(expected = "overload alone has moved the close")]
+fn no_close_moves_when_starved_workers_are_overloaded() {
+    let outcome = overload(8 * SLOWER_BY, 4.0, |_| 150, async |_| {});
+    assert!(
+        moves(&outcome.staged).is_empty(),
+        "overload alone has moved the close"
+    );
+}
+
 #[test]
 fn a_real_outage_under_overload_still_moves_the_close() {
     let outcome = overload(
+        SLOWER_BY,
         4.0,
         |_| 150,
         async |clock| pause(clock, 0..3, -3.0..1.0).await,
@@ -206,6 +228,7 @@ fn a_real_outage_under_overload_still_moves_the_close() {
 #[test]
 fn a_small_party_loses_no_sheet_to_the_overload_of_all_others() {
     let outcome = overload(
+        SLOWER_BY,
         4.0,
         |party| if party.number == 0 { 8 } else { 266 },
         async |_| {},
@@ -217,7 +240,7 @@ fn a_small_party_loses_no_sheet_to_the_overload_of_all_others() {
 #[test]
 #[should_panic(expected = "timely sheets within their quotas were refused")]
 fn the_workers_take_all_that_the_quotas_allow_however_fast_it_comes() {
-    let outcome = overload(4.0, |_| 266, async |_| {});
+    let outcome = overload(SLOWER_BY, 4.0, |_| 266, async |_| {});
     // The last eighth of them leave within a second of the close.
     let timely = 266 * 7 / 8;
     assert!(
