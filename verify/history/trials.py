@@ -319,6 +319,7 @@ def too_few_approvals(machines, clock):
     sealed.bid("carrier-1", 0, 40)
     sealed.bid("carrier-0", 0, 60)
 
+    shutil.copytree(machines.folder / sealed.home("carrier-1"), machines.folder / sealed.home("copy"))
     with sealed.agent("carrier-1") as agent:
         stage(agent.bid(0, 30) == 200, "the agent's bid is saved")
         stage(sealed.admin_of([0], *revocation, seconds=60), "the fifth approval revokes")
@@ -326,6 +327,8 @@ def too_few_approvals(machines, clock):
         time.sleep(2)
         for round_ in 0, 1:
             demand(machines, agent.bid(round_, 2, wait_s=2) != 200, f"a revoked party had a bid saved in round {round_}")
+            # An agent that knows of its revocation sends nothing. The command does, so only the operators can stop it.
+            demand(machines, not sealed.is_saved("copy", round_, 2, seconds=3), f"a revoked party had a bid saved in round {round_}")
         sealed.admin_of(EVERYONE, "admit", "sealed", sealed.make("carrier-1"))
         for bids in 7, 9:
             sealed.admin("limit", "sealed", "carrier-0", "--bids", bids)
@@ -344,10 +347,12 @@ def too_few_approvals(machines, clock):
 def a_stalled_window(machines, clock):
     """P45. A deployment is moved to circuits that no worker has, by a binary whose hash is altered."""
     sealed = Sealed(machines, rounds=5)
-    ours = bytes.fromhex(re.search(r"circuits (\w{16})", machines.say("--version"))[1])
+    # A build works its hash out as it starts, in part from these sample rules.
+    ours = (CHECKS.parents[1] / "crates/deployment/samples.bin").read_bytes()
     other = machines.folder / "other-release"
-    other.write_bytes((machines.binaries / "bulkhead").read_bytes().replace(ours, ours[::-1]))
+    other.write_bytes((machines.binaries / "bulkhead").read_bytes().replace(ours, bytes(len(ours))))
     other.chmod(0o700)
+    stage(subprocess.check_output([other, "--version"], text=True) != machines.say("--version"), "the hash is altered")
     sealed.bid("carrier-0", 0, 10)
     subprocess.run([other, "admin", "circuits", "sealed"], cwd=machines.folder, check=True, capture_output=True)
     other.unlink()
