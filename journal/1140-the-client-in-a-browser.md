@@ -1,5 +1,7 @@
 # The client in a browser
 
+This was the first step. Entries [1180](1180-websocket-through-a-proxy.md) and [1181](1181-the-agent-inside-its-page.md) replace its framing, its module and its commands.
+
 ## The problem
 A carrier with only a phone cannot run an agent. A second client in JavaScript would have to repeat the bidding machine, whose mistakes
 leak bids or look like equivocation. So the client itself must run in the page. It already reaches the world only through a `Host`.
