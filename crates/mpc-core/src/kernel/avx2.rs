@@ -1,6 +1,6 @@
 //! The kernels for x86-64 processors since about 2013.
 
-use super::portable;
+use super::{LANES, portable};
 use crate::{
     Gf2p126,
     bit_sliced::{Bits512, Gf8x512},
@@ -107,4 +107,79 @@ pub fn multiply_each(values: &mut [Gf2p126], factors: &[Gf2p126]) {
     for (value, &factor) in values.iter_mut().zip(factors) {
         *value = multiply(*value, factor);
     }
+}
+
+/// A [`portable::Table`] by columns: for each byte of the image, what the low and the high half of a
+/// byte add to it. One PSHUFB then looks up 32 (Plank, Greenan and Miller, FAST 2013).
+pub type Shuffles = [[__m128i; 2]; 16];
+
+/// The sums for so many bytes of the images fit in the registers.
+const IMAGE_BYTES_AT_ONCE: usize = 4;
+
+#[target_feature(enable = "avx2")]
+pub fn shuffles(images: &[[Gf2p126; 8]]) -> Vec<Shuffles> {
+    let mut shuffles = Vec::with_capacity(images.len());
+    for images in images {
+        let [low, high] = portable::table(images);
+        let rows = std::array::from_fn(|nibble| cast([low[nibble], high[nibble]]));
+        shuffles.push(cast(transpose(rows)));
+    }
+    shuffles
+}
+
+#[target_feature(enable = "avx2")]
+pub fn apply(maps: &[Shuffles], lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
+    assert_eq!(maps.len(), lines.len());
+    let mut halves = [[_mm256_setzero_si256(); 16]; 2];
+    for first in (0..16).step_by(IMAGE_BYTES_AT_ONCE) {
+        for (half, sums) in halves.iter_mut().zip(sum_image_bytes(maps, lines, first)) {
+            half[first..][..IMAGE_BYTES_AT_ONCE].copy_from_slice(&sums);
+        }
+    }
+    for (half, image_bytes) in halves.into_iter().enumerate() {
+        for (index, pair) in transpose(image_bytes).into_iter().enumerate() {
+            let pair: [Gf2p126; 2] = cast(pair);
+            out[4 * index + 2 * half..][..2].copy_from_slice(&pair);
+        }
+    }
+}
+
+/// For each half of a line, the bytes of the summed images from `first` on.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn sum_image_bytes(
+    maps: &[Shuffles],
+    lines: &[Bits512],
+    first: usize,
+) -> [[__m256i; IMAGE_BYTES_AT_ONCE]; 2] {
+    let nibble = _mm256_set1_epi8(15);
+    let mut halves = [[_mm256_setzero_si256(); IMAGE_BYTES_AT_ONCE]; 2];
+    for (map, &line) in maps.iter().zip(lines) {
+        let tables = &map[first..][..IMAGE_BYTES_AT_ONCE];
+        let line: [__m256i; 2] = cast(line);
+        for (sums, bytes) in halves.iter_mut().zip(line) {
+            let low = _mm256_and_si256(bytes, nibble);
+            let high = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), nibble);
+            for (sum, &[of_low, of_high]) in sums.iter_mut().zip(tables) {
+                let low = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(of_low), low);
+                let high = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(of_high), high);
+                *sum = _mm256_xor_si256(*sum, _mm256_xor_si256(low, high));
+            }
+        }
+    }
+    halves
+}
+
+/// Of two matrices of 16 by 16 bytes, which lie side by side.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn transpose(mut rows: [__m256i; 16]) -> [__m256i; 16] {
+    for _ in 0..4 {
+        let before = rows;
+        for index in 0..8 {
+            rows[2 * index] = _mm256_unpacklo_epi8(before[index], before[index + 8]);
+            rows[2 * index + 1] = _mm256_unpackhi_epi8(before[index], before[index + 8]);
+        }
+    }
+    rows
 }

@@ -4,10 +4,10 @@
 //! | level | AES | GF(2¹²⁶) | bytes to field elements | lines |
 //! | --- | --- | --- | --- | --- |
 //! | `avx512` | VAES | VPCLMULQDQ | GFNI | 512 bits |
-//! | `avx2` | AES-NI | PCLMULQDQ | tables | 256 bits |
+//! | `avx2` | AES-NI | PCLMULQDQ | PSHUFB | 256 bits |
 //! | `portable` | the `aes` crate | integer products | tables | the target's default |
 //!
-//! The tables are indexed by shares, so without GFNI a proof's timing depends on the cache.
+//! The tables are indexed by shares, so at the last level a proof's timing depends on the cache.
 
 #![allow(unsafe_code)]
 
@@ -217,20 +217,23 @@ pub(crate) struct ByteMaps(ByteMapsAt);
 enum ByteMapsAt {
     Tables(Vec<portable::Table>),
     #[cfg(target_arch = "x86_64")]
+    Shuffles(Vec<avx2::Shuffles>),
+    #[cfg(target_arch = "x86_64")]
     Matrices(Vec<avx512::Matrices>),
 }
 
 impl ByteMaps {
     /// Each map is given by the images of a byte's eight bits.
     pub fn new(images: &[[Gf2p126; 8]]) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Level::Avx512 = LEVEL.get() {
+        Self(match LEVEL.get() {
+            Level::Portable => ByteMapsAt::Tables(images.iter().map(portable::table).collect()),
             // SAFETY: a level is current only if its features were detected.
-            return Self(ByteMapsAt::Matrices(unsafe { avx512::matrices(images) }));
-        }
-        Self(ByteMapsAt::Tables(
-            images.iter().map(portable::table).collect(),
-        ))
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => ByteMapsAt::Shuffles(unsafe { avx2::shuffles(images) }),
+            // SAFETY: likewise.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => ByteMapsAt::Matrices(unsafe { avx512::matrices(images) }),
+        })
     }
 
     /// Puts the bytes of each line through its own map, and adds the lines up, lane by lane.
@@ -239,6 +242,9 @@ impl ByteMaps {
         match &self.0 {
             ByteMapsAt::Tables(tables) => portable::apply(tables, lines, out),
             // SAFETY: this variant is made only at a level that was detected.
+            #[cfg(target_arch = "x86_64")]
+            ByteMapsAt::Shuffles(shuffles) => unsafe { avx2::apply(shuffles, lines, out) },
+            // SAFETY: likewise.
             #[cfg(target_arch = "x86_64")]
             ByteMapsAt::Matrices(matrices) => unsafe { avx512::apply(matrices, lines, out) },
         }
