@@ -80,6 +80,8 @@ def all_cases():
     region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions --follow miles"
     for fault, options in FAULTS.items():
         cases[f"region-{fault}"] = Case("lane", f"{region} {options}", "--scale 0.1", is_national=True)
+    for name, scale in {"tenth": 0.01, "third": 0.033}.items():
+        cases[f"region-{name}"] = Case("lane", f"{region} {FAULTS['lying']}", f"--scale {scale}", is_national=True)
     # A worker of a third operator is lost in the rush, while two operators are down. The close then moves.
     spare = f"{region} --workers 4 --spares 1 --fault kill:5@-30 --fault kill:6@-30"
     for fault, options in {"dead": "kill:0.1@-1", "paused": "pause:0.1@-1+40"}.items():

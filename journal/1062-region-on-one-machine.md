@@ -20,6 +20,16 @@ The intake's one task is about 40% of the light threads' time, and checks are 40
 ## Region itself, after the new delivery
 With two dead and two workers each, ahead of other work on a busy machine, two runs took 1.71 and 1.72 s, with receipts of 0.36 s and 306 and 309 s of processor time. Every bid was saved. The oracle did not check them.
 
+## With two lying
+9afee6e9 and 5a4d5fe7 ran in turn, three times each, on a machine of 32 cores that ran nothing else. **No run counts**, since each left timely bids unsaved.
+
+| | results, p99, s | receipts, p99, s | operators' processor time, s | timely bids not saved |
+| --- | --- | --- | --- | --- |
+| 9afee6e9 | 3.9, 2.8, 3.1 | 6.5, 3.8, 3.5 | 735, 658, 639 | 74,675, 36,905, 26,253 |
+| 5a4d5fe7 | 15.0, 22.4, 27.1 | 9.8, 29.7, 19.0 | 981, 994, 1,013 | 24,054, 42,010, 17,317 |
+
+The machine's host withheld 538 to 1,011 s of processor time in five of the runs, the three new ones among them. [That was the cause](1190-what-two-liars-cost-region.md).
+
 ## Stretched and skewed
 One run each of 951d78e0, on a quiet machine of 32 cores that also plays the parties. Two operators are dead, and each of the others has one worker unless it needs more. That machine takes about 1.6 times the processor time of ours.
 
@@ -33,4 +43,4 @@ One run each of 951d78e0, on a quiet machine of 32 cores that also plays the par
 | `whale`, `parties` (100,000), `bids` (10 million) | | | | no verdict within the 150, 540 and 660 s that we gave them, which include making the workload and checking it |
 
 **The burst is a miss, and was not profiled.** Its rush has about 24,000 sheets a second, which is past one worker's 20,000. But that does not explain receipts of 78 s.
-Runs with spares cost far more processor time than any without, which was not looked into either. The three sizes without a verdict were [run on separate machines](1060-a-national-market-on-separate-machines.md), the crowd with 52,000 bidders.
+Runs with spares cost far more processor time than any without, which was not looked into either. [Both were later](1191-a-burst-on-too-few-cores.md). The three sizes without a verdict were [run on separate machines](1060-a-national-market-on-separate-machines.md), the crowd with 52,000 bidders.
