@@ -2,7 +2,7 @@
 
 But for the run at 100 times, every operator machine here is a VM of 2 cores and 8 GiB. The load came from VMs of 4 or 8 cores. Their speeds vary by up to two times, and
 their tunnels take their own CPU. Each row is one run of `lane`, and in each every result was checked and right. The figures are in
-`benchmarks/scaling.csv`, and `benchmarks/scaling.py` fits the model and draws the chart.
+[a table](56-scaling.csv), whose last three columns are for the median operator's machine. Where a run had two rounds, each row has half of its sheets and CPU. `benchmarks/scaling.py` at c6dd144a fits the model and draws the chart.
 
 | target | |
 | --- | --- |
@@ -10,7 +10,7 @@ their tunnels take their own CPU. Each row is one run of `lane`, and in each eve
 | 100 times Tidewater in 30 s, and in 60 s with faults | Met, on 35 machines of 8 cores: 8.6 s, and 8.1 s with faults |
 | about 1,000 workers | Met: 1,008 |
 
-![Bids a second and CPU on 7, 28 and 112 machines](../docs/scaling.svg)
+![Bids a second and CPU on 7, 28 and 112 machines](56-scaling.svg)
 
 ## The curve, under too much load
 Each worker had its share of 100 times Tidewater on 16: 4,000 parties, and their rate of bids, for a fifth of the time (a window of 120 s).
