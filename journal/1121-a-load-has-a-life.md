@@ -50,3 +50,5 @@ Weighed on paper:
 | an award turns `cancelled` into `awarded` | It makes the list true, but still puts two trucks on the load |
 | notice a copy by its file's inode, and stop its loads | It misses a restored snapshot of the disk |
 | **the operators hold a count of the folder's cancellations**, as they hold its versions | The one to try. A folder that is behind posts nothing until its owner confirms each load. A load is `cancelled` only once the count is saved |
+
+They are back, with [another mend](1160-a-load-ends-in-a-listing.md).
