@@ -237,15 +237,23 @@ async function readAwards({ endings }, { home, ask, open, reaches }, events) {
 /** @type {(exchange: Exchange, loads: number) => Promise<void>} A rule with a list of carriers, or a table by carrier. */
 async function chooseCarriers(exchange, loads) {
   const { name, close } = exchange;
-  await exchange.limit(`shipper-0 --bids ${loads} --postings ${loads}`);
+  await exchange.limit(`shipper-0 --bids ${loads} --postings ${name === "scorecard" ? 0 : loads}`);
   await close(2);
   const [shipper, carrier] = await Promise.all(["shipper-0", "carrier-0"].map((it) => exchange.agent(it)));
   const carriers = (/** @type {number} */ first, count = 32) => many(count, (index) => `carrier-${first + index}`);
-  const postings = many(loads, (index) => ({
-    parameters: name === "multi_stop" ? { stops: ["Reno", "Gary"], invited: carriers(0, 8) } : {},
-    inputs: name === "scorecard" ? { report: { carrier: `carrier-${index % 32}`, marks: 1 } } : {},
-  }));
-  await time(`API: ${name}, post all`, () => shipper.post(postings));
+  if (name === "scorecard") {
+    // Each posting reserves 16 keys of state, so a large board of this rule must be listed.
+    const file = join(exchange.folder, "loads.csv");
+    writeFileSync(file, `shipper\n${"shipper-0\n".repeat(loads)}`);
+    await time("command: scorecard, list all", () =>
+      exchange.type(`admin ${exchange.cluster} list ${name} ${file} --round ${ROUND}`),
+    );
+    const reports = many(loads, (auction) => ({ auction, value: { carrier: `carrier-${auction % 32}`, marks: 1 } }));
+    await time("API: scorecard, give marks in all", () => shipper.send("bids/report", reports));
+  } else {
+    const parameters = name === "multi_stop" ? { stops: ["Reno", "Gary"], invited: carriers(0, 8) } : {};
+    await time(`API: ${name}, post all`, () => shipper.post(many(loads, () => ({ parameters }))));
+  }
   await close();
   if (name === "vetted") {
     const registry = await exchange.agent("registry-0");

@@ -149,11 +149,15 @@ impl Agent {
             let api = for_tls(self.context.clone(), backlogs);
             axum::serve(port, api.into_make_service_with_connect_info::<Visit>()).await
         };
+        // In a task of its own it runs beside its connection, so an event need not wake this thread too.
+        let context = self.context.clone();
+        let delivering = async move { context.webhook.deliver(&context.events).await };
+        let delivery = self.context.host.spawn(delivering);
         let serving = futures::future::try_join3(on_port.into_future(), on_socket, on_tls);
         tokio::select! {
             biased;
             outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,
-            outcome = self.context.webhook.deliver(&self.context.events) => outcome,
+            outcome = delivery => outcome,
             outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
         }
     }
