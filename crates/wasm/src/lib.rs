@@ -1,7 +1,7 @@
 //! The agent as a WebAssembly module, for a bidder that has only a browser. For any other target this
 //! crate is empty.
 //!
-//! `page/phone.js` makes the browser a [`Device`] of an account, starts its [`Agent`], and hands over to
+//! `page/phone.js` makes the browser a `Device` of an account, starts its `Agent`, and hands over to
 //! the agent's ordinary page. `page/bulkhead_wasm.d.ts` declares the same calls.
 
 #![cfg(target_family = "wasm")]
