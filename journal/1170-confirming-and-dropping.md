@@ -27,7 +27,7 @@ The first, second and fourth are cases in the rule's test file. What is left:
 | A keyword, `final output` | It changes the interface, which is hashed with the circuits, for something that no node reads |
 | A tag in a doc comment | Nothing checks comments, and they promise that they change nothing |
 | The last public party of the last stage | `dropped` is one too, so the order of two lines would decide |
-| **The names `offered`, `confirm` and `winner`, with their types and the order of their stages** | Every example already calls its winner so. A rule that differs in any of them is treated as before |
+| **The names `offered`, `confirm` and `winner`, with their types and the order of their stages** | Most examples already call their winner so. A rule that differs in any of them is treated as before |
 
 One input serves for confirming and for standing by, since both mean "I will haul it".
 
