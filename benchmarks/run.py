@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the benchmark, checks every result against the oracle, and redraws the README's chart.
+"""Runs the benchmark, checks every result against the oracle, and redraws the chart in docs/performance.md.
 
 Each run appends one line to the results file, and the table and the chart show all the lines in it.
 A run that does not count is noted with the reason, gives no figures, and makes the exit code 1.
@@ -139,7 +139,7 @@ def main():
         print("\n".join(map(short, lines)))
     else:
         runs = summarise(args.results)
-        args.chart.write_text(chart.draw(summarise(ROOT / "benchmarks" / "machines.jsonl"), runs))
+        args.chart.write_text(chart.draw(runs))
         print(table(runs))
     sys.exit(1 if any("refused" in line for line in lines) else 0)
 

@@ -211,7 +211,7 @@ Each sheet of the quotas adds 120 KiB, and 7.5 KiB for each shard. The default o
 - A receipt waits for one message between operators. It takes up to 250 ms longer than the network needs, or 50 ms in the last 30 s of a window, since sheets are checked in groups. In the last second it takes no longer. A bidder's first question after a sheet waits as long.
 - A round of `lane` that is spread over 600 s costs all operators together about 100 CPU-seconds, several times as much as one that is sent at full speed. Each sheet wakes every operator.
 - An idle cluster with 640 waiting bidders uses about 4% of one core. Control nodes slow their heartbeat only while every operator serves every shard, and they then notice a silent worker up to a second later.
-- Gates with many inputs save message delays, but [cost processor time, bytes and memory](../docs/performance.md#what-wide-gates-cost). After a few hundred iterations a loop goes over to gates of two inputs, which take up to twice the delays.
+- Gates with many inputs save message delays, but [cost processor time, bytes and memory](1192-earlier-figures.md#what-wide-gates-cost). After a few hundred iterations a loop goes over to gates of two inputs, which take up to twice the delays.
 - Unused triples stay in stock for the next round. The first two rounds after new seeds or a new software release fill that stock: an operator then sends 380 and 560 MB for `lane`, and
   [about 200](185-how-much-to-keep-in-stock.md) in later rounds. `explain` leaves the filling out.
 - The stock is sized for a burst of five times the usual bids, up to 2^31 triples. For `capacity` that is less than such a burst may need. Whatever is lacking is made after the close.

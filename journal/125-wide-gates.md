@@ -58,7 +58,7 @@ The scheduler forms it from the ANDs that are still alive in a layer.
 | wide gates when [nothing is prepared](127-a-pool-for-each-template.md) | 30 | 385 | 234 |
 
 Both designs are in the product, and the declared network chooses. Wide gates start where half a round trip carries 800,000 bits to each peer,
-which is about 10 ms at 1 Gbit/s. That threshold is a guess: we measured only 0 ms and 60 ms. [Performance](../docs/performance.md) has the
+which is about 10 ms at 1 Gbit/s. That threshold is a guess: we measured only 0 ms and 60 ms. [Performance](1192-earlier-figures.md) has the
 times, and what the products cost.
 
 ## Wrong guesses

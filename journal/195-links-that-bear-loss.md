@@ -19,7 +19,7 @@ The machines' traffic goes through tunnels that use their own cores, and each ro
 | **QUIC, Cubic that ignores stray losses, with parity** | 1.9 s | **2.0 s** |
 
 With no loss, a worker took 7 to 12 s of CPU a round on TCP and 9 to 14 on QUIC, and a control node 0.5 s against 1.1. At 1%, QUIC sent 295 to 446 MB a round without parity.
-The final figures are in [performance](../docs/performance.md).
+The final figures are in [performance](1192-earlier-figures.md).
 
 ## Parity beside a reliable stream
 The stream goes over QUIC as usual, and Reed-Solomon parity for each block of it goes in datagrams. The receiver reads the stream out of order, and fills its gaps.

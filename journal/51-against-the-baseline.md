@@ -1,7 +1,7 @@
 # Against the baseline, and against the others
 
 The tag `baseline` is 8b2c8d8b9001, the first version that cleared a whole round. The figures are in
-[docs/performance.md](../docs/performance.md). This is what they do and do not show.
+[the earlier figures](1192-earlier-figures.md). This is what they do and do not show.
 
 ## What the work bought
 

@@ -35,7 +35,7 @@ Machines of the same size for the operators, and the same checks, with the fault
 | All 7 lose power just before a close. Then 3 are cut from 4 and from the bidders, from 3 s before a close to 8 s after. Then all 7 lose power about half a second after a close | 4 of 40 s | 1,598,201 of 1,661,151 | 10.0, 13.8, 10.1, 0.57 s | all right; 16 rules |
 
 All seven were destroyed under load, but the last came back only after the last close. Rounds were slower than before, also the one without
-a fault. VMs differ by up to two times between starts, and on one machine [the code is as quick as it was](../docs/performance.md).
+a fault. VMs differ by up to two times between starts, and on one machine [the code is as quick as it was](1192-earlier-figures.md).
 
 After the second power cut the slowest bidder had its result only after **34.8 s**. That fits a [known limit](../docs/limits.md#speed), though we did not
 trace it: a bidder that is only waiting asks again ever more seldom, and machines that lose power close no connection.

@@ -1,6 +1,6 @@
 # The cost and the wait, measured against 5a4d5fe7
 
-All runs were on machines of 32 logical cores that ran nothing else. [The manual](../docs/performance.md#todays-round) has those that count. These are the rest, and what we make of them.
+All runs were on machines of 32 logical cores that ran nothing else. [Another entry](1192-earlier-figures.md#later-rounds) has those that count. These are the rest, and what we make of them.
 
 ## Runs that do not count
 | over QUIC, two lying | cores waited for the host, s | CPU of rounds two and three, s | |

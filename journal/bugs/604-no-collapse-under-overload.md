@@ -46,7 +46,7 @@ A peer's notes had one allowance, so fetched sheets or repeated appeals could ha
 
 ## On real processes
 
-[The figures](../../docs/performance.md#overload) are for all these changes together, with the merge that they were built on. At 4,000 sheets a second, where 5a4d5fe7 saved 0 to 401 a second and gave no result, the workers
+[The figures](../1192-earlier-figures.md#overload) are for all these changes together, with the merge that they were built on. At 4,000 sheets a second, where 5a4d5fe7 saved 0 to 401 a second and gave no result, the workers
 now save 1,972 to 2,584, and results come in 2.5 s. But they do not keep their full speed, as they did in the simulator: at 8,000 they save 1,267 to 1,770, and at 20,000 only 192 to 566.
 
 The simulator charges nothing for sockets and decoding. So our guess is that gateways spend the two cores on reading sheets that will never be taken, and then on their repeats, of which there were 4.6 to 7.4 million
