@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { PATIENCE_MS } from "../../agent/browser/visit.js";
+import { PATIENCE_MS, until } from "../../agent/browser/visit.js";
 import { TRUCK, addDevice, firstBid, openExchange } from "./exchange.js";
 
 const LOADS = Array(3).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000");
@@ -38,6 +38,8 @@ test("a broker confirms and drops, finds its award after an absence, posts, and 
 
   await page.getByRole("link", { name: "Act as shipper" }).click();
   const load = { origin: "Reno", destination: "Boise", distance: 420, pickup: "2099-01-01", equipment: "Van", weight: 900 };
+  // The form suggests a reference only once it has the list of postings.
+  await until("the form has a reference", () => page.inputValue("#posting-form [name=reference]"));
   await enter("#posting-form", { ...load, reserve: 1500, max_transit: 24 });
   await button("Post for round 4").click();
   await answer("Yes, send it");
