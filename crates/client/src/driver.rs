@@ -214,6 +214,8 @@ pub(crate) struct Driver {
     ports: Ports,
     to_self: mpsc::UnboundedSender<Command>,
     callers: BTreeMap<CallId, Caller>,
+    /// When each unsettled sheet first went out.
+    sent_at: BTreeMap<SheetId, Instant>,
     waiters: BTreeMap<SheetId, Vec<oneshot::Sender<Verdict>>>,
     jobs: BTreeMap<JobId, Task>,
     /// A copy of [`Bidding::reserved`], for those who cannot wait.
@@ -246,6 +248,7 @@ impl Driver {
             ports,
             to_self: to_self.clone(),
             callers: BTreeMap::new(),
+            sent_at: BTreeMap::new(),
             waiters: BTreeMap::new(),
             jobs: BTreeMap::new(),
             reserved: reserved.clone(),
@@ -318,7 +321,7 @@ impl Driver {
     fn set_times(&mut self) {
         self.context.now = self.ports.host.now();
         self.context.wall_clock = self.ports.host.wall_clock();
-        self.context.round_trip = self.ports.rpc.round_trip();
+        self.context.round_trip = if crate::trial::is_on('a') { self.ports.rpc.answer_time() } else { self.ports.rpc.round_trip() };
     }
 
     fn advance(&mut self, signing: Option<CallId>) {
@@ -361,7 +364,14 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Input(input) => self.bidding.take(input, &mut self.context),
+            Command::Input(input) => {
+                if crate::trial::is_on('b') && let Input::Reply(operator, Reply::Receipt(receipt)) = &input
+                    && let Some(sent) = receipt.sheets.first().and_then(|(_, id)| self.sent_at.get(id))
+                {
+                    self.ports.rpc.note_receipt(*operator, *sent);
+                }
+                self.bidding.take(input, &mut self.context)
+            }
             Command::Call(id, call, caller) => {
                 self.callers.insert(id, caller);
                 self.bidding.take(Input::Call(id, call), &mut self.context);
@@ -403,14 +413,16 @@ impl Driver {
                 journal.after_sync(move || drop(to_self.send(synced)));
             }
             Effect::Submit { sheets, questions } => {
-                let mut frames = frames_of(&sheets);
+                self.sent_at.extend(sheets.iter().map(|sheet| (sheet.id, self.context.now)));
+let mut frames = frames_of(&sheets);
                 frames.extend(questions.iter().map(codec::encode));
                 for operator in self.context.me.roster.committee().operators() {
                     rpc.send(operator, &frames);
                 }
             }
             Effect::Resend(operator, sheets) => {
-                if rpc.link(operator).is_some() {
+                if rpc.link(operator).is_some() && !crate::trial::is_on('S') {
+crate::trial::count(2, sheets.len());
                     let ids = || sheets.iter().map(|sheet| sheet.id).collect();
                     reporter.report(|| Event::Resent {
                         operator,
@@ -431,6 +443,7 @@ impl Driver {
         match &event {
             Event::Sent(sheet) => self.ports.subscription.note_sheet(sheet.window().round),
             Event::Settled { sheet, fate } => {
+self.sent_at.remove(&sheet.id);
                 settled = self.waiters.remove(&sheet.id).zip(Some(*fate))
             }
             _ => {}
