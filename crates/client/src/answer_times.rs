@@ -12,8 +12,6 @@ const LAG_MAX: Duration = timing::OUTAGE_AFTER;
 /// A busy moment says nothing of the time after it.
 const FORGOTTEN_AFTER: Duration = timing::GIVE_UP_AFTER;
 
-fn forgotten_after() -> Duration { FORGOTTEN_AFTER * if crate::trial::is_on('c') { 4 } else { 1 } }
-
 #[derive(Default)]
 pub(crate) struct AnswerTimes {
     /// Each operator's last two, and when the later came.
@@ -25,12 +23,12 @@ pub(crate) struct AnswerTimes {
 impl AnswerTimes {
     pub fn add(&mut self, from: OperatorId, asked: Instant, now: Instant, committee: Committee) {
         self.latest
-            .retain(|_, (_, came)| now.since(*came) < forgotten_after());
+            .retain(|_, (_, came)| now.since(*came) < FORGOTTEN_AFTER);
         let (times, came) = self.latest.entry(from).or_default();
-        *times = [times[1], now.since(asked).min(if crate::trial::is_on('c') { timing::RESEND_MAX } else { LAG_MAX })];
+        *times = [times[1], now.since(asked).min(LAG_MAX)];
         *came = now;
         // One slow answer may have had to wait for the log.
-        let mut lags = Vec::from_iter(self.latest.values().map(|([a, b], _)| if crate::trial::is_on('d') { *b } else { *a.min(b) }));
+        let mut lags = Vec::from_iter(self.latest.values().map(|([a, b], _)| *a.min(b)));
         lags.sort_unstable();
         // The t slowest could be cheaters, who would then put off our appeals.
         let honest = lags.iter().nth_back(committee.one_honest() - 1);
@@ -40,7 +38,7 @@ impl AnswerTimes {
 
     /// Some honest operator has just taken so long, twice in a row.
     pub fn lag(&self, now: Instant) -> Duration {
-        if now.since(self.measured) < FORGOTTEN_AFTER + if crate::trial::is_on('c') { 3 * self.lag } else { Duration::ZERO } {
+        if now.since(self.measured) < FORGOTTEN_AFTER {
             self.lag
         } else {
             Duration::ZERO

@@ -214,8 +214,6 @@ pub(crate) struct Driver {
     ports: Ports,
     to_self: mpsc::UnboundedSender<Command>,
     callers: BTreeMap<CallId, Caller>,
-    /// When each unsettled sheet first went out.
-    sent_at: BTreeMap<SheetId, Instant>,
     waiters: BTreeMap<SheetId, Vec<oneshot::Sender<Verdict>>>,
     jobs: BTreeMap<JobId, Task>,
     /// A copy of [`Bidding::reserved`], for those who cannot wait.
@@ -248,7 +246,6 @@ impl Driver {
             ports,
             to_self: to_self.clone(),
             callers: BTreeMap::new(),
-            sent_at: BTreeMap::new(),
             waiters: BTreeMap::new(),
             jobs: BTreeMap::new(),
             reserved: reserved.clone(),
@@ -321,7 +318,7 @@ impl Driver {
     fn set_times(&mut self) {
         self.context.now = self.ports.host.now();
         self.context.wall_clock = self.ports.host.wall_clock();
-        self.context.round_trip = if crate::trial::is_on('a') { self.ports.rpc.answer_time() } else { self.ports.rpc.round_trip() };
+        self.context.round_trip = self.ports.rpc.round_trip();
     }
 
     fn advance(&mut self, signing: Option<CallId>) {
@@ -364,14 +361,7 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Input(input) => {
-                if crate::trial::is_on('b') && let Input::Reply(operator, Reply::Receipt(receipt)) = &input
-                    && let Some(sent) = receipt.sheets.first().and_then(|(_, id)| self.sent_at.get(id))
-                {
-                    self.ports.rpc.note_receipt(*operator, *sent);
-                }
-                self.bidding.take(input, &mut self.context)
-            }
+            Command::Input(input) => self.bidding.take(input, &mut self.context),
             Command::Call(id, call, caller) => {
                 self.callers.insert(id, caller);
                 self.bidding.take(Input::Call(id, call), &mut self.context);
@@ -413,16 +403,14 @@ impl Driver {
                 journal.after_sync(move || drop(to_self.send(synced)));
             }
             Effect::Submit { sheets, questions } => {
-                self.sent_at.extend(sheets.iter().map(|sheet| (sheet.id, self.context.now)));
-let mut frames = frames_of(&sheets);
+                let mut frames = frames_of(&sheets);
                 frames.extend(questions.iter().map(codec::encode));
                 for operator in self.context.me.roster.committee().operators() {
                     rpc.send(operator, &frames);
                 }
             }
             Effect::Resend(operator, sheets) => {
-                if rpc.link(operator).is_some() && !crate::trial::is_on('S') {
-crate::trial::count(2, sheets.len());
+                if rpc.link(operator).is_some() {
                     let ids = || sheets.iter().map(|sheet| sheet.id).collect();
                     reporter.report(|| Event::Resent {
                         operator,
@@ -443,7 +431,6 @@ crate::trial::count(2, sheets.len());
         match &event {
             Event::Sent(sheet) => self.ports.subscription.note_sheet(sheet.window().round),
             Event::Settled { sheet, fate } => {
-self.sent_at.remove(&sheet.id);
                 settled = self.waiters.remove(&sheet.id).zip(Some(*fate))
             }
             _ => {}

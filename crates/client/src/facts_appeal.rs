@@ -39,7 +39,6 @@ impl Client {
         &self,
         shards: impl Fn() -> BTreeSet<Shard>,
     ) -> AgreedFacts {
-if crate::trial::is_on('A') { self.0.host.sleep(timing::NEAR_CLOSE).await; }
         let mut appealed = BTreeSet::new();
         let mut appeals = FuturesUnordered::new();
         loop {

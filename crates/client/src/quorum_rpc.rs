@@ -182,11 +182,6 @@ impl<Reply> QuorumRpc<Reply> {
         self.change_round_trips(|trips| trips.add_fresh(operator, round_trip));
     }
 
-    pub fn note_receipt(&self, operator: OperatorId, sent: Instant) {
-        let times = &mut self.state.lock().answer_times;
-        times.add(operator, sent, self.host.now(), self.committee);
-    }
-
     fn change_round_trips(&self, change: impl FnOnce(&mut timing::RoundTrips)) {
         let mut state = self.state.lock();
         change(&mut state.round_trips);
@@ -212,7 +207,6 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// Lengthens a pause, so that no question is repeated before its answer can be back.
     fn after_answer(&self, pause: Duration) -> Duration {
-let pause = if crate::trial::is_on('Q') { pause.max(timing::RESEND_MAX) } else { pause };
         pause.max(self.round_trip() * 5 / 4).max(2 * self.lag())
     }
 
@@ -354,7 +348,6 @@ let pause = if crate::trial::is_on('Q') { pause.max(timing::RESEND_MAX) } else {
             answered: answered.clone(),
         };
         let mut state = self.state.lock();
-crate::trial::count(0, question.awaited.iter().filter(|it| state.links.contains_key(it)).count());
         state.asked += 1;
         let number = state.asked;
         state.questions.insert(number, question);
@@ -407,7 +400,6 @@ impl<Reply> State<Reply> {
 
     fn put<'a>(&self, question: &Question<Reply>, to: impl IntoIterator<Item = &'a OperatorId>) {
         for link in to.into_iter().filter_map(|it| self.links.get(it)) {
-crate::trial::count(1, 1);
             link.send(question.frame.clone());
         }
     }

@@ -161,7 +161,7 @@ impl Attempt {
             self.question = question(self.window, Some(wanted), context);
         }
         if self.reserving.is_heard() {
-            let due = context.now + context.timeout(if crate::trial::is_on('A') { timing::NEAR_CLOSE } else { timing::HEDGE });
+            let due = context.now + context.timeout(timing::HEDGE);
             self.appeal_due = self.appeal_due.min(due);
         }
         if self.appeal_due <= context.now
