@@ -214,8 +214,6 @@ pub(crate) struct Driver {
     ports: Ports,
     to_self: mpsc::UnboundedSender<Command>,
     callers: BTreeMap<CallId, Caller>,
-    /// When each unsettled sheet first went out.
-    sent_at: BTreeMap<SheetId, Instant>,
     waiters: BTreeMap<SheetId, Vec<oneshot::Sender<Verdict>>>,
     jobs: BTreeMap<JobId, Task>,
     /// A copy of [`Bidding::reserved`], for those who cannot wait.
@@ -248,7 +246,6 @@ impl Driver {
             ports,
             to_self: to_self.clone(),
             callers: BTreeMap::new(),
-            sent_at: BTreeMap::new(),
             waiters: BTreeMap::new(),
             jobs: BTreeMap::new(),
             reserved: reserved.clone(),
@@ -321,7 +318,7 @@ impl Driver {
     fn set_times(&mut self) {
         self.context.now = self.ports.host.now();
         self.context.wall_clock = self.ports.host.wall_clock();
-        self.context.round_trip = self.ports.rpc.answer_time();
+        self.context.round_trip = self.ports.rpc.round_trip();
     }
 
     fn advance(&mut self, signing: Option<CallId>) {
@@ -364,10 +361,7 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Input(input) => {
-                self.time_receipt(&input);
-                self.bidding.take(input, &mut self.context);
-            }
+            Command::Input(input) => self.bidding.take(input, &mut self.context),
             Command::Call(id, call, caller) => {
                 self.callers.insert(id, caller);
                 self.bidding.take(Input::Call(id, call), &mut self.context);
@@ -376,16 +370,6 @@ impl Driver {
                 self.do_effects();
                 action(self);
             }
-        }
-    }
-
-    /// A bidder asks few questions while it bids, and their answers do not wait in the intake's queue.
-    fn time_receipt(&self, input: &Input) {
-        if let Input::Reply(operator, Reply::Receipt(receipt)) = input
-            && let Some((_, sheet)) = receipt.sheets.first()
-            && let Some(sent) = self.sent_at.get(sheet)
-        {
-            self.ports.rpc.note_receipt(*operator, *sent);
         }
     }
 
@@ -419,9 +403,6 @@ impl Driver {
                 journal.after_sync(move || drop(to_self.send(synced)));
             }
             Effect::Submit { sheets, questions } => {
-                for sheet in &sheets {
-                    self.sent_at.insert(sheet.id, self.context.now);
-                }
                 let mut frames = frames_of(&sheets);
                 frames.extend(questions.iter().map(codec::encode));
                 for operator in self.context.me.roster.committee().operators() {
@@ -450,7 +431,6 @@ impl Driver {
         match &event {
             Event::Sent(sheet) => self.ports.subscription.note_sheet(sheet.window().round),
             Event::Settled { sheet, fate } => {
-                self.sent_at.remove(&sheet.id);
                 settled = self.waiters.remove(&sheet.id).zip(Some(*fate))
             }
             _ => {}

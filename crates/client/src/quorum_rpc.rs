@@ -182,12 +182,6 @@ impl<Reply> QuorumRpc<Reply> {
         self.change_round_trips(|trips| trips.add_fresh(operator, round_trip));
     }
 
-    /// Counts a receipt among the [answers' times](AnswerTimes). Its sheet went out at `sent`.
-    pub fn note_receipt(&self, operator: OperatorId, sent: Instant) {
-        let times = &mut self.state.lock().answer_times;
-        times.add(operator, sent, self.host.now(), self.committee);
-    }
-
     fn change_round_trips(&self, change: impl FnOnce(&mut timing::RoundTrips)) {
         let mut state = self.state.lock();
         change(&mut state.round_trips);
