@@ -35,3 +35,12 @@ Since the code is real, so may the bugs be. We applied six of `checks/bugs` to i
 **What it leaves out.** Holds are granted freely, so it says nothing of whether a sealed book can be fetched. There is one sheet, so no quota, and no clock, so no
 moved close. A report arrives at once or never. And whether a worker judges its disk rightly, where [three bugs were](82-attacking-the-handover.md), is an input
 to the model: that code does I/O, and still has only its staged tests.
+
+## A summary that did leave something out
+That check failed in one run of CI, and in none of 14 repeats, since the threads decide which history comes second. Two processes with one summary left their heirs different journals.
+Sightings that come after the close promise nothing, and are written only with the next record that must be synced. The summary said "on disk" of whatever a process could hand over.
+
+We first suspected a change to fetching, but the model has no ticks and never reaches it. The first probe then found no difference, because the probe itself caused a sync.
+
+The summary now also says what a process that starts on the journal would have, and a saved sheet must be there. With that, what an heir gets follows from the summary.
+For a sheet outside the book, two histories may differ in which step syncs it, so the check leaves that one new field out.

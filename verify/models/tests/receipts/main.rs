@@ -599,7 +599,10 @@ impl Model for Intakes {
                 !(state.is_saved && (state.log.is_agreed() || state.log.strikes_sheet()))
             }),
             Property::always(IS_KEPT, |_, state: &State| {
-                !state.is_saved || state.processes().any(|it| it.summary.has_sheet_on_disk)
+                !state.is_saved
+                    || state
+                        .processes()
+                        .any(|it| it.summary.has_sheet_on_disk && it.summary.leaves_sheet_behind)
             }),
             Property::always(IS_PROVABLE, |_, state: &State| {
                 let mut summaries = state.processes().map(|process| &process.summary);

@@ -93,6 +93,9 @@ pub struct Summary {
     pub has_sheet_in_book: bool,
     /// With its sightings, so that a peer who is handed the sheet can take it.
     pub has_sheet_on_disk: bool,
+    /// The same for a process that starts on its journal. Sightings that come after the close promise
+    /// nothing, so they wait for the next record that must be synced.
+    pub leaves_sheet_behind: bool,
     pub is_closed: bool,
     /// The counts of moves under which it has first and last sealed a book without the sheet.
     pub empty_seals: Option<[u64; 2]>,
@@ -183,9 +186,14 @@ impl Process {
         });
         let (step, first_history, is_checked) = &*known;
         if !Arc::ptr_eq(first_history, &self.history) && !is_checked.swap(true, Relaxed) {
+            let mut second = self.run(&input);
+            // Which step takes such sightings along to the disk may differ. The search reaches both states.
+            if !second.process.summary.has_sheet_in_book {
+                second.process.summary.leaves_sheet_behind =
+                    step.process.summary.leaves_sheet_behind;
+            }
             assert_eq!(
-                &self.run(&input),
-                step,
+                &second, step,
                 "the summary {self:?} leaves out something that {input:?} shows"
             );
         }
@@ -489,6 +497,18 @@ impl Driver {
         self.receive(CHEATER, IntakeMessage::WantSheets(vec![*SHEET_ID]));
         self.settle();
         let has_sheet_in_book = self.outage_status.unwrap().has_sheet;
+        let mut heir = Self::open(
+            self.me,
+            &History {
+                belief: Belief::Lacking,
+                first_view: self.view,
+                first_journal: history.journal.clone(),
+                inputs: Vec::new(),
+                journal: Vec::new(),
+            },
+        );
+        heir.receive(CHEATER, IntakeMessage::WantSheets(vec![*SHEET_ID]));
+        heir.settle();
         let summary = Summary {
             me: self.me,
             view: self.view,
@@ -498,6 +518,7 @@ impl Driver {
             is_sheet_pending: self.has_signed_sighting && !has_sheet_in_book,
             has_sheet_in_book,
             has_sheet_on_disk: self.has_handed_sheet_over,
+            leaves_sheet_behind: heir.has_handed_sheet_over,
             is_closed: self.intake.is_closed(),
             empty_seals: self.empty_seals,
             has_empty_list: self.has_empty_list,
