@@ -1,7 +1,7 @@
 //! Operators that are slow to answer, or say that they are busy.
 
 use crate::{A_WHILE, exchange::*, test};
-use bulkhead_client::{Client, Fate, Ticket};
+use bulkhead_client::{Client, Event, Fate, Ticket};
 use bulkhead_protocol::{bidder::Reply, sheet::Refusal, timing};
 use std::{
     sync::{
@@ -198,5 +198,44 @@ fn a_new_link_brings_busy_operators_no_more_sheets_than_they_allow() {
         for ticket in tickets {
             assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
         }
+    });
+}
+
+/// Questions are answered at once, so only the receipts show that the operators are slow.
+#[test]
+#[should_panic(expected = "sheets are still sent again to operators that are only slow")]
+fn a_bidder_whose_receipts_take_seconds_soon_sends_each_sheet_once() {
+    test(async |exchange| {
+        let repeats = Arc::new(AtomicUsize::new(0));
+        let count = repeats.clone();
+        let mut config = exchange.config(CARRIER);
+        config.observer = Some(Arc::new(move |_, event| {
+            if let Event::Resent { sheets, .. } = event {
+                count.fetch_add(sheets.len(), Relaxed);
+            }
+        }));
+        let host = exchange.machine(CARRIER).boot();
+        let carrier = Client::start(host, config).await.unwrap();
+        let repeats_in = async |sheets: usize| {
+            for _ in 0..sheets {
+                assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+                exchange.world.sleep(Duration::from_secs(3)).await;
+            }
+            repeats.swap(0, Relaxed)
+        };
+        assert_eq!(repeats_in(1).await, 0);
+
+        for operator in 0..7 {
+            for worker in [1, 2] {
+                let worker = exchange.node(operator, worker);
+                worker.set_sync_delay(Duration::from_millis(2500));
+            }
+        }
+        assert!(repeats_in(2).await > 0);
+        assert_eq!(
+            repeats_in(10).await,
+            0,
+            "sheets are still sent again to operators that are only slow"
+        );
     });
 }
