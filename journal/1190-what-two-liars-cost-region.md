@@ -33,6 +33,9 @@ It now keeps the tables by columns, and one PSHUFB looks up 32 bytes. That also 
 | making and proving | 6.3 | 3.8 | 1.2 |
 | answering six others | 9.3 | 3.6 | 1.4 |
 
+With nothing else changed for speed, three checked runs then took 490 to 496 s, where the two above had taken 537 and 565. Those were other seeds on another VM of the same kind.
+That is 0.52 of 5a4d5fe7's time, and the target is 0.35. `benchmarks/results.jsonl` has each run. The host withheld 7, 53 and 31 s from them, and 3, 809 and 3 s from the old commit's.
+
 ## What is left, of the workers' time with AVX-512
 | | share | |
 | --- | --- | --- |
