@@ -24,7 +24,7 @@ use crate::{
 use anyhow::Result;
 use life::{Life, LoadState};
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use span::Span;
 use std::{convert::Infallible, time::Duration};
 use utoipa::ToSchema;
@@ -57,9 +57,13 @@ struct Entry {
 }
 
 impl Entry {
-    fn event(&self, refoundings: usize) -> Option<Event> {
+    /// `refoundings` has the first void round of each.
+    fn event(&self, refoundings: &[u64]) -> Option<Event> {
         let Load {
-            reference, life, ..
+            reference,
+            span,
+            life,
+            ..
         } = &self.load;
         let state = life.state;
         let news = match state {
@@ -71,10 +75,18 @@ impl Entry {
             LoadState::Cancelled => News::LoadCancelled,
             LoadState::Unknown => News::LoadUnknown,
         };
-        let subject = format!(
-            "load/{reference}/{state:?}/{refoundings}/{}",
-            life.unread_round
-        );
+        let occasion = match state {
+            LoadState::Held => json!([life.unread_round, refoundings.len()]),
+            // Only a refounding that has reopened its round makes it another award.
+            LoadState::Awarded => {
+                let reopenings = refoundings.iter().filter(|it| **it < life.unread_round);
+                json!([life.unread_round, reopenings.count()])
+            }
+            // A folder that has missed a listing comes to these in another round. A reference is used
+            // again only once its span is over.
+            _ => json!([span.last_round, span.expires]),
+        };
+        let subject = format!("load/{reference}/{state:?}/{occasion}");
         Some(Event::new(&self.market, &subject, news(self.load.clone())))
     }
 }

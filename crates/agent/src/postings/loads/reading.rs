@@ -59,13 +59,14 @@ impl Bidder {
         let market = self.market();
         let ancestors = self.client.roster().lineage().0.clone();
         let deployment = self.client.welcome().deployment;
+        let rounds = Vec::from_iter(ancestors.iter().map(|it| it.first_void_round(deployment)));
         let voiding = self.loads.change(|contents, change| {
-            let new = ancestors.iter().skip(contents.refoundings_of(&market));
-            if let Some(round) = new.map(|it| it.first_void_round(deployment)).min() {
+            let new = rounds.iter().skip(contents.refoundings_of(&market).len());
+            if let Some(&round) = new.min() {
                 for entry in contents.of_market(&market) {
                     change.edit(entry, |life| life.void_from(round));
                 }
-                change.refoundings.insert(market.clone(), ancestors.len());
+                change.refoundings.insert(market.clone(), rounds);
             }
             Ok(())
         });

@@ -25,7 +25,7 @@ pub(super) struct Change<'a> {
     pub dropped: Vec<u64>,
     pub added: Vec<Cow<'a, Entry>>,
     lives: Vec<(u64, Life)>,
-    pub refoundings: BTreeMap<String, usize>,
+    pub refoundings: BTreeMap<String, Vec<u64>>,
 }
 
 /// As on disk.
@@ -33,8 +33,8 @@ pub(super) struct Change<'a> {
 pub(super) struct Contents {
     /// By reference.
     pub entries: BTreeMap<u64, Entry>,
-    /// By market: how many refoundings its loads have taken in.
-    refoundings: BTreeMap<String, usize>,
+    /// By market: the first void round of each refounding that its loads have taken in.
+    refoundings: BTreeMap<String, Vec<u64>>,
     /// The last change's name, and the loads to which it gave a new state, until their events are added.
     unannounced: Option<(String, Vec<u64>)>,
     rows_in_file: usize,
@@ -78,8 +78,8 @@ impl Contents {
         self.entries.values().filter(move |it| it.market == market)
     }
 
-    pub fn refoundings_of(&self, market: &str) -> usize {
-        self.refoundings.get(market).copied().unwrap_or(0)
+    pub fn refoundings_of(&self, market: &str) -> &[u64] {
+        self.refoundings.get(market).map_or(&[], Vec::as_slice)
     }
 
     fn apply(&mut self, change: Change) {

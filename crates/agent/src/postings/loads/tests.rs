@@ -3,7 +3,11 @@
 //! Two folders have the load, and either may be copied over the other at any time. One that rests is a
 //! backup, and one that runs is a second device. A kill loses less than a restore. Clocks say anything.
 
-use super::life::{Finding, Life, Listed, LoadState, Step, Timing};
+use super::{
+    Entry,
+    life::{Finding, Life, Listed, LoadState, Step, Timing},
+};
+use serde_json::json;
 use std::collections::{HashSet, VecDeque};
 
 /// The load is made in round 0, and this is the last of its span.
@@ -237,4 +241,33 @@ fn a_refounding_holds_what_is_live_or_has_lost_its_award() {
     ] {
         assert_eq!(after(auction, finding, first_void_round), expected);
     }
+}
+
+/// Of the event with which a load ends in its last round.
+fn last_key(last_round: u64, listed: Listed, finding: Finding, refoundings: &[u64]) -> String {
+    let load = json!({"reference": 7, "deployment": "lane", "parameters": {}, "span": {"last_round": last_round},
+        "state": "waiting", "cancel_requested": false, "unread_round": last_round});
+    let entry = json!({"load": load, "inputs": {}, "won_by": "winner", "market": "m"});
+    let mut entry: Entry = serde_json::from_value(entry).unwrap();
+    entry.load.life.see(listed, true);
+    entry.load.life.read(finding, true);
+    let event = json!(entry.event(refoundings));
+    event["key"].as_str().unwrap().into()
+}
+
+#[test]
+fn an_expiry_has_one_key_whenever_a_folder_learns_of_it() {
+    let key = |round, listed, void| last_key(round, listed, Finding::Unawarded, void);
+    let first = key(5, Listed::Nothing, &[]);
+    assert_eq!(first, key(5, Listed::Forgotten, &[]));
+    assert_eq!(first, key(5, Listed::Forgotten, &[5]));
+    assert_ne!(first, key(2_000, Listed::Nothing, &[]));
+}
+
+#[test]
+fn an_award_gets_another_key_only_if_its_round_is_reopened() {
+    let key = |void| last_key(5, Listed::Auction(0), Finding::Awarded, void);
+    assert_eq!(key(&[]), key(&[6]));
+    assert_ne!(key(&[]), key(&[5]));
+    assert_eq!(key(&[5]), key(&[5, 6]));
 }
