@@ -19,11 +19,13 @@ fn the_line_carries_the_default_quotas_in_small_auctions_too() {
     let windows = Windows::of(deployment).unwrap();
     windows.check_listing(0, 2_000).unwrap();
     let bids = deployment.load(0, &[]).bids as usize;
-    for each in [32, 128, 512, 2_048, 4_096, 8_192, 16_384] {
-        let auctions = bids / (2 * each);
+    let is_accepted = |auctions: &usize| windows.check_listing(0, *auctions as u64).is_ok();
+    let sizes = [32, 128, 512, 2_048, 4_096, 8_192, 16_384].map(|each| (bids / (2 * each), each));
+    let longest = 2_000 + Vec::from_iter(2_001..4_000).partition_point(is_accepted);
+    for (auctions, each) in sizes.into_iter().chain([(longest, bids / (2 * longest))]) {
         let seconds = of_round(&rule.engine, auctions, &[each; 2]).sent_bytes / (1000 * 125_000);
         assert!(
-            seconds <= 600 || windows.check_listing(0, auctions as u64).is_err(),
+            seconds <= 600 || !is_accepted(&auctions),
             "the line cannot carry the default quotas in {auctions} auctions: {seconds} s"
         );
     }
