@@ -219,6 +219,7 @@ impl AgentContext {
             events: self.events.clone(),
         });
         self.awards.add_version(&bidder);
+        self.events.void_offers(&bidder.description.party).await?;
         bidder.void_for_loads().await?;
         // What was saved under this version has its results, also once the owner has left it.
         tokio::select! {

@@ -72,6 +72,12 @@ pub struct Awards {
     versions: parking_lot::Mutex<Vec<Weak<Bidder>>>,
 }
 
+impl Award {
+    pub fn voided(self) -> Self {
+        Self { void: true, ..self }
+    }
+}
+
 impl Numbered for Award {
     fn set_id(&mut self, id: u64) {
         self.id = id;
@@ -127,7 +133,7 @@ impl Awards {
         let file = self.batches.file_of(batch);
         if let Ok(Some(mut awards)) = files::read_checked::<Vec<Award>>(&file).await {
             if self.is_void(&batch.source) {
-                awards.iter_mut().for_each(|award| award.void = true);
+                awards = awards.into_iter().map(Award::voided).collect();
             }
             return Ok(awards);
         }

@@ -31,7 +31,7 @@ use std::{
 };
 use utoipa::ToSchema;
 
-/// Before the name of a batch of awards, this makes the name of the events that declare them void.
+/// Before the name of a batch of awards or offers, this makes the name of the events that declare them void.
 const VOIDED: &str = "voided-";
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -187,6 +187,37 @@ impl Events {
             }
             seen = last;
         }
+    }
+
+    /// Ends each offer whose round a refounding has undone. It must be done before that round makes another.
+    pub async fn void_offers(&self, party: &str) -> Result<()> {
+        let is_void = |batch: &&Batch| {
+            let window = batch.source.strip_prefix(OFFERS);
+            window.is_some_and(|it| self.awards.is_void(it))
+        };
+        let void = Vec::from_iter(self.batches.all().iter().filter(is_void).cloned());
+        for batch in void {
+            let source = format!("{VOIDED}{}", batch.source);
+            let voided = |event: Event| {
+                let News::AwardOffered(offer) = event.news else {
+                    return None;
+                };
+                let subject = format!("{source}/{}", offer.auction);
+                Some(Event::new(
+                    party,
+                    &subject,
+                    News::AwardVoided(offer.voided()),
+                ))
+            };
+            match self.after(batch.first - 1).await {
+                Ok(offers) => {
+                    let events = offers.into_iter().filter_map(voided).collect();
+                    self.add(&source, events).await?;
+                }
+                Err(error) => tracing::warn!(%error, "some void offers have no events"),
+            }
+        }
+        Ok(())
     }
 
     async fn of_offers(&self, window: &str) -> Result<Vec<Event>> {

@@ -25,7 +25,7 @@ pub fn offer(dollars: u32) -> Json {
 }
 
 /// Each event's type and auction, once there are so many.
-fn events(agent: &Agent, count: usize) -> String {
+pub fn events(agent: &Agent, count: usize) -> String {
     let events = agent.until("/v1/events", |it| it.as_array().unwrap().len() >= count);
     let brief = |it: &Json| {
         format!(

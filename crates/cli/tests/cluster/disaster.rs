@@ -4,7 +4,9 @@
 use crate::{
     Expect, Running, Turn,
     agent::Agent,
-    bulkhead, example,
+    bulkhead,
+    confirming::{events, load, offer},
+    example,
     loads::{await_saved, await_states},
     processes::until,
     refounding::killed_and_repeated,
@@ -535,4 +537,48 @@ fn a_restored_folder_holds_a_load_whose_cancellation_is_void() {
     await_saved(&agent, 2, 1);
     exchange.ok("admin close lane");
     await_states(&agent, &["held", "open"]);
+}
+
+#[test]
+fn an_offer_whose_round_is_void_is_ended_before_that_round_makes_another() {
+    let mut exchange = Exchange::configured();
+    exchange.start(ALL);
+    let mut deploy = exchange.run("admin deploy --name board");
+    deploy.arg(example("freight_confirmed")).succeeds();
+    let agents = ["shipper-0", "carrier-0"].map(|party| {
+        let init = format!("bidder {party} init --cluster cluster.toml --deployment board");
+        let key = exchange.ok(&init);
+        exchange.ok(&format!("admin admit board {party}={}", key.trim()));
+        Agent::at(exchange.path(party))
+    });
+    let [shipper, carrier] = &agents;
+    let _shipping = shipper.start();
+    let hauling = carrier.start();
+    let listing = "shipper,origin,destination,distance,pickup,equipment,weight\nshipper-0,A,B,9,2099-03-01,Van,9";
+    fs::write(exchange.path("loads.csv"), listing).unwrap();
+    exchange.ok("admin list board loads.csv --round 0");
+    let make_offer = |exchange: &Exchange| {
+        let terms = load(0)["inputs"]["terms"].clone();
+        for (agent, input, value) in [(shipper, "terms", terms), (carrier, "offers", offer(500))] {
+            agent.until("/v1/rounds/0/auctions", |it| it[0].is_object());
+            let request = format!("PUT /v1/rounds/0/bids/{input}/0/0");
+            assert_eq!(agent.ask(&request, &value.to_string()).0, 200);
+        }
+        exchange.ok("admin close board");
+    };
+    let assert_told = |story: &[&str]| {
+        for agent in &agents {
+            assert_eq!(events(agent, story.len()), story.join(", "));
+        }
+    };
+    make_offer(&exchange);
+    assert_told(&["offered 0"]);
+
+    assert!(exchange.refound(3, once).contains("VOID: round 0 and"));
+    assert_told(&["offered 0", "voided 0"]);
+    drop(hauling);
+    let _hauling = carrier.start();
+    make_offer(&exchange);
+    exchange.ok("admin close board");
+    assert_told(&["offered 0", "voided 0", "offered 0", "dropped 0"]);
 }
