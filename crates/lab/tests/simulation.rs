@@ -183,17 +183,8 @@ fn seed_2036538_still_passes() {
     passes([2_036_538]);
 }
 
-/// Open (journal 1210): after changes of shards and lost disks, one shard never recovers. If this
-/// seed stops failing, only its schedule may have changed.
+/// No further disk may be taken before the shards that were added later have recovered too.
 #[test]
-#[should_panic(expected = "stuck long after the last fault")]
-fn seed_71202539_gets_its_results() {
-    passes([71_202_539]);
-}
-
-/// Open in the same way. Here all seven workers of the shard wait to be told that its disks are lost.
-#[test]
-#[should_panic(expected = "stuck long after the last fault")]
-fn seed_71202555_gets_its_results() {
-    passes([71_202_555]);
+fn disks_that_are_lost_in_turn_after_a_change_of_shards_cost_no_result() {
+    passes([71_202_539, 71_202_555]);
 }

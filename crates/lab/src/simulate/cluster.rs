@@ -397,7 +397,10 @@ impl Cluster {
         let status = self.status(operator).await.unwrap_or_default();
         // A status can be older than a deployment whose shards the lost disk was already given.
         let deployed = self.scenario.exchanges.iter().take(*self.proposed.lock());
-        let mut shards = deployed.flat_map(|it| (0..it.program.shards).map(|index| (it.id, index)));
+        let mut shards = deployed.flat_map(|it| {
+            let count = it.program.shards.max(self.wiretap.most_shards(it.id));
+            (0..count).map(|index| (it.id, index))
+        });
         let running = || {
             self.nodes_of(operator)
                 .filter(|node| self.machine(&Member::Node(*node)).is_up())

@@ -26,6 +26,8 @@ pub struct Wiretap {
 struct Heard {
     /// The first window whose inputs no honest control node knows to be fixed.
     first_open: BTreeMap<DeploymentId, Window>,
+    /// The most shards that each deployment has had, by any honest control node's ledger.
+    most_shards: BTreeMap<DeploymentId, u16>,
     said: BTreeMap<Subject, Digest>,
     /// The shards that each worker's running process says that it has rejoined.
     serving: BTreeMap<Node, Vec<(DeploymentId, u16)>>,
@@ -91,6 +93,12 @@ impl Wiretap {
             node,
             is_replaced: true,
         })
+    }
+
+    /// 0 until the deployment has been heard of.
+    pub fn most_shards(&self, deployment: DeploymentId) -> u16 {
+        let heard = self.heard.lock();
+        heard.most_shards.get(&deployment).copied().unwrap_or(0)
     }
 
     pub fn is_serving(&self, node: Node, shard: (DeploymentId, u16)) -> bool {
@@ -182,6 +190,8 @@ impl Heard {
                 .entry(deployment.id)
                 .or_insert(deployment.first_open());
             *first_open = deployment.first_open().max(*first_open);
+            let most_shards = self.most_shards.entry(deployment.id).or_default();
+            *most_shards = deployment.most_shards().max(*most_shards);
         }
     }
 
