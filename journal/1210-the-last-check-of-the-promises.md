@@ -16,10 +16,13 @@ Both play `posted_groups` with a spare, several changes of the number of shards,
   In the end all seven wait to be told that the disks are lost. **A saved bid that only those disks had would then be gone.** Whether there was one was not examined.
 
 The simulator is meant to take the next disk only once the last has recovered. So either it misjudges that after a change of shards, and left the model, or nodes say too soon that they serve.
+The first is likely: `has_rejoined` asks only about the shards that the program was deployed with, and not those that were added. That is from reading, and no mend was tried.
 The second would mislead a real operator who follows the runbook. The seeds failed in the last half hour, and this was not settled. Each has a test that is expected to fail, which holds only for this schedule.
 
 ## `far-overload` failed
-Operator 2, one of the two that flood, lost its control node to SIGABRT. That process runs the lab's cheater beside the product's node. The schedule stops at any such exit, and was not repeated.
+Both flooding operators lost their control nodes, operator 2 after round 7. The lab's cheater, `overload::entries::dearest`, asked for 2^53 bytes. No honest node stopped.
+So the last rounds lacked part of their flood. The cheater is not mended, and the run was not repeated. All 13 rounds had their results within 1.8 s, and no close moved.
+Its history was then checked by itself: 28 of 29 rules hold: 285768 sheets agreed and 10877 late, 856248 results of 26000 auctions taken, 18 restarts seen in receipts, 0 closes moved. It broke `nothing_crashes`.
 
 ## Planted bugs
 A build for each bug would have taken hours. So 288 of the 296 patches went into one build, with each patched function's body behind a variable of the environment. Each check then ran with its bug on, and with none.
