@@ -7,7 +7,7 @@ The node code of 7954e6a6 and 7af5230a is the same. That of af40747d lacks only 
 The first sixty rows are word for word as they were frozen. One later preface said that a bid which a disaster voids does not break P2. P2 has no such exception, so the preface was corrected.
 The history of the file shows that P109, P135 and P138 were narrowed after they were first written.
 
-## Open: two seeds are stuck
+## Two seeds were stuck
 Seeds 71,200,000 to 71,202,999 ran on 7954e6a6. All passed but 71202539 and 71202555. Both pass on c6dd144a, but any change of code gives a seed another schedule, so that does not date the bug.
 Both play `posted_groups` with a spare, several changes of the number of shards, and disks that are wiped in turn. In both, one shard of an open round never recovers.
 
@@ -18,6 +18,12 @@ Both play `posted_groups` with a spare, several changes of the number of shards,
 The simulator is meant to take the next disk only once the last has recovered. So either it misjudges that after a change of shards, and left the model, or nodes say too soon that they serve.
 The first is likely: `has_rejoined` asks only about the shards that the program was deployed with, and not those that were added. That is from reading, and no mend was tried.
 The second would mislead a real operator who follows the runbook. The seeds failed in the last half hour, and this was not settled. Each has a test that is expected to fail, which holds only for this schedule.
+
+**Settled after the check: the simulator had left the model.** `has_rejoined` asked only after the shards that a rule was deployed with. In 71202555 no node said that it served shard 1 between the wipes.
+In 71202539 two operators were rebuilding shard 2 when a third died. The simulator now waits for added shards too. Both seeds then pass on the same node code, and are an ordinary test. The other 2,998 were not run again,
+and the fingerprints have not been pinned since 986be43d.
+
+One thing in 71202539 was not looked into. A slowed operator moved shard 2 to its spare while fewer than five others served it, perhaps by standings that reached it late. It took its old disk's journals over.
 
 ## `far-overload` failed
 Both flooding operators lost their control nodes, operator 2 after round 7. The lab's cheater, `overload::entries::dearest`, asked for 2^53 bytes. No honest node stopped.
