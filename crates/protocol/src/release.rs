@@ -15,7 +15,7 @@ pub type ProtocolVersion = u32;
 /// Those of this release.
 pub const PROTOCOLS: Protocols = Protocols {
     oldest: FORMAT,
-    newest: FORMAT,
+    newest: 13,
 };
 
 const NAME_BYTES_MAX: usize = 64;
