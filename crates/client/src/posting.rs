@@ -239,9 +239,19 @@ impl Client {
     }
 
     /// What became of this party's postings for a round, which it sent in the round before. They
-    /// are in order of reference. This waits until they are listed. `None` if the operators have
-    /// forgotten the round, or if the rule is retired before it.
+    /// are in order of reference. This waits until they are listed, and works for a round of any age.
+    ///
+    /// `None` if the rule is retired before the round. Also if the round is old, and the administrators
+    /// have listed auctions in it that cannot be told from the party's own.
     pub async fn postings(&self, round: u64) -> Option<Vec<Posted>> {
+        let listed = self.postings_in_ledger(round).await;
+        if listed.is_some() || self.known_calendar()?.retired_before(round).is_some() {
+            return listed;
+        }
+        Box::pin(self.postings_in_records(round)).await
+    }
+
+    async fn postings_in_ledger(&self, round: u64) -> Option<Vec<Posted>> {
         let mut postings: Vec<Posted> = Vec::new();
         loop {
             let after = postings.last().map(|posted| posted.reference);

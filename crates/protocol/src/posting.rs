@@ -67,7 +67,7 @@ pub enum Resolution {
 
 /// Takes the postings of an agreed set in any order, and each sheet's only once. The answer is in
 /// order of party and reference.
-pub(crate) fn resolve(mut postings: Vec<(Party, Posting)>) -> Vec<Resolved> {
+pub fn resolve(mut postings: Vec<(Party, Posting)>) -> Vec<Resolved> {
     postings.sort_by_key(|(party, posting)| (*party, posting.reference, posting.version));
     let same_reference = |one: &(Party, Posting), other: &(Party, Posting)| {
         one.0 == other.0 && one.1.reference == other.1.reference

@@ -444,7 +444,7 @@ fn an_agent_that_was_away_for_many_rounds_does_not_deny_that_its_auction_ran() {
     let (_, postings) = agent.ask("GET /v1/rounds/1/postings", "");
     assert_eq!(
         fates(postings.as_array().unwrap()),
-        json!([[1, "unknown", {"dock": 1}]])
+        json!([[1, "listed", {"dock": 1}]])
     );
     // So the same load is not posted again by a slip.
     let (code, problem) = put(9);
