@@ -29,6 +29,7 @@ function withKeptUnits(value, path, units) {
 export class Awards {
   #element;
   #program;
+  #title = make("h2.grow", "Your awards");
   #search = make("input", { type: "search", placeholder: "Search", ariaLabel: "Search awards" });
   #from = make("input", { type: "date" });
   #to = make("input", { type: "date" });
@@ -56,7 +57,7 @@ export class Awards {
     const onclick = () => saveFile(`awards.csv?${this.#query()}`, `awards-${program.party}.csv`);
     const tools = make(
       "div.row",
-      make("h2.grow", "All your awards"),
+      this.#title,
       make("label.row", "From", this.#from),
       make("label.row", "To", this.#to),
       this.#search,
@@ -78,17 +79,20 @@ export class Awards {
   }
 
   /** @param {Status} status */
-  async follow({ latest_award: latest }) {
+  async follow({ latest_award: latest, latest_event: latestEvent, has_all_awards: hasAll }) {
     const query = this.#query({ before: this.#pages.at(-1), limit: ROWS_IN_A_PAGE + 1 });
-    if (this.#element.hidden || this.#shown === `${latest} ${query}`) return;
+    // An award that is voided leaves the list, and only an event shows that.
+    const wanted = `${latest} ${latestEvent} ${hasAll} ${query}`;
+    if (this.#element.hidden || this.#shown === wanted) return;
     /** @type {Award[]} */
-    const found = await call(`awards?${query}`);
-    this.#shown = `${latest} ${query}`;
+    const found = await call(`awards?${query}&unchecked=true`);
+    this.#shown = wanted;
+    fill(this.#title, hasAll ? "All your awards" : "Your awards so far: still checking for more");
     const awards = found.slice(0, ROWS_IN_A_PAGE);
     this.#lastId = awards.at(-1)?.id ?? 0;
     this.#newer.disabled = this.#pages.length === 0;
     this.#older.disabled = found.length === awards.length;
-    fill(this.#note, latest ? "No award matches." : "No awards yet.").hidden = awards.length > 0;
+    fill(this.#note, latest ? "No award matches." : "No awards yet.").hidden = awards.length > 0 || !hasAll;
 
     awards.toReversed().forEach((award) => learnNames(award.profiles));
     const rows = awards.map((award) => this.#cells(award));

@@ -69,6 +69,8 @@ export interface Status {
   latest_results: Window | null;
   bids_revision: number;
   latest_award: number;
+  has_all_awards: boolean;
+  latest_event: number;
   loads_revision: number;
   successor: string | null;
   has_account: boolean;

@@ -1,10 +1,10 @@
 //! Following the results, one window after another, without a gap across restarts.
 //!
 //! A window's results reach the archive before anyone is shown them, and before the client is told
-//! that they are read. So a crash can only make the agent fetch a window again. Windows from before
-//! the agent's time are fetched when somebody asks for them.
+//! that they are read. So a crash can only make the agent fetch a window again. To ask for results
+//! makes no award and no event.
 
-use crate::{archive::Archive, bidder::Bidder, confirming::OFFERS, profiles::Profile};
+use crate::{archive::Archive, bidder::Bidder, profiles::Profile};
 use anyhow::Result;
 use bulkhead_client::{Client, Ending, Opened, Published};
 use bulkhead_primitives::Window;
@@ -51,28 +51,32 @@ pub struct AuctionResult {
 }
 
 /// Where an agent takes up the results.
+#[derive(Clone, Copy)]
 pub struct Start {
-    /// The earliest window that the archive or the client has yet to see.
+    /// The first window of the earliest round that the client has yet to see.
     pub unread: Window,
     /// The earliest from there on that the archive lacks.
     pub awaited: Window,
+    /// The one that took bids.
+    pub open: Window,
 }
 
 impl Start {
-    /// A bidder with no past starts at the window that is open. That is on its disk before it
+    /// A bidder with no past starts at the round that is open. That is on its disk before it
     /// serves, so that it starts there again if it is killed before its first result.
     pub async fn find(client: &Client, archive: &Archive) -> Result<Self> {
         let stages = client.program().form.stages;
-        let mut unread = client.calendar().await.open;
-        if let Some(window) = client.first_unread() {
-            unread = unread.min(window);
-        }
+        let open = client.calendar().await.open;
+        let unread = Window {
+            stage: 0,
+            ..client.first_unread().unwrap_or(open).min(open)
+        };
         client.mark_awaited(unread).await?;
         let mut awaited = unread;
         while archive.has(awaited) {
             awaited = awaited.next(stages);
         }
-        Ok(Self { unread, awaited })
+        Ok(Self { unread, awaited, open })
     }
 }
 
@@ -86,33 +90,36 @@ impl Bidder {
             return Ok(results);
         }
         let published = self.client.results(window, &self.focus).await?;
-        self.keep(window, &published).await
+        let results = self.with_profiles(window, &published).await?;
+        self.archive.keep_results(window, &results).await?;
+        Ok(results)
     }
 
-    /// The offers and awards come first, since a window whose results are archived is not looked at again.
-    async fn keep(&self, window: Window, published: &Published) -> Result<Results> {
+    async fn with_profiles(&self, window: Window, published: &Published) -> Result<Results> {
         let mut results = self.describe(window, published)?;
         let mut profiles = self.client.counterparties(published).await?;
         for result in &mut results.auctions {
             result.profiles = self.by_name(profiles.remove(&result.auction).unwrap_or_default());
         }
-        let offers = self.offer_events(window, &results).await?;
-        let source = format!("{OFFERS}{}", self.batch_name(window));
-        self.events.add(&source, offers).await?;
-        self.keep_awards(window, &results).await?;
-        self.archive.keep_results(window, &results).await?;
         Ok(results)
     }
 
-    pub async fn follow_results(&self, mut window: Window) -> Result<Infallible> {
+    pub async fn follow_results(&self) -> Result<Infallible> {
+        let mut window = self.start.unread;
         loop {
             let published = self.client.results(window, &self.focus).await?;
+            let results = self.with_profiles(window, &published).await?;
+            // Whoever is shown the results finds their awards listed.
+            self.keep_awards(window, &results).await?;
             if !self.archive.has(window) {
-                self.keep(window, &published).await?;
+                self.archive.keep_results(window, &results).await?;
             }
             let next = window.next(self.stages());
             self.awaited
                 .send_modify(|awaited| *awaited = next.max(*awaited));
+            if next.round > window.round {
+                self.note_round_read(window.round).await?;
+            }
             // Bids that are not archived now are when somebody asks for them.
             if next.round > window.round && !self.client.sheets(window.round).await?.is_empty() {
                 self.archive_bids(window.round).await?;

@@ -178,6 +178,11 @@ impl Succession {
 }
 
 impl Client {
+    /// Whether this client's cluster is given up, so that its calls fail. A new one finds the successor.
+    pub fn is_refounded(&self) -> bool {
+        *self.0.succession.is_over.borrow()
+    }
+
     /// The round from which the operators' latest refounding has declared all bids, postings and results
     /// void. It has opened again, and so have the later ones. `None` if there has been no disaster.
     pub fn first_void_round(&self) -> Option<u64> {

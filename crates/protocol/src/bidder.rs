@@ -146,6 +146,14 @@ pub enum Request {
 }
 
 impl Request {
+    /// On a link that has had its welcome, this asks for [`Reply::OtherVersions`]. It has the form of a hello
+    /// because a gateway of protocol 12 ends a link at a request that it does not know, and a bidder cannot
+    /// tell the protocol.
+    pub const OTHER_VERSIONS: Self = Self::Hello {
+        deployment: String::new(),
+        wants_code: false,
+    };
+
     /// Whether an [auditor] may make it.
     pub fn is_public(&self) -> bool {
         matches!(
@@ -342,6 +350,8 @@ pub enum Reply {
     Extracts(Box<Answer<Extract>>),
     /// Sent before the welcome and whenever it grows, once an operator's key has been replaced.
     Roster(RosterHistory),
+    /// To [`Request::OTHER_VERSIONS`]: the rule's earlier and later versions that have admitted the link's key.
+    OtherVersions(Vec<String>),
 }
 
 /// All honest operators give the same page, however far each has got in the log.

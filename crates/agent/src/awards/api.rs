@@ -1,22 +1,26 @@
-//! The list of awards in the API. It answers from the party's own disk, with or without the cluster.
+//! The list of awards in the API. It answers from the party's own disk, with or without the cluster,
+//! but does not pass a list off as whole while it is known to lack rounds.
 
 use super::{Award, export};
-use crate::{bidder::AgentContext, digits, platform, problem::Problem, proofs};
+use crate::{bidder::{AgentContext, TIMEOUT}, digits, platform, problem::Problem, proofs};
 use axum::{
     Json,
     extract::{Path, Query, State},
     http::{HeaderMap, StatusCode, header},
     response::{IntoResponse, Response, sse::Event},
 };
+use bulkhead_protocol::timing;
 use futures::{TryStreamExt, stream};
 use jiff::civil::Date;
 use serde::Deserialize;
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// How many a list has if the caller does not say.
 const PAGE_AWARDS: usize = 1_000;
+/// How often a request looks whether the agent has caught up.
+const CATCHING_UP_POLL: Duration = Duration::from_millis(20);
 
 type Shared = State<Arc<AgentContext>>;
 
@@ -45,6 +49,9 @@ struct Search {
     /// How many at most. The default is 1,000 for the list, and all for a CSV file.
     #[param(value_type = Option<u32>, minimum = 1)]
     limit: Option<NonZeroUsize>,
+    /// Give what the folder has. Without this, the answer is 503 while it lacks rounds that the agent has missed.
+    #[serde(default)]
+    unchecked: bool,
 }
 
 impl Search {
@@ -52,6 +59,9 @@ impl Search {
         let text = self.search.unwrap_or_default().to_lowercase();
         let words: Vec<_> = text.split_whitespace().map(String::from).collect();
         let days = day(self.from, "0000-01-01")?..=day(self.to, "9999-12-31")?;
+        if !self.unchecked {
+            await_catching_up(context).await?;
+        }
         let names = context.names().await?;
         let is_wanted = |award: &Award| {
             let day = award.time.split('T').next().unwrap_or_default();
@@ -63,11 +73,36 @@ impl Search {
     }
 }
 
+/// Without the operators, the folder's list will do unless it is new or is known to lack rounds.
+async fn await_catching_up(context: &AgentContext) -> Result<(), Problem> {
+    let AgentContext { awards, host, .. } = context;
+    let deadline = host.now() + TIMEOUT;
+    while !awards.versions.have_caught_up() {
+        let is_cut_off = match awards.versions.so_far().first() {
+            Some(bidder) => !bidder.client.is_in_touch(),
+            None => host.now().since(context.started) > timing::SUSPECT_AFTER,
+        };
+        let is_new = awards.latest() == 0 && awards.progress.versions() == 0;
+        if is_cut_off && !is_new && !awards.progress.has_gaps() {
+            break;
+        }
+        if host.now() > deadline {
+            let reason = "the agent has yet to look through rounds that this folder has missed; \
+                with unchecked=true it gives the awards that it has so far";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason));
+        }
+        host.sleep(CATCHING_UP_POLL).await;
+    }
+    Ok(())
+}
+
 /// In the form that sorts as text.
-fn day(text: Option<String>, default: &str) -> Result<String, Problem> {
-    match text.as_deref().unwrap_or(default).parse::<Date>() {
-        Ok(date) => Ok(date.to_string()),
-        Err(_) => Err(Problem::invalid("write a day as 2027-01-31")),
+pub(super) fn day(text: Option<String>, default: &str) -> Result<String, Problem> {
+    let text = text.as_deref().unwrap_or(default);
+    match text.parse::<Date>() {
+        // The parser takes a time and an offset too, and drops them.
+        Ok(date) if text.len() <= "2027-01-31".len() => Ok(date.to_string()),
+        _ => Err(Problem::invalid("write a day as 2027-01-31, in UTC and without a time")),
     }
 }
 
@@ -113,8 +148,11 @@ async fn prove_listed_award(
     let Some((award, batch_name)) = context.awards.get(id).await? else {
         return Err(Problem::new(StatusCode::NOT_FOUND, "no award has that id"));
     };
-    // Once there is a bidder, every version is there.
-    context.bidder().await?;
+    let found = context.host.timeout(TIMEOUT, context.awards.versions.all()).await;
+    if context.awards.is_void(&batch_name) {
+        return Err(Problem::new(StatusCode::NOT_FOUND, "a refounding has declared that award void"));
+    }
+    found.ok_or_else(Problem::unreachable)?;
     if let Some((bidder, window)) = context.awards.origin_of(&batch_name) {
         let proving = bidder.client.prove_award(window, award.auction);
         return proofs::download(&bidder, &format!("award-{id}.json"), proving).await;

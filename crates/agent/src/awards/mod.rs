@@ -1,11 +1,13 @@
 //! One dated list of all that a party has been awarded, under every version of the rule.
 //!
-//! Each window that brought an award is one [batch](crate::batches). It is written before the
-//! window's results are archived, so a crash loses no award. A file that is damaged is made again
-//! from its window's results.
+//! Each window that brought an award is one [batch](crate::batches). It is written before its
+//! round is [noted as read](progress), so a crash loses no award. A file that is damaged or gone is made
+//! again from its window's results.
 
 mod api;
+mod catching_up;
 mod export;
+mod progress;
 mod recognition;
 #[cfg(test)]
 mod tests;
@@ -15,23 +17,34 @@ pub use api::routes;
 use crate::{
     batches::{Batch, Batches, Numbered},
     bidder::{Bidder, TIMEOUT},
+    confirming::OFFERS,
+    events::Event,
     files,
+    versions::Versions,
     profiles::Profile,
     results::{AuctionResult, Results},
 };
 use anyhow::{Context, Result, ensure};
-use bulkhead_primitives::{Digest, Time, Window};
+use bulkhead_primitives::{AuctionId, Digest, Time, Window};
+use progress::Progress;
+use bulkhead_protocol::posting::{Posted, PostingFate};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::Arc,
 };
 use utoipa::ToSchema;
 
 /// In the [party's folder](crate::bidder::AgentContext::party_folder).
 pub const AWARDS_FOLDER: &str = "awards";
+
+/// In that folder, so that it is lost with the awards.
+const PROGRESS_FILE: &str = "progress.json";
+
+/// Under what reference the party has posted each of its auctions of a round.
+pub type References = BTreeMap<AuctionId, u64>;
 
 /// A verified result that gives this party something, or that settles an auction of its own.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -68,13 +81,22 @@ pub struct Award {
 pub struct Awards {
     /// Each source names a window, among those of all clusters and deployments.
     pub batches: Batches,
-    /// Every version of the rule that the agent attends.
-    versions: parking_lot::Mutex<Vec<Weak<Bidder>>>,
+    pub versions: Versions,
+    pub progress: Progress,
+    /// The sources whose windows a refounding has undone. The events that say so keep this on disk.
+    void: parking_lot::Mutex<BTreeSet<String>>,
 }
 
 impl Award {
     pub fn voided(self) -> Self {
         Self { void: true, ..self }
+    }
+
+    /// Says whether it lacked one, and has it now.
+    pub fn add_reference(&mut self, references: &References) -> bool {
+        let before = self.reference;
+        self.reference = before.or(references.get(&self.auction).copied());
+        self.reference != before
     }
 }
 
@@ -87,41 +109,33 @@ impl Numbered for Award {
 impl Awards {
     pub fn open(folder: PathBuf) -> Result<Self> {
         Ok(Self {
+            progress: Progress::open(folder.join(PROGRESS_FILE)),
             batches: Batches::open(folder)?,
-            versions: Default::default(),
+            versions: Versions::default(),
+            void: Default::default(),
         })
     }
 
-    pub fn add_version(&self, bidder: &Arc<Bidder>) {
-        self.versions.lock().push(Arc::downgrade(bidder));
+    /// The attended version whose number is in a batch's name.
+    pub fn version_of(&self, name: &str) -> Option<Arc<Bidder>> {
+        let deployment = window_of(name)?.deployment;
+        let mut versions = self.versions.so_far().into_iter();
+        versions.find(|it| it.client.welcome().deployment == deployment)
     }
 
-    /// The window that a batch is named for, if it is of a version that the agent attends.
+    /// The window that a batch is named for, if it is of a version that the agent attends, and not void.
     pub fn origin_of(&self, name: &str) -> Option<(Arc<Bidder>, Window)> {
-        self.find_version(name, |bidder, window| bidder.batch_name(window) == name)
+        let window = window_of(name)?;
+        let bidder = self.version_of(name)?;
+        (bidder.batch_name(window) == name).then_some((bidder, window))
+    }
+
+    pub fn note_void(&self, name: &str) {
+        self.void.lock().insert(name.into());
     }
 
     pub fn is_void(&self, name: &str) -> bool {
-        let version = self.find_version(name, |bidder, window| bidder.is_void_batch(name, window));
-        version.is_some()
-    }
-
-    fn find_version(
-        &self,
-        name: &str,
-        fits: impl Fn(&Bidder, Window) -> bool,
-    ) -> Option<(Arc<Bidder>, Window)> {
-        let mut numbers = name.rsplit('-');
-        let stage = numbers.next()?.parse().ok()?;
-        let round = numbers.next()?.parse().ok()?;
-        let versions = self.versions.lock();
-        versions
-            .iter()
-            .filter_map(Weak::upgrade)
-            .find_map(|bidder| {
-                let window = bidder.window(round, stage);
-                fits(&bidder, window).then_some((bidder, window))
-            })
+        self.void.lock().contains(name)
     }
 
     /// Zero if there is none.
@@ -192,8 +206,11 @@ impl Awards {
         let earlier = self.batches.all().partition_point(|it| it.first < before);
         for index in (0..earlier).rev() {
             let batch = self.batches.all()[index].clone();
+            if self.is_void(&batch.source) {
+                continue;
+            }
             for award in self.read(&batch).await?.into_iter().rev() {
-                if award.id < before && !award.void && is_wanted(&award) {
+                if award.id < before && is_wanted(&award) {
                     found.push(award);
                 }
                 if found.len() == limit {
@@ -214,13 +231,48 @@ fn batch_name_in(cluster: &Digest, window: Window) -> String {
     format!("{:.16}-d{deployment}-{round}-{stage}", cluster.to_string())
 }
 
+fn window_of(batch_name: &str) -> Option<Window> {
+    let mut parts = batch_name.rsplit('-');
+    Some(Window {
+        stage: parts.next()?.parse().ok()?,
+        round: parts.next()?.parse().ok()?,
+        deployment: parts.next()?.strip_prefix('d')?.parse().ok()?,
+    })
+}
+
 impl Bidder {
+    /// Writes a window's offers, awards and events, as far as the folder lacks them.
     pub async fn keep_awards(&self, window: Window, results: &Results) -> Result<()> {
+        let name = self.batch_name(window);
+        let offers = self.offer_events(window, results).await?;
         let awards = self.awards_in(window, results).await?;
-        self.awards
-            .batches
-            .add(self.batch_name(window), awards)
-            .await
+
+        // An earlier release left references out once the ledger had forgotten the listing.
+        let all = offers.iter().filter_map(Event::award).chain(&awards);
+        let references = References::from_iter(all.filter_map(|it| Some((it.auction, it.reference?))));
+        self.awards.batches.amend(&name, |it: &mut Award| it.add_reference(&references)).await?;
+        self.events.add_references(&name, &references).await?;
+
+        self.events.add(&format!("{OFFERS}{name}"), offers).await?;
+        self.awards.batches.add(name.clone(), awards).await?;
+        self.events.announce_awards(&self.description.party, &name).await
+    }
+
+    /// Waits for the operators, unless the folder has a reference for each of the party's auctions here.
+    async fn references(&self, window: Window, results: &Results) -> References {
+        let known = self.known_own_auctions(window.round).await;
+        let is_unknown = |it: &AuctionResult| {
+            !known.contains_key(&it.auction) && it.is_of(self.interface(), &self.description.party)
+        };
+        let mut postings = Vec::from_iter(known.values().copied());
+        if results.auctions.iter().any(is_unknown) {
+            postings.extend(self.client.postings(window.round).await.unwrap_or_default());
+        }
+        let listed = |posted: Posted| match posted.fate {
+            PostingFate::Listed(auction) => Some((auction, posted.reference)),
+            _ => None,
+        };
+        postings.into_iter().filter_map(listed).collect()
     }
 
     async fn awards_in(&self, window: Window, results: &Results) -> Result<Vec<Award>> {
@@ -236,8 +288,10 @@ impl Bidder {
         results: &Results,
         is_wanted: impl Fn(&AuctionResult) -> bool,
     ) -> Result<Vec<Award>> {
-        // An award is written once, so it waits for its reference.
-        let own = self.await_own_auctions(window.round).await;
+        if !results.auctions.iter().any(&is_wanted) {
+            return Ok(Vec::new());
+        }
+        let references = self.references(window, results).await;
         let seconds = self.time_of(window).unix_micros / 1_000_000;
         let time = jiff::Timestamp::from_second(seconds as i64)?.to_string();
         let units = export::units_of(&self.description);
@@ -259,7 +313,7 @@ impl Bidder {
                 round: window.round,
                 stage: window.stage,
                 auction: result.auction,
-                reference: own.get(&result.auction).map(|posted| posted.reference),
+                reference: references.get(&result.auction).copied(),
                 parameters: result.parameters.clone(),
                 outputs,
                 units: units.clone(),
@@ -278,8 +332,11 @@ impl Bidder {
         )
     }
 
-    /// Whether this names the window in a cluster in which it is void.
-    fn is_void_batch(&self, name: &str, window: Window) -> bool {
+    /// Whether this names a window in a cluster in which it is void.
+    fn is_void_batch(&self, name: &str) -> bool {
+        let Some(window) = window_of(name) else {
+            return false;
+        };
         let roster = self.client.roster();
         let ancestors = roster.lineage().0.iter().map(|it| &it.genesis);
         let mut clusters = ancestors.chain([roster.origin()]);

@@ -35,11 +35,7 @@ async fn start(home: &Path) -> Events {
         .add("c-d0-1-0".into(), three)
         .await
         .unwrap();
-    tokio::select! {
-        biased;
-        Err(error) = events.announce_awards("carrier-0") => panic!("{error}"),
-        _ = events.batches.after(0) => {}
-    }
+    events.announce_awards("carrier-0", "c-d0-1-0").await.unwrap();
     events
 }
 
@@ -136,13 +132,21 @@ async fn a_new_address_gets_a_new_secret_and_what_the_old_one_has_not_taken() {
 }
 
 #[tokio::test]
-async fn damaged_events_are_made_again_from_their_awards() {
-    let home = tempfile::tempdir().unwrap();
-    let events = start(home.path()).await;
-    let before = json!(events.after(0).await.unwrap());
-    let batch = events.batches.after(0).await.unwrap();
-    std::fs::write(events.batches.file_of(&batch), "torn").unwrap();
-    assert_eq!(json!(events.after(0).await.unwrap()), before);
+async fn the_feed_stops_at_a_file_that_is_damaged_or_gone_and_not_before() {
+    for content in [Some("torn"), None] {
+        let home = tempfile::tempdir().unwrap();
+        let events = start(home.path()).await;
+        events.add("more", events.after(2).await.unwrap()).await.unwrap();
+        let file = events.batches.file_of(&events.batches.after(3).await.unwrap());
+        match content {
+            Some(content) => std::fs::write(file, content).unwrap(),
+            None => std::fs::remove_file(file).unwrap(),
+        }
+        let events = open(home.path());
+        assert_eq!(events.page(0, 9).await.unwrap().len(), 3);
+        let error = events.page(3, 9).await.err().unwrap().to_string();
+        assert!(error.ends_with("go on after 4"), "{error}");
+    }
 }
 
 #[test]

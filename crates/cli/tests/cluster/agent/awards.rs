@@ -3,10 +3,10 @@
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
-    bulkhead, example,
+    bulkhead, example, files_in,
 };
 use serde_json::{Value as Json, json};
-use std::path::PathBuf;
+use std::{fs, io::{BufRead, BufReader}, path::PathBuf};
 use tempfile::TempDir;
 
 /// A cluster that runs `lane`. Trading goes through the commands, so no agent need run.
@@ -73,6 +73,30 @@ impl Market {
         }
     }
 
+    /// The carrier wins the load with reference 7 in round 1, and no agent has seen that.
+    fn with_an_award() -> Self {
+        let market = Self::open();
+        market.post(1, 7);
+        market.close("lane", 1);
+        market.deal(1, 0);
+        market.close("lane", 1);
+        market
+    }
+
+    fn admin(&self, words: &str) -> std::process::Command {
+        bulkhead(&format!("admin --cluster {{}} {words}"), &[&self.cluster.join("cluster.toml")])
+    }
+
+    fn name_successor(&self) {
+        self.admin("deploy --name lane-2").arg(example("lane")).succeeds();
+        self.admin("succeed lane lane-2").succeeds();
+    }
+
+    fn configure(&self, agent: &Agent, deployment: &str) {
+        let file = self.cluster.join("cluster.toml");
+        bulkhead("bidder {} init --cluster {} --deployment {}", &[&agent.home, &file, &deployment]).succeeds();
+    }
+
     fn close(&self, deployment: &str, rounds: u64) {
         (0..rounds).for_each(|_| close(&self.cluster, deployment));
     }
@@ -96,4 +120,106 @@ fn an_award_has_its_reference_long_after_the_ledger_has_forgotten_the_listing() 
         column(&market.shipper, "/v1/rounds/1/postings", "/outcome/fate"),
         json!(["listed", "withdrawn", "listed", "listed"])
     );
+}
+
+#[test]
+fn the_command_for_results_takes_no_award_from_the_agent() {
+    let market = Market::open();
+    let running = market.carrier.start();
+    assert_eq!(column(&market.carrier, "/v1/awards", ""), json!([]));
+    drop(running);
+    market.post(1, 7);
+    market.close("lane", 1);
+    market.deal(1, 0);
+    market.close("lane", 1);
+    while !bidder(&market.carrier, "results").contains("winner") {}
+    let _running = market.carrier.start();
+    assert_eq!(column(&market.carrier, "/v1/awards", "/round"), json!([1]));
+    assert_eq!(column(&market.carrier, "/v1/events", "/type"), json!(["award.made"]));
+}
+
+#[test]
+fn an_empty_folder_learns_the_awards_of_every_version_whichever_it_is_set_up_for() {
+    let market = Market::with_an_award();
+    market.name_successor();
+    let agents = [&market.shipper, &market.carrier];
+    agents.iter().for_each(|it| market.configure(it, "lane-2"));
+    market.post(1, 8);
+    market.close("lane-2", 1);
+    market.deal(1, 0);
+    market.close("lane-2", 1);
+
+    for (agent, references) in agents.into_iter().zip([json!([7, 8]), json!([null, null])]) {
+        let sorted = |path, field| {
+            let mut cells = column(agent, path, field);
+            cells.as_array_mut().unwrap().sort_by_key(Json::to_string);
+            cells
+        };
+        let [old, new] = ["lane", "lane-2"].map(|deployment| {
+            market.configure(agent, deployment);
+            agent.lose_folder();
+            let _running = agent.start();
+            assert_eq!(sorted("/v1/awards", "/deployment"), json!(["lane", "lane-2"]));
+            assert_eq!(sorted("/v1/awards", "/reference"), references);
+            assert_eq!(agent.ask("GET /v1/status", "").1["deployment"], deployment);
+            sorted("/v1/events", "/key")
+        });
+        assert!(old == new && old[1].is_string(), "{old} {new}");
+    }
+}
+
+#[test]
+fn an_empty_folder_does_not_say_that_nothing_was_won_while_no_operator_answers() {
+    let folder = TempDir::new().unwrap();
+    let agent = super::without_a_cluster(folder.path());
+    let _running = agent.start();
+    assert_eq!(agent.ask("GET /v1/awards", "").0, 503);
+    assert_eq!(agent.ask("GET /v1/awards?unchecked=true", ""), (200, json!([])));
+    assert_eq!(agent.ask("GET /v1/status", "").1["has_all_awards"], false);
+}
+
+#[test]
+fn any_file_of_awards_or_their_events_is_made_again_if_it_is_damaged_or_gone() {
+    let market = Market::with_an_award();
+    let lists = || {
+        let _running = market.shipper.start();
+        let references = column(&market.shipper, "/v1/awards", "/reference");
+        let fields = ["/id", "/key", "/data/id", "/data/reference", "/data/outputs"];
+        (references, fields.map(|it| column(&market.shipper, "/v1/events", it)))
+    };
+    let before = lists();
+    assert_eq!((&before.0, &before.1[0]), (&json!([7]), &json!([1])));
+    let mut files = files_in(&market.shipper.home);
+    files.retain(|it| ["awards", "events"].iter().any(|name| it.with_file_name("").ends_with(name)));
+    assert!(files.len() >= 2);
+    for file in files {
+        fs::write(&file, "torn").unwrap();
+        assert_eq!(lists(), before, "{file:?} is damaged");
+        fs::remove_file(&file).unwrap();
+        assert_eq!(lists(), before, "{file:?} is gone");
+    }
+}
+
+impl Agent {
+    /// The id of the first results that a reader gets who has had this one last.
+    pub fn id_after(&self, id: &str) -> String {
+        let stream = self.open("GET /v1/results", &format!("\r\nLast-Event-ID: {id}"), "");
+        let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+        lines.find_map(|line| Some(line.strip_prefix("id:")?.trim().into())).unwrap()
+    }
+}
+
+#[test]
+fn a_reader_of_results_skips_no_round_of_a_version_that_the_folder_is_set_up_for_later() {
+    let market = Market::open();
+    market.name_successor();
+    market.close("lane", 2);
+    market.close("lane-2", 3);
+    let running = market.carrier.start();
+    assert_eq!(market.carrier.id_after("0-0"), "1-0");
+    drop(running);
+    market.configure(&market.carrier, "lane-2");
+    let _running = market.carrier.start();
+    assert_eq!(market.carrier.id_after("1-0"), "0-0@1");
+    assert_eq!(market.carrier.id_after("0-0@1"), "1-0@1");
 }

@@ -1,0 +1,120 @@
+//! Which rounds the agent has looked through for awards, under each version of the rule.
+//!
+//! Nothing else can say. The client's mark is moved by `bidder results` too, and the archive is filled by
+//! whoever reads. To look through a round again does no harm, so a file that is lost or damaged is begun anew.
+
+use crate::files;
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, ops::Range, path::PathBuf};
+use parking_lot::Mutex;
+
+pub struct Progress {
+    file: PathBuf,
+    /// By cluster, deployment and party.
+    readings: Mutex<BTreeMap<String, Reading>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Reading {
+    /// How many the cluster had had when these rounds were read.
+    refoundings: usize,
+    /// No round from this one on is read.
+    end: u64,
+    /// The earlier ones that are not read either, rising.
+    gaps: Vec<Range<u64>>,
+}
+
+impl Reading {
+    fn resume(&mut self, past: Range<u64>, first_void_rounds: &[u64]) {
+        for &round in first_void_rounds.iter().skip(self.refoundings) {
+            self.end = self.end.min(round);
+        }
+        self.refoundings = first_void_rounds.len();
+        self.close_gaps(self.end..u64::MAX);
+        let missed = self.end.max(past.start)..past.end;
+        self.end = self.end.max(past.end);
+        if !missed.is_empty() {
+            self.gaps.push(missed);
+        }
+    }
+
+    fn note(&mut self, round: u64) {
+        self.close_gaps(round..round + 1);
+        self.end = self.end.max(round + 1);
+    }
+
+    fn close_gaps(&mut self, rounds: Range<u64>) {
+        let around = |gap: &Range<u64>| [gap.start..gap.end.min(rounds.start), gap.start.max(rounds.end)..gap.end];
+        self.gaps = self.gaps.iter().flat_map(around).collect();
+        self.gaps.retain(|gap| !gap.is_empty());
+    }
+}
+
+impl Progress {
+    pub fn open(file: PathBuf) -> Self {
+        let readings = files::read_checked_blocking(&file).unwrap_or_else(|_| {
+            tracing::warn!(file = %file.display(), "a file is damaged, so all rounds are looked through again");
+            None
+        });
+        Self { file, readings: Mutex::new(readings.unwrap_or_default()) }
+    }
+
+    /// `past` has the rounds from the party's admission to where the agent takes up the results.
+    /// `first_void_rounds` has one for each refounding, the oldest first.
+    pub fn resume(&self, version: &str, past: Range<u64>, first_void_rounds: &[u64]) {
+        self.change(version, |it| it.resume(past, first_void_rounds));
+    }
+
+    /// The round's awards and events must be on disk.
+    pub fn note(&self, version: &str, round: u64) {
+        self.change(version, |it| it.note(round));
+    }
+
+    fn change(&self, version: &str, edit: impl FnOnce(&mut Reading)) {
+        edit(self.readings.lock().entry(version.into()).or_default());
+    }
+
+    /// Two calls may overtake each other. The file then only says that less is read.
+    pub async fn save(&self) -> Result<()> {
+        let readings = self.readings.lock().clone();
+        files::write_checked(self.file.clone(), &readings).await
+    }
+
+    pub fn gaps(&self, version: &str) -> Vec<Range<u64>> {
+        let all = self.readings.lock();
+        all.get(version).map_or_else(Vec::new, |it| it.gaps.clone())
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        self.readings.lock().values().any(|it| !it.gaps.is_empty())
+    }
+
+    /// Under how many versions or rules this folder has read.
+    pub fn versions(&self) -> usize {
+        self.readings.lock().len()
+    }
+
+    pub fn has_all_before(&self, version: &str, round: u64) -> bool {
+        let all = self.readings.lock();
+        all.get(version).is_some_and(|it| it.gaps.is_empty() && it.end >= round)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounds_that_were_passed_by_or_have_run_again_are_unread() {
+        let mut reading = Reading::default();
+        reading.resume(2..6, &[]);
+        [3, 6, 7].into_iter().for_each(|round| reading.note(round));
+        assert_eq!(reading.gaps, [2..3, 4..6]);
+        reading.resume(2..9, &[7]);
+        assert_eq!(reading.gaps, [2..3, 4..6, 7..9]);
+        [2, 7].into_iter().for_each(|round| reading.note(round));
+        reading.resume(2..9, &[7]);
+        assert_eq!(reading.gaps, [4..6, 8..9]);
+    }
+}

@@ -1,0 +1,56 @@
+//! The ids in the stream of results: `ROUND-STAGE[@DEPLOYMENT][~CLUSTER]`.
+//!
+//! Each version of a rule counts its rounds from 0, and a refounding runs rounds again, so round and stage
+//! do not name a window. The first deployment and the first cluster are left out.
+
+use crate::bidder::Bidder;
+use bulkhead_primitives::{DeploymentId, Window};
+
+impl Bidder {
+    pub fn id_of(&self, window: Window) -> String {
+        let mut id = format!("{}-{}", window.round, window.stage);
+        if window.deployment != 0 {
+            id += &format!("@{}", window.deployment);
+        }
+        if let Some(cluster) = self.client.roster().reopened_under(window) {
+            id += &format!("~{:.16}", cluster.to_string());
+        }
+        id
+    }
+
+    /// The first window that a reader lacks who has had this id last. `None` if it is no id.
+    pub async fn window_after(&self, id: &str) -> Option<Window> {
+        let (rest, cluster) = split(id, '~');
+        let (numbers, deployment) = split(rest, '@');
+        let (round, stage) = numbers.split_once('-')?;
+        let seen = self.window(round.parse().ok()?, stage.parse().ok()?);
+        let is_of_this_version = match deployment {
+            Some(number) => seen.deployment == number.parse::<DeploymentId>().ok()?,
+            None => seen.deployment == 0 || self.is_only_version().await,
+        };
+        if !is_of_this_version {
+            return Some(self.window(0, 0));
+        }
+
+        let roster = self.client.roster();
+        let ancestors = roster.lineage().0.iter().map(|it| &it.genesis);
+        let mut clusters = ancestors.chain([roster.genesis()]);
+        let place = match cluster {
+            Some(name) => clusters.position(|it| format!("{:.16}", it.to_string()) == name)?,
+            None => 0,
+        };
+        let void_rounds = self.first_void_rounds().into_iter().skip(place);
+        let reopened = void_rounds.map(|round| self.window(round, 0));
+        reopened.chain([seen.next(self.stages())]).min()
+    }
+
+    /// Whether an id without a deployment can only mean this one.
+    async fn is_only_version(&self) -> bool {
+        self.awards.versions.all().await;
+        self.awards.progress.versions() == 1
+    }
+}
+
+fn split(id: &str, mark: char) -> (&str, Option<&str>) {
+    id.split_once(mark).map_or((id, None), |(head, tail)| (head, Some(tail)))
+}
