@@ -8,7 +8,11 @@
 use crate::{changes::ChangeFile, files, platform};
 use anyhow::Result;
 use serde::{Serialize, de::DeserializeOwned};
-use std::{collections::{BTreeMap, BTreeSet}, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+};
 use tokio::sync::{Mutex, watch};
 
 const INDEX_FILE: &str = "index.jsonl";
@@ -150,7 +154,11 @@ impl Batches {
     }
 
     /// Writes a source's file again if `change` says that it has changed any item. A damaged one is left to its reader.
-    pub async fn amend<T: Serialize + DeserializeOwned>(&self, source: &str, change: impl Fn(&mut T) -> bool) -> Result<()> {
+    pub async fn amend<T: Serialize + DeserializeOwned>(
+        &self,
+        source: &str,
+        change: impl Fn(&mut T) -> bool,
+    ) -> Result<()> {
         let Some(batch) = self.of_source(source) else {
             return Ok(());
         };

@@ -19,16 +19,18 @@ use crate::{
     successor::{MEANT, Upgrade},
     tokens::{Site, TOKENS_FILE, Tokens},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use axum::http::StatusCode;
 use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Instant, Window};
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream::FuturesUnordered};
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
+    fmt,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -40,6 +42,9 @@ use tokio::sync::{RwLock, watch};
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Between attempts to join a successor that has not admitted this party yet.
+const ADMISSION_RETRY: Duration = Duration::from_secs(10);
 
 /// Whose word a list is. The caller chooses, and the agent never gives one for the other.
 #[derive(Clone, Copy)]
@@ -88,7 +93,7 @@ pub struct Bidder {
     /// The first window whose results the agent is still waiting for. Those of earlier ones are in
     /// the archive, or are fetched when they are asked for.
     pub awaited: watch::Sender<Window>,
-    pub version: Version,
+    pub start: results::Start,
     pub standing: StandingBids,
     pub following: Following,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
@@ -98,13 +103,14 @@ pub struct Bidder {
     pub events: Arc<Events>,
 }
 
-/// How the agent has come to a version of the rule.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Version {
-    /// The bidder's configuration names it.
-    Configured,
-    /// The owner has accepted it as a successor.
-    Accepted,
+/// The agent's stay in one cluster, until that is refounded.
+struct Attendance<'a> {
+    context: &'a AgentContext,
+    config: &'a Config,
+    home: &'a Path,
+    focus: &'a Focus,
+    /// One for each version of the rule.
+    clients: parking_lot::Mutex<Vec<Client>>,
 }
 
 impl AgentContext {
@@ -158,112 +164,50 @@ impl AgentContext {
     }
 
     pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
+        let revision = self.bids_revision.clone();
+        let observer = Arc::new(move |_, event: Event| {
+            if !matches!(event, Event::Resent { .. } | Event::Excerpt { .. }) {
+                revision.fetch_add(1, Relaxed);
+            }
+        });
+        let config = Config {
+            observer: Some(observer),
+            ..config
+        };
         loop {
-            let attending =
-                self.attend_version(config.clone(), home, focus.clone(), Version::Configured);
-            let Err(error) = attending.await;
+            let attendance = Attendance {
+                context: self,
+                config: &config,
+                home,
+                focus: &focus,
+                clients: Default::default(),
+            };
+            let Err(error) = attendance.run().await;
+            let is_refounded = attendance.end();
             // If the owner has removed a device from here, it must hear that this is done.
             if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account)
             {
                 self.bidder.send_replace(None);
                 account.at_rest().await;
             }
-            if !matches!(error.downcast_ref(), Some(Error::Refounded)) {
+            if !is_refounded {
                 return Err(error);
             }
             self.bidder.send_replace(None);
+            self.awards.versions.clear();
             self.bids_revision.fetch_add(1, Relaxed);
         }
     }
 
-    async fn attend_version(
-        &self,
-        config: Config,
-        home: &Path,
-        focus: Focus,
-        version: Version,
-    ) -> Result<Infallible> {
-        let client = self.connect(config.clone()).await?;
-        // One folder may serve in several deployments and clusters in turn, and with several keys.
-        let cluster = client.roster().origin().to_string();
-        let deployment = client.welcome().deployment;
-        let party = client.party().to_word();
-        let archive = Archive::open(
-            home.join(format!("archive-{}-d{deployment}-p{party}", &cluster[..16])),
-            deployment,
-            &focus,
-            client.roster().clone(),
-        )?;
-        let host = self.host.clone();
-        let subject = client.clone();
-        let description = host.compute(move || Description::of(&subject)).await?;
-        let standing = StandingBids::open(archive.standing_bids_file())?;
-        let following = Following::open(archive.following_file(), &client)?;
-        let start = results::Start::find(&client, &archive).await?;
-        let bidder = Arc::new(Bidder {
-            host,
-            client,
-            awards: self.awards.clone(),
-            loads: self.loads.clone(),
-            upgrade: Upgrade::default(),
-            description,
-            archive,
-            focus: focus.clone(),
-            awaited: watch::Sender::new(start.awaited),
-            version,
-            standing,
-            following,
-            signing: RwLock::default(),
-            posting_cache: PostingCache::default(),
-            listed_profiles: ListedProfiles::default(),
-            events: self.events.clone(),
-        });
-        self.awards.add_version(&bidder);
-        self.events.void_offers(&bidder.description.party).await?;
-        bidder.void_for_loads().await?;
-        // What was saved under this version has its results, also once the owner has left it.
-        tokio::select! {
-            biased;
-            error = self.restart_would_help(&bidder.client, home) => Err(error.into()),
-            () = bidder.client.key_replaced() => {
-                bidder.client.flush().await?;
-                Err(Error::KeyReplaced.into())
-            }
-            outcome = self.serve_and_move_on(&bidder, config, home, focus) => outcome,
-            outcome = bidder.follow_results(start.unread) => outcome,
-            outcome = bidder.run_loads() => outcome,
-        }
-    }
-
-    /// Bids under one version of the rule until the owner accepts the next, and then attends that.
-    fn serve_and_move_on<'a>(
-        &'a self,
-        bidder: &'a Arc<Bidder>,
-        mut config: Config,
-        home: &'a Path,
-        focus: Focus,
-    ) -> BoxFuture<'a, Result<Infallible>> {
-        async move {
-            config.deployment = match bidder.accepted_successor()? {
-                Some(name) => name,
-                None => self.serve(bidder, &config).await?,
-            };
-            self.attend_version(config, home, focus, Version::Accepted)
-                .await
-        }
-        .boxed()
-    }
-
     /// Gives the successor's name, once the owner has accepted it.
-    async fn serve(&self, bidder: &Arc<Bidder>, config: &Config) -> Result<String> {
+    async fn serve(&self, bidder: &Arc<Bidder>) -> Result<String> {
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
             never = bidder.client.stay_ready() => match never {},
             never = bidder.recall_references() => match never {},
-            name = bidder.offer_successor(config) => Ok(name),
+            name = bidder.offer_successor() => Ok(name),
             Err(error) = bidder.place_standing_bids() => Err(error),
-            Err(error) = self.events.announce_awards(&bidder.description.party) => Err(error),
         }
     }
 
@@ -283,28 +227,196 @@ impl AgentContext {
             self.host.sleep(timing::HEARTBEAT).await;
         }
     }
+}
+
+impl Attendance<'_> {
+    async fn run(&self) -> Result<Infallible> {
+        let configured = self.join_when_admitted(&self.config.deployment).await?;
+        let (found, others) = mpsc::unbounded();
+        let mut reading = others.map(|it| self.read(it)).buffer_unordered(usize::MAX);
+        tokio::select! {
+            biased;
+            outcome = self.read(configured.clone()) => outcome,
+            Some(outcome) = reading.next() => outcome,
+            outcome = self.bid_from(configured.clone()) => outcome,
+            outcome = self.join_others(&configured, found) => outcome,
+        }
+    }
+
+    /// Says whether the cluster is refounded. That ends each call under way with an error of its own, so
+    /// the first error does not show it.
+    fn end(self) -> bool {
+        self.clients.into_inner().iter().any(Client::is_refounded)
+    }
+
+    /// Follows one version's results, whether or not the owner bids under it.
+    async fn read(&self, bidder: Arc<Bidder>) -> Result<Infallible> {
+        tokio::select! {
+            biased;
+            error = self.context.restart_would_help(&bidder.client, self.home) => Err(error.into()),
+            () = bidder.client.key_replaced() => {
+                bidder.client.flush().await?;
+                Err(Error::KeyReplaced.into())
+            }
+            outcome = bidder.follow_results() => outcome,
+            Err(error) = bidder.read_missed_rounds() => Err(error),
+        }
+    }
+
+    /// Bids under one version of the rule until the owner accepts the next, and then under that.
+    fn bid_from(&self, bidder: Arc<Bidder>) -> BoxFuture<'_, Result<Infallible>> {
+        async move {
+            let moving_on = async {
+                let name = match bidder.accepted_successor()? {
+                    Some(name) => name,
+                    None => self.context.serve(&bidder).await?,
+                };
+                let successor = self.context.awards.versions.await_named(&name).await;
+                self.bid_from(successor).await
+            };
+            tokio::select! {
+                biased;
+                outcome = moving_on => outcome,
+                outcome = bidder.run_loads() => outcome,
+            }
+        }
+        .boxed()
+    }
+
+    /// Joins each other version that admits the party, now or later.
+    async fn join_others(
+        &self,
+        configured: &Bidder,
+        found: mpsc::UnboundedSender<Arc<Bidder>>,
+    ) -> Result<Infallible> {
+        let versions = &self.context.awards.versions;
+        let mut accepted = configured.accepted_successor()?;
+        while let Some(name) = accepted {
+            let bidder = self.join_when_admitted(&name).await?;
+            accepted = bidder.accepted_successor()?;
+            found.unbounded_send(bidder)?;
+        }
+
+        let mut names = BTreeSet::from_iter(configured.client.other_versions().await);
+        let mut unusable = BTreeSet::new();
+        loop {
+            for name in &names {
+                if versions.named(name).is_some() || unusable.contains(name) {
+                    continue;
+                }
+                match self.join(name).await {
+                    Ok(bidder) => found.unbounded_send(bidder)?,
+                    Err(error) if matches!(error.downcast_ref(), Some(Error::Unknown)) => {}
+                    // Whatever is wrong with another version's rule, the present one goes on.
+                    Err(error)
+                        if error.is::<Undescribed>()
+                            || matches!(error.downcast_ref(), Some(Error::Program(_))) =>
+                    {
+                        tracing::error!("{name}: {error:#}; it may need a newer release");
+                        unusable.insert(name.clone());
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            versions.note_complete();
+
+            let attended = versions.so_far();
+            let mut successors = FuturesUnordered::new();
+            for bidder in &attended {
+                successors.push(bidder.await_successor());
+            }
+            let unjoined = loop {
+                match successors.next().await {
+                    Some(name) if versions.named(&name).is_some() || unusable.contains(&name) => {}
+                    Some(name) => break name,
+                    None => std::future::pending().await,
+                }
+            };
+            if !names.insert(unjoined) {
+                self.context.host.sleep(ADMISSION_RETRY).await;
+            }
+        }
+    }
 
     /// The key may be admitted at any time, so this keeps asking.
-    async fn connect(&self, config: Config) -> Result<Client, Error> {
-        let revision = self.bids_revision.clone();
-        let observer = Arc::new(move |_, event: Event| {
-            if !matches!(event, Event::Resent { .. } | Event::Excerpt { .. }) {
-                revision.fetch_add(1, Relaxed);
-            }
-        });
-        let config = Config {
-            observer: Some(observer),
-            ..config
-        };
+    async fn join_when_admitted(&self, name: &str) -> Result<Arc<Bidder>> {
         loop {
-            let outcome = Client::start(self.host.clone(), config.clone()).await;
-            let is_unknown = matches!(outcome, Err(Error::Unknown));
-            self.is_unknown.store(is_unknown, Relaxed);
+            let outcome = self.join(name).await;
+            let is_unknown = outcome
+                .as_ref()
+                .is_err_and(|it| matches!(it.downcast_ref(), Some(Error::Unknown)));
+            self.context.is_unknown.store(is_unknown, Relaxed);
             if !is_unknown {
                 return outcome;
             }
-            self.host.sleep(timing::HEARTBEAT).await;
+            self.context.host.sleep(timing::HEARTBEAT).await;
         }
+    }
+
+    async fn join(&self, name: &str) -> Result<Arc<Bidder>> {
+        let Self {
+            context,
+            home,
+            focus,
+            ..
+        } = *self;
+        let config = Config {
+            deployment: name.into(),
+            ..self.config.clone()
+        };
+        let client = Client::start(context.host.clone(), config).await?;
+        self.clients.lock().push(client.clone());
+        // One folder may serve in several deployments and clusters in turn, and with several keys.
+        let cluster = client.roster().origin().to_string();
+        let deployment = client.welcome().deployment;
+        let party = client.party().to_word();
+        let archive = Archive::open(
+            home.join(format!("archive-{}-d{deployment}-p{party}", &cluster[..16])),
+            deployment,
+            focus,
+            client.roster().clone(),
+        )?;
+        let host = context.host.clone();
+        let subject = client.clone();
+        let description = host
+            .compute(move || Description::of(&subject))
+            .await
+            .context(Undescribed)?;
+        let standing = StandingBids::open(archive.standing_bids_file())?;
+        let following = Following::open(archive.following_file(), &client)?;
+        let start = results::Start::find(&client, &archive).await?;
+        let bidder = Arc::new(Bidder {
+            host,
+            client,
+            awards: context.awards.clone(),
+            loads: context.loads.clone(),
+            upgrade: Upgrade::default(),
+            description,
+            archive,
+            focus: focus.clone(),
+            awaited: watch::Sender::new(start.awaited),
+            start,
+            standing,
+            following,
+            signing: RwLock::default(),
+            posting_cache: PostingCache::default(),
+            listed_profiles: ListedProfiles::default(),
+            events: context.events.clone(),
+        });
+        bidder.take_up_awards().await?;
+        bidder.void_for_loads().await?;
+        context.awards.versions.add(&bidder);
+        Ok(bidder)
+    }
+}
+
+/// A rule that this release can run, but not explain to its owner.
+#[derive(Debug)]
+struct Undescribed;
+
+impl fmt::Display for Undescribed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("cannot describe the rule")
     }
 }
 

@@ -38,6 +38,7 @@ mod problem;
 mod profiles;
 mod program;
 mod proofs;
+mod result_ids;
 mod results;
 mod routes;
 mod schemas;
@@ -48,6 +49,7 @@ mod successor;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod versions;
 
 pub use preferences::NAMES_FILE;
 pub use tokens::Site;

@@ -52,5 +52,6 @@ impl Bidder {
 }
 
 fn split(id: &str, mark: char) -> (&str, Option<&str>) {
-    id.split_once(mark).map_or((id, None), |(head, tail)| (head, Some(tail)))
+    id.split_once(mark)
+        .map_or((id, None), |(head, tail)| (head, Some(tail)))
 }

@@ -76,7 +76,11 @@ impl Start {
         while archive.has(awaited) {
             awaited = awaited.next(stages);
         }
-        Ok(Self { unread, awaited, open })
+        Ok(Self {
+            unread,
+            awaited,
+            open,
+        })
     }
 }
 

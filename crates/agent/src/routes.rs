@@ -6,7 +6,7 @@
 use crate::{
     arrivals::Position,
     awards,
-    bidder::{AgentContext, Bidder, ListSource, TIMEOUT, Version},
+    bidder::{AgentContext, ListSource, TIMEOUT},
     bids::{Bid, BidStatus, Sent},
     caller::{self, Caller},
     digits,
@@ -439,19 +439,12 @@ struct Start {
     from: Option<u64>,
 }
 
-/// Each version counts its rounds from 0, so an id must tell them apart.
-fn id_suffix(bidder: &Bidder) -> String {
-    match bidder.version {
-        Version::Configured => String::new(),
-        Version::Accepted => format!("@{}", bidder.client.welcome().deployment),
-    }
-}
-
 /// Results as they are published
 ///
 /// Server-sent events, one for each window and in order. Each has its results on one `data:` line, and the id
-/// `ROUND-STAGE`, followed under a successor of the rule by `@` and its number. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
+/// `ROUND-STAGE`, which more may follow. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
 /// The stream ends when the owner accepts a new version of the rule, and is resumed at that one's first round.
+/// It also ends at a refounding, and is resumed at the first void round. Those results replace the earlier ones.
 #[utoipa::path(get, path = "/v1/results", params(Start), responses(
     (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
 ))]
@@ -461,17 +454,13 @@ async fn stream_results(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let bidder = context.bidder().await?;
-    let window_after = |id: &str| {
-        let (window, suffix) = id.split_at(id.find('@').unwrap_or(id.len()));
-        let (round, stage) = window.split_once('-')?;
-        let seen = bidder.window(round.parse().ok()?, stage.parse().ok()?);
-        if suffix != id_suffix(&bidder) {
-            return Some(bidder.window(0, 0));
-        }
-        Some(seen.next(bidder.stages()))
-    };
     let start = if let Some(id) = headers.get("last-event-id") {
-        let next = id.to_str().ok().and_then(window_after);
+        let next = bidder.window_after(id.to_str().unwrap_or_default());
+        let next = bidder
+            .host
+            .timeout(TIMEOUT, next)
+            .await
+            .ok_or_else(Problem::unreachable)?;
         next.ok_or_else(|| Problem::invalid("no event has that id"))?
     } else if let Some(round) = from {
         bidder.window(round, 0)
@@ -488,8 +477,7 @@ async fn stream_results(
             .ok();
     };
     let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
-        let id = format!("{}-{}{}", window.round, window.stage, id_suffix(&bidder));
-        let event = Event::default().id(id);
+        let event = Event::default().id(bidder.id_of(window));
         let event = event.data(digits::to_json(&bidder.results(window).await?)?);
         let next = window.next(bidder.stages());
         anyhow::Ok(Some((event, (bidder, next))))

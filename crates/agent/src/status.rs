@@ -38,6 +38,8 @@ pub struct Status {
     loads_revision: u64,
     /// The id of the latest award, or 0.
     latest_award: u64,
+    /// False while the agent looks through rounds that it has missed, and until the operators have first answered.
+    has_all_awards: bool,
     /// The id of the latest event, or 0.
     latest_event: u64,
     /// The version of the rule under which the agent bids. Null until the operators have answered.
@@ -119,6 +121,7 @@ impl AgentContext {
             following_revision: bidder.map_or(0, |bidder| bidder.following.revision()),
             loads_revision: self.loads.revision(),
             latest_award: self.awards.latest(),
+            has_all_awards: self.awards.versions.have_caught_up(),
             latest_event: self.events.latest(),
             deployment: bidder.map(|bidder| bidder.description.deployment.clone()),
             successor: bidder

@@ -1,8 +1,8 @@
 //! A rule's new version: the notice of what it does differently, and the owner's acceptance.
 //!
 //! The calendar names a successor only on the word of t + 1 operators. The agent then fetches its
-//! source, compiles it, and works out the differences itself. Until the owner has accepted, nothing
-//! that could sign for the successor is kept, so nothing can be bid under it.
+//! source, compiles it, and works out the differences itself. Until the owner has accepted, the agent
+//! only reads the successor's results, and no route can bid under it.
 
 use crate::{
     bidder::{AgentContext, Bidder},
@@ -21,16 +21,11 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use bulkhead_client::{Client, Config, Error};
-use bulkhead_protocol::motion::Successor;
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use tokio::sync::Notify;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
-
-/// Between attempts to fetch a successor that has not admitted this party yet.
-const ADMISSION_RETRY: Duration = Duration::from_secs(10);
 
 type Shared = State<Arc<AgentContext>>;
 
@@ -124,46 +119,27 @@ impl Bidder {
         files::read_checked_blocking(&self.archive.successor_file())
     }
 
-    /// Waits for a successor, offers it, and gives its name once the owner has accepted.
-    pub async fn offer_successor(&self, config: &Config) -> String {
+    /// Waits until the administrators have named one.
+    pub async fn await_successor(&self) -> String {
         let mut calendar = self.calendar();
-        let successor = loop {
+        loop {
             if let Some(successor) = calendar.successor {
-                break successor;
+                return successor.name;
             }
             calendar = self.client.calendar_after(&calendar).await;
-        };
-        let new = self.describe_successor(&successor, config).await;
+        }
+    }
+
+    /// Waits for a successor, offers it, and gives its name once the owner has accepted.
+    pub async fn offer_successor(&self) -> String {
+        let name = self.await_successor().await;
+        let successor = self.awards.versions.await_named(&name).await;
         let old = self.description.clone();
+        let new = successor.description.clone();
         let offer = self.host.compute(move || Offer::between(&old, new)).await;
         *self.upgrade.offer.lock() = Some(Arc::new(offer));
         self.upgrade.accepted.notified().await;
-        successor.name
-    }
-
-    /// Whatever is wrong with the new version, the present one goes on.
-    async fn describe_successor(&self, successor: &Successor, config: &Config) -> Description {
-        let config = Config {
-            deployment: successor.name.clone(),
-            ..config.clone()
-        };
-        loop {
-            let described = match Client::start(self.host.clone(), config.clone()).await {
-                Ok(client) => self.host.compute(move || Description::of(&client)).await,
-                Err(Error::Unknown) => {
-                    self.host.sleep(ADMISSION_RETRY).await;
-                    continue;
-                }
-                Err(error) => Err(error.into()),
-            };
-            match described {
-                Ok(description) => return description,
-                Err(error) => {
-                    tracing::error!(%error, "cannot offer the rule's new version; it may need a newer release");
-                    return std::future::pending().await;
-                }
-            }
-        }
+        name
     }
 }
 

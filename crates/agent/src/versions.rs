@@ -19,7 +19,8 @@ struct Attended {
 
 impl Versions {
     pub fn add(&self, bidder: &Arc<Bidder>) {
-        self.0.send_modify(|it| it.bidders.push(Arc::downgrade(bidder)));
+        self.0
+            .send_modify(|it| it.bidders.push(Arc::downgrade(bidder)));
     }
 
     pub fn note_complete(&self) {
@@ -32,7 +33,12 @@ impl Versions {
     }
 
     pub fn so_far(&self) -> Vec<Arc<Bidder>> {
-        self.0.borrow().bidders.iter().filter_map(Weak::upgrade).collect()
+        self.0
+            .borrow()
+            .bidders
+            .iter()
+            .filter_map(Weak::upgrade)
+            .collect()
     }
 
     /// Waits until all are found, but not for their results.
@@ -48,7 +54,9 @@ impl Versions {
     }
 
     pub fn named(&self, name: &str) -> Option<Arc<Bidder>> {
-        self.so_far().into_iter().find(|it| it.description.deployment == name)
+        self.so_far()
+            .into_iter()
+            .find(|it| it.description.deployment == name)
     }
 
     pub async fn await_named(&self, name: &str) -> Arc<Bidder> {

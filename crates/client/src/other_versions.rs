@@ -31,9 +31,13 @@ impl Client {
     }
 
     async fn versions_named_by(&self, operator: OperatorId) -> BTreeSet<String> {
-        let is_answer = |reply: &Reply| matches!(reply, Reply::OtherVersions(_) | Reply::Welcome(_));
+        let is_answer =
+            |reply: &Reply| matches!(reply, Reply::OtherVersions(_) | Reply::Welcome(_));
         for _ in 0..WELCOMES_MAX {
-            let mut inquiry = self.0.rpc.ask([operator], &Request::OTHER_VERSIONS, is_answer);
+            let mut inquiry = self
+                .0
+                .rpc
+                .ask([operator], &Request::OTHER_VERSIONS, is_answer);
             if let Reply::OtherVersions(names) = &*inquiry.next().await.1 {
                 return names.iter().cloned().collect();
             }

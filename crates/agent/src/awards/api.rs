@@ -2,7 +2,12 @@
 //! but does not pass a list off as whole while it is known to lack rounds.
 
 use super::{Award, export};
-use crate::{bidder::{AgentContext, TIMEOUT}, digits, platform, problem::Problem, proofs};
+use crate::{
+    bidder::{AgentContext, TIMEOUT},
+    digits, platform,
+    problem::Problem,
+    proofs,
+};
 use axum::{
     Json,
     extract::{Path, Query, State},
@@ -102,7 +107,9 @@ pub(super) fn day(text: Option<String>, default: &str) -> Result<String, Problem
     match text.parse::<Date>() {
         // The parser takes a time and an offset too, and drops them.
         Ok(date) if text.len() <= "2027-01-31".len() => Ok(date.to_string()),
-        _ => Err(Problem::invalid("write a day as 2027-01-31, in UTC and without a time")),
+        _ => Err(Problem::invalid(
+            "write a day as 2027-01-31, in UTC and without a time",
+        )),
     }
 }
 
@@ -148,9 +155,15 @@ async fn prove_listed_award(
     let Some((award, batch_name)) = context.awards.get(id).await? else {
         return Err(Problem::new(StatusCode::NOT_FOUND, "no award has that id"));
     };
-    let found = context.host.timeout(TIMEOUT, context.awards.versions.all()).await;
+    let found = context
+        .host
+        .timeout(TIMEOUT, context.awards.versions.all())
+        .await;
     if context.awards.is_void(&batch_name) {
-        return Err(Problem::new(StatusCode::NOT_FOUND, "a refounding has declared that award void"));
+        return Err(Problem::new(
+            StatusCode::NOT_FOUND,
+            "a refounding has declared that award void",
+        ));
     }
     found.ok_or_else(Problem::unreachable)?;
     if let Some((bidder, window)) = context.awards.origin_of(&batch_name) {

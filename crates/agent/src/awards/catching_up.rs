@@ -15,21 +15,28 @@ impl Bidder {
     fn name_in_progress(&self) -> String {
         let cluster = self.client.roster().origin().to_string();
         let deployment = self.client.welcome().deployment;
-        format!("{cluster:.16}-d{deployment}-p{}", self.client.party().to_word())
+        format!(
+            "{cluster:.16}-d{deployment}-p{}",
+            self.client.party().to_word()
+        )
     }
 
     /// One for each refounding, the oldest first.
     pub fn first_void_rounds(&self) -> Vec<u64> {
         let deployment = self.client.welcome().deployment;
         let ancestors = self.client.roster().lineage().0.iter();
-        ancestors.map(|it| it.first_void_round(deployment)).collect()
+        ancestors
+            .map(|it| it.first_void_round(deployment))
+            .collect()
     }
 
     /// Notes which rounds are missed, and declares void what a refounding has undone. It must be done before
     /// any round is read, so that an award is void before its round gives another.
     pub async fn take_up_awards(&self) -> Result<()> {
         let past = self.client.welcome().since.round..self.start.unread.round;
-        self.awards.progress.resume(&self.name_in_progress(), past, &self.first_void_rounds());
+        self.awards
+            .progress
+            .resume(&self.name_in_progress(), past, &self.first_void_rounds());
 
         self.awards.batches.complete_index().await?;
         self.events.batches.complete_index().await?;
@@ -82,7 +89,8 @@ impl Bidder {
     async fn read_round(&self, round: u64) -> Result<()> {
         for stage in 0..self.stages() {
             let window = self.window(round, stage);
-            self.keep_awards(window, &self.results(window).await?).await?;
+            self.keep_awards(window, &self.results(window).await?)
+                .await?;
         }
         Ok(())
     }
@@ -98,7 +106,9 @@ impl Bidder {
     pub fn has_caught_up(&self) -> bool {
         let computed = self.calendar().open.round.saturating_sub(BACKLOG_ROUNDS);
         let due = computed.max(self.start.open.round);
-        self.awards.progress.has_all_before(&self.name_in_progress(), due)
+        self.awards
+            .progress
+            .has_all_before(&self.name_in_progress(), due)
             && *self.awaited.borrow() >= self.start.open
     }
 }

@@ -20,14 +20,14 @@ use crate::{
     confirming::OFFERS,
     events::Event,
     files,
-    versions::Versions,
     profiles::Profile,
     results::{AuctionResult, Results},
+    versions::Versions,
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_primitives::{AuctionId, Digest, Time, Window};
-use progress::Progress;
 use bulkhead_protocol::posting::{Posted, PostingFate};
+use progress::Progress;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::{
@@ -249,18 +249,24 @@ impl Bidder {
 
         // An earlier release left references out once the ledger had forgotten the listing.
         let all = offers.iter().filter_map(Event::award).chain(&awards);
-        let references = References::from_iter(all.filter_map(|it| Some((it.auction, it.reference?))));
-        self.awards.batches.amend(&name, |it: &mut Award| it.add_reference(&references)).await?;
+        let references =
+            References::from_iter(all.filter_map(|it| Some((it.auction, it.reference?))));
+        self.awards
+            .batches
+            .amend(&name, |it: &mut Award| it.add_reference(&references))
+            .await?;
         self.events.add_references(&name, &references).await?;
 
         self.events.add(&format!("{OFFERS}{name}"), offers).await?;
         self.awards.batches.add(name.clone(), awards).await?;
-        self.events.announce_awards(&self.description.party, &name).await
+        self.events
+            .announce_awards(&self.description.party, &name)
+            .await
     }
 
     /// Waits for the operators, unless the folder has a reference for each of the party's auctions here.
     async fn references(&self, window: Window, results: &Results) -> References {
-        let known = self.known_own_auctions(window.round).await;
+        let known = self.await_own_auctions(window.round).await;
         let is_unknown = |it: &AuctionResult| {
             !known.contains_key(&it.auction) && it.is_of(self.interface(), &self.description.party)
         };

@@ -5,9 +5,9 @@
 
 use crate::files;
 use anyhow::Result;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, path::PathBuf};
-use parking_lot::Mutex;
 
 pub struct Progress {
     file: PathBuf,
@@ -45,7 +45,12 @@ impl Reading {
     }
 
     fn close_gaps(&mut self, rounds: Range<u64>) {
-        let around = |gap: &Range<u64>| [gap.start..gap.end.min(rounds.start), gap.start.max(rounds.end)..gap.end];
+        let around = |gap: &Range<u64>| {
+            [
+                gap.start..gap.end.min(rounds.start),
+                gap.start.max(rounds.end)..gap.end,
+            ]
+        };
         self.gaps = self.gaps.iter().flat_map(around).collect();
         self.gaps.retain(|gap| !gap.is_empty());
     }
@@ -57,7 +62,10 @@ impl Progress {
             tracing::warn!(file = %file.display(), "a file is damaged, so all rounds are looked through again");
             None
         });
-        Self { file, readings: Mutex::new(readings.unwrap_or_default()) }
+        Self {
+            file,
+            readings: Mutex::new(readings.unwrap_or_default()),
+        }
     }
 
     /// `past` has the rounds from the party's admission to where the agent takes up the results.
@@ -97,7 +105,8 @@ impl Progress {
 
     pub fn has_all_before(&self, version: &str, round: u64) -> bool {
         let all = self.readings.lock();
-        all.get(version).is_some_and(|it| it.gaps.is_empty() && it.end >= round)
+        all.get(version)
+            .is_some_and(|it| it.gaps.is_empty() && it.end >= round)
     }
 }
 

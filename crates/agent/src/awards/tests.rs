@@ -141,7 +141,11 @@ fn an_invitation_is_no_award() {
 fn a_time_is_not_taken_for_its_day() {
     let day = |text: &str| api::day(Some(text.into()), "").ok();
     assert_eq!(day("2027-01-08").unwrap(), "2027-01-08");
-    for time in ["2027-01-08T19:44:25-11:00", "2027-01-08 19:44", "20270108T19"] {
+    for time in [
+        "2027-01-08T19:44:25-11:00",
+        "2027-01-08 19:44",
+        "20270108T19",
+    ] {
         assert_eq!(day(time), None, "{time}");
     }
 }

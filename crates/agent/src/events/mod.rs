@@ -14,7 +14,7 @@ pub use routes::routes;
 pub use webhook::Webhook;
 
 use crate::{
-    awards::{Award, Awards},
+    awards::{Award, Awards, References},
     batches::{Batch, Batches, Numbered},
     bidder::TIMEOUT,
     confirming::OFFERS,
@@ -23,12 +23,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::HashSet,
-    convert::Infallible,
-    path::Path,
-    sync::{Arc, OnceLock},
-};
+use std::{path::Path, sync::Arc};
 use utoipa::ToSchema;
 
 /// Before the name of a batch of awards or offers, this makes the name of the events that declare them void.
@@ -72,15 +67,21 @@ pub enum News {
 }
 
 pub struct Events {
-    batches: Batches,
+    pub batches: Batches,
     awards: Arc<Awards>,
-    /// Set once the operators have said who the party is.
-    party: OnceLock<String>,
     /// What was read for the last page and did not fit. Without it, each page would decode a whole batch again.
     leftover: parking_lot::Mutex<Vec<Event>>,
 }
 
 impl Event {
+    /// The offer or award that it tells of.
+    pub fn award(&self) -> Option<&Award> {
+        match &self.news {
+            News::AwardOffered(it) | News::AwardDropped(it) | News::AwardMade(it) => Some(it),
+            _ => None,
+        }
+    }
+
     /// `subject` tells it from every other event of the party. It has no id yet.
     pub fn new(party: &str, subject: &str, news: News) -> Self {
         let hash = blake3::hash(format!("{party}/{subject}").as_bytes());
@@ -97,10 +98,16 @@ impl Numbered for Event {
 
 impl Events {
     pub fn open(party_folder: &Path, awards: Arc<Awards>) -> Result<Self> {
+        let batches = Batches::open(party_folder.join("events"))?;
+        // This is how awards stay void while no operator answers.
+        for batch in batches.all().iter() {
+            if let Some(window) = batch.source.strip_prefix(VOIDED) {
+                awards.note_void(window);
+            }
+        }
         Ok(Self {
-            batches: Batches::open(party_folder.join("events"))?,
+            batches,
             awards,
-            party: OnceLock::new(),
             leftover: Default::default(),
         })
     }
@@ -118,6 +125,12 @@ impl Events {
     /// Waits until there are events after this id, and gives the earliest of them.
     async fn after(&self, id: u64) -> Result<Vec<Event>> {
         let batch = self.batches.after(id).await?;
+        let last_gone = batch.first - 1;
+        ensure!(
+            last_gone <= id,
+            "the file of event {} is gone; to skip it, go on after {last_gone}",
+            id + 1
+        );
         let file = self.batches.file_of(&batch);
         let mut events = match files::read_checked(&file).await {
             Ok(Some(events)) => events,
@@ -144,7 +157,12 @@ impl Events {
             if last >= self.latest() {
                 return Ok(page);
             }
-            page.extend(self.after(last).await?);
+            match self.after(last).await {
+                Ok(events) => page.extend(events),
+                Err(error) if page.is_empty() => return Err(error),
+                // The advice to skip the damage must not reach a reader that lacks the events before it.
+                Err(_) => return Ok(page),
+            }
         }
         let full = page.drain(..length).collect();
         *self.leftover.lock() = page;
@@ -152,10 +170,14 @@ impl Events {
     }
 
     async fn remake(&self, batch: &Batch) -> Result<Vec<Event>> {
-        let party = self.party.get().context("no operator has answered yet")?;
         let mut events = match batch.source.strip_prefix(OFFERS) {
             Some(window) => self.of_offers(window).await?,
-            None => self.of_awards(party, &batch.source).await?,
+            None => {
+                let version = self.awards.version_of(&batch.source);
+                let version = version.context("nothing in reach has what it held")?;
+                self.of_awards(&version.description.party, &batch.source)
+                    .await?
+            }
         };
         let is_whole = events.len() as u64 == batch.last + 1 - batch.first;
         ensure!(is_whole, "its awards have changed");
@@ -164,37 +186,44 @@ impl Events {
         Ok(events)
     }
 
-    /// Adds an event for every award, past and future. Ends only if the disk fails.
-    pub async fn announce_awards(&self, party: &str) -> Result<Infallible> {
-        self.party.get_or_init(|| party.into());
-        let source_of = |batch: &Batch| batch.source.clone();
-        let announced: HashSet<_> = self.batches.all().iter().map(source_of).collect();
-        let mut seen = 0;
-        loop {
-            let Batch { last, source, .. } = self.awards.batches.after(seen).await?;
-            // A refounding starts this anew, so an award is declared void before its round gives another.
-            let is_void = self.awards.is_void(&source);
-            let voided = is_void.then(|| format!("{VOIDED}{source}"));
-            for source in [source].into_iter().chain(voided) {
-                if announced.contains(&source) {
-                    continue;
-                }
-                match self.of_awards(party, &source).await {
-                    Ok(events) => self.add(&source, events).await?,
-                    // An old, damaged file must not stop the agent. The next start tries again.
-                    Err(error) => tracing::warn!(%error, "some awards have no events yet"),
-                }
-            }
-            seen = last;
+    /// Tells of a window's awards, and if they are void of that too, unless it has before. `party` is the
+    /// party's name under the window's version of the rule.
+    pub async fn announce_awards(&self, party: &str, window: &str) -> Result<()> {
+        if self.awards.batches.of_source(window).is_none() {
+            return Ok(());
         }
+        let voided = self
+            .awards
+            .is_void(window)
+            .then(|| format!("{VOIDED}{window}"));
+        for source in [window.to_owned()].into_iter().chain(voided) {
+            if self.batches.of_source(&source).is_some() {
+                continue;
+            }
+            match self.of_awards(party, &source).await {
+                Ok(events) => self.add(&source, events).await?,
+                // An old, damaged file must not stop the agent. The next start tries again.
+                Err(error) => tracing::warn!(%error, "some awards have no events yet"),
+            }
+        }
+        Ok(())
     }
 
-    /// Ends each offer whose round a refounding has undone. It must be done before that round makes another.
-    pub async fn void_offers(&self, party: &str) -> Result<()> {
-        let is_void = |batch: &&Batch| {
-            let window = batch.source.strip_prefix(OFFERS);
-            window.is_some_and(|it| self.awards.is_void(it))
+    /// Gives a window's events the references that they lack.
+    pub async fn add_references(&self, window: &str, references: &References) -> Result<()> {
+        let add = |event: &mut Event| match &mut event.news {
+            News::AwardOffered(it) | News::AwardDropped(it) | News::AwardMade(it) => {
+                it.add_reference(references)
+            }
+            _ => false,
         };
+        self.batches.amend(window, add).await?;
+        self.batches.amend(&format!("{OFFERS}{window}"), add).await
+    }
+
+    /// Ends each offer whose window a refounding has undone. It must be done before that round makes another.
+    pub async fn void_offers(&self, party: &str, is_void: impl Fn(&str) -> bool) -> Result<()> {
+        let is_void = |batch: &&Batch| batch.source.strip_prefix(OFFERS).is_some_and(&is_void);
         let void = Vec::from_iter(self.batches.all().iter().filter(is_void).cloned());
         for batch in void {
             let source = format!("{VOIDED}{}", batch.source);

@@ -35,7 +35,10 @@ async fn start(home: &Path) -> Events {
         .add("c-d0-1-0".into(), three)
         .await
         .unwrap();
-    events.announce_awards("carrier-0", "c-d0-1-0").await.unwrap();
+    events
+        .announce_awards("carrier-0", "c-d0-1-0")
+        .await
+        .unwrap();
     events
 }
 
@@ -136,8 +139,13 @@ async fn the_feed_stops_at_a_file_that_is_damaged_or_gone_and_not_before() {
     for content in [Some("torn"), None] {
         let home = tempfile::tempdir().unwrap();
         let events = start(home.path()).await;
-        events.add("more", events.after(2).await.unwrap()).await.unwrap();
-        let file = events.batches.file_of(&events.batches.after(3).await.unwrap());
+        events
+            .add("more", events.after(2).await.unwrap())
+            .await
+            .unwrap();
+        let file = events
+            .batches
+            .file_of(&events.batches.after(3).await.unwrap());
         match content {
             Some(content) => std::fs::write(file, content).unwrap(),
             None => std::fs::remove_file(file).unwrap(),

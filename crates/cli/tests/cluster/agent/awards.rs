@@ -6,7 +6,11 @@ use crate::{
     bulkhead, example, files_in,
 };
 use serde_json::{Value as Json, json};
-use std::{fs, io::{BufRead, BufReader}, path::PathBuf};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::PathBuf,
+};
 use tempfile::TempDir;
 
 /// A cluster that runs `lane`. Trading goes through the commands, so no agent need run.
@@ -84,17 +88,26 @@ impl Market {
     }
 
     fn admin(&self, words: &str) -> std::process::Command {
-        bulkhead(&format!("admin --cluster {{}} {words}"), &[&self.cluster.join("cluster.toml")])
+        bulkhead(
+            &format!("admin --cluster {{}} {words}"),
+            &[&self.cluster.join("cluster.toml")],
+        )
     }
 
     fn name_successor(&self) {
-        self.admin("deploy --name lane-2").arg(example("lane")).succeeds();
+        self.admin("deploy --name lane-2")
+            .arg(example("lane"))
+            .succeeds();
         self.admin("succeed lane lane-2").succeeds();
     }
 
     fn configure(&self, agent: &Agent, deployment: &str) {
         let file = self.cluster.join("cluster.toml");
-        bulkhead("bidder {} init --cluster {} --deployment {}", &[&agent.home, &file, &deployment]).succeeds();
+        bulkhead(
+            "bidder {} init --cluster {} --deployment {}",
+            &[&agent.home, &file, &deployment],
+        )
+        .succeeds();
     }
 
     fn close(&self, deployment: &str, rounds: u64) {
@@ -135,7 +148,10 @@ fn the_command_for_results_takes_no_award_from_the_agent() {
     while !bidder(&market.carrier, "results").contains("winner") {}
     let _running = market.carrier.start();
     assert_eq!(column(&market.carrier, "/v1/awards", "/round"), json!([1]));
-    assert_eq!(column(&market.carrier, "/v1/events", "/type"), json!(["award.made"]));
+    assert_eq!(
+        column(&market.carrier, "/v1/events", "/type"),
+        json!(["award.made"])
+    );
 }
 
 #[test]
@@ -159,7 +175,10 @@ fn an_empty_folder_learns_the_awards_of_every_version_whichever_it_is_set_up_for
             market.configure(agent, deployment);
             agent.lose_folder();
             let _running = agent.start();
-            assert_eq!(sorted("/v1/awards", "/deployment"), json!(["lane", "lane-2"]));
+            assert_eq!(
+                sorted("/v1/awards", "/deployment"),
+                json!(["lane", "lane-2"])
+            );
             assert_eq!(sorted("/v1/awards", "/reference"), references);
             assert_eq!(agent.ask("GET /v1/status", "").1["deployment"], deployment);
             sorted("/v1/events", "/key")
@@ -174,7 +193,10 @@ fn an_empty_folder_does_not_say_that_nothing_was_won_while_no_operator_answers()
     let agent = super::without_a_cluster(folder.path());
     let _running = agent.start();
     assert_eq!(agent.ask("GET /v1/awards", "").0, 503);
-    assert_eq!(agent.ask("GET /v1/awards?unchecked=true", ""), (200, json!([])));
+    assert_eq!(
+        agent.ask("GET /v1/awards?unchecked=true", ""),
+        (200, json!([]))
+    );
     assert_eq!(agent.ask("GET /v1/status", "").1["has_all_awards"], false);
 }
 
@@ -184,13 +206,26 @@ fn any_file_of_awards_or_their_events_is_made_again_if_it_is_damaged_or_gone() {
     let lists = || {
         let _running = market.shipper.start();
         let references = column(&market.shipper, "/v1/awards", "/reference");
-        let fields = ["/id", "/key", "/data/id", "/data/reference", "/data/outputs"];
-        (references, fields.map(|it| column(&market.shipper, "/v1/events", it)))
+        let fields = [
+            "/id",
+            "/key",
+            "/data/id",
+            "/data/reference",
+            "/data/outputs",
+        ];
+        (
+            references,
+            fields.map(|it| column(&market.shipper, "/v1/events", it)),
+        )
     };
     let before = lists();
     assert_eq!((&before.0, &before.1[0]), (&json!([7]), &json!([1])));
     let mut files = files_in(&market.shipper.home);
-    files.retain(|it| ["awards", "events"].iter().any(|name| it.with_file_name("").ends_with(name)));
+    files.retain(|it| {
+        ["awards", "events"]
+            .iter()
+            .any(|name| it.with_file_name("").ends_with(name))
+    });
     assert!(files.len() >= 2);
     for file in files {
         fs::write(&file, "torn").unwrap();
@@ -205,7 +240,9 @@ impl Agent {
     pub fn id_after(&self, id: &str) -> String {
         let stream = self.open("GET /v1/results", &format!("\r\nLast-Event-ID: {id}"), "");
         let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
-        lines.find_map(|line| Some(line.strip_prefix("id:")?.trim().into())).unwrap()
+        lines
+            .find_map(|line| Some(line.strip_prefix("id:")?.trim().into()))
+            .unwrap()
     }
 }
 
