@@ -13,7 +13,7 @@ use bulkhead_client::{Error, Fate, Order, Origin, Progress, RequestName, Ticket}
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
-    sheet,
+    sheet::{self, Refusal, SheetId},
     terms::{TERMS_VERSION, Terms},
     timing,
 };
@@ -49,6 +49,26 @@ pub struct Bid {
     /// them may count, unless a later one does.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     undecided: Vec<EarlierBid>,
+    /// The archive keeps none of the fields from here on.
+    #[serde(skip)]
+    pub sheet: Option<SheetId>,
+    #[serde(skip)]
+    pub author: Author,
+    /// Whether the operators will not take it, although it may count all the same.
+    #[serde(skip)]
+    is_objected_to: bool,
+}
+
+/// Who has signed a bid.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Author {
+    /// A caller on this folder.
+    #[default]
+    Hand,
+    /// The standing bids of this folder. Only they tell their own bids from a caller's.
+    StandingBid,
+    /// It was taken back from the operators.
+    OtherFolder,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -181,7 +201,34 @@ impl Sent {
 impl Bid {
     /// False only if it is sure that nothing in this slot takes part in the auction.
     pub fn may_count(&self) -> bool {
-        self.status != BidStatus::Saved || !self.content.withdrawn
+        match self.status {
+            BidStatus::Saved => !self.content.withdrawn,
+            BidStatus::Refused => self.leaves_another(),
+            BidStatus::Pending | BidStatus::Contested | BidStatus::Unknown => true,
+        }
+    }
+
+    /// Whether an earlier bid in its slot may count in its place.
+    pub fn leaves_another(&self) -> bool {
+        let mut lower = self.earlier.iter().chain(&self.undecided);
+        lower.any(|it| !it.content.withdrawn || it.status == BidStatus::Contested)
+    }
+
+    /// Whether it is a bid with a value, which the operators have taken or may yet take.
+    pub fn is_on_its_way(&self) -> bool {
+        !self.content.withdrawn && !self.is_objected_to
+    }
+
+    /// Whether it has this value, or is a withdrawal if there is none. It need not be saved.
+    pub fn was_sent_as(&self, value: Option<&Value>) -> bool {
+        value.map_or(self.content.withdrawn, |it| self.content.value == *it)
+    }
+
+    /// For a window that is agreed, and whose sheets have been read since. A contested bid has then stood, or
+    /// its rival would be the last in its slot.
+    pub fn has_counted_as(&self, value: &Value) -> bool {
+        matches!(self.status, BidStatus::Saved | BidStatus::Contested)
+            && self.content.value == *value
     }
 
     /// Whether it may count, and is for its auction. What is given for a whole group only travels there.
@@ -291,7 +338,7 @@ impl Bidder {
             orders
         };
         let signing = self.signing.read().await;
-        let submitted = self.client.submit_named(window, name, orders).await;
+        let submitted = self.sign(window, name, orders).await;
         drop((signing, arrival));
         Ok(Sent {
             bids: Some(numbers.len()),
@@ -299,6 +346,18 @@ impl Bidder {
                 .await_saved(window, submitted, "bid", &numbers, wait)
                 .await?
         })
+    }
+
+    /// Every bid is signed here. It fails with [`Error::Unanswered`] if it needs the operators and too few answer.
+    /// Nothing has then been signed.
+    pub async fn sign(
+        &self,
+        window: Window,
+        name: Option<RequestName>,
+        orders: Vec<Order>,
+    ) -> Result<Vec<Ticket>, Error> {
+        let signing = self.client.submit_named(window, name, orders);
+        self.client.unless_unanswered(TIMEOUT, signing).await
     }
 
     /// A repeat signs nothing, so it is answered after the close and in an outage too.
@@ -343,6 +402,7 @@ impl Bidder {
                 let reason = "nothing was sent, because another request of this round had that Idempotency-Key";
                 return Err(Problem::invalid(reason));
             }
+            Err(Error::Unanswered) => return Err(Problem::unreachable()),
             Err(error) => return Err(anyhow!(error).into()),
         };
         self.client.flush().await.map_err(anyhow::Error::from)?;
@@ -564,6 +624,12 @@ impl Bidder {
                 reason: refusal.or(objection),
                 earlier,
                 undecided,
+                sheet: Some(progress.sheet.id),
+                author: match progress.sheet.origin {
+                    Origin::TakenBack => Author::OtherFolder,
+                    _ => Author::Hand,
+                },
+                is_objected_to: progress.objection.is_some_and(Refusal::is_objection),
             });
         }
         latest

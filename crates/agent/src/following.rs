@@ -35,6 +35,12 @@ impl Following {
         })
     }
 
+    /// Whether no other parameter bears on what is followed.
+    pub async fn goes_only_by(&self, parameters: &[String]) -> bool {
+        let written = self.written.lock().await;
+        written.keys().all(|name| parameters.contains(name))
+    }
+
     pub fn revision(&self) -> u64 {
         self.changes.load(Relaxed)
     }
@@ -74,5 +80,6 @@ async fn put_following(State(context): Shared, body: Bytes) -> Result<Json<Follo
     bidder.client.follow(filter);
     written.clone_from(&followed);
     following.changes.fetch_add(1, Relaxed);
+    bidder.standing.look_again();
     Ok(Json(followed))
 }

@@ -134,19 +134,21 @@ impl Agent {
         let channel = Channel::new(self.key, backlogs.clone());
         let for_port = for_port(self.context.clone(), self.guard, channel);
         let on_port = axum::serve(port, for_port);
-        let on_socket = async {
-            let Some(socket) = self.socket else {
+        let socket = self.socket;
+        let context = self.context.clone();
+        let on_socket = async move {
+            let Some(socket) = socket else {
                 return std::future::pending().await;
             };
-            let api = for_socket(self.context.clone());
-            let api = api.into_make_service_with_connect_info::<Position>();
+            let api = for_socket(context).into_make_service_with_connect_info::<Position>();
             axum::serve(socket, api).await
         };
-        let on_tls = async {
+        let context = self.context.clone();
+        let on_tls = async move {
             let Some(port) = tls else {
                 return std::future::pending().await;
             };
-            let api = for_tls(self.context.clone(), backlogs);
+            let api = for_tls(context, backlogs);
             axum::serve(port, api.into_make_service_with_connect_info::<Visit>()).await
         };
         // In a task of its own it runs beside its connection, so an event need not wake this thread too.
@@ -154,6 +156,8 @@ impl Agent {
         let delivering = async move { context.webhook.deliver(&context.events).await };
         let delivery = self.context.host.spawn(delivering);
         let serving = futures::future::try_join3(on_port.into_future(), on_socket, on_tls);
+        // A bid by hand must not wait for whatever else the agent is working out.
+        let serving = self.context.host.spawn(serving);
         tokio::select! {
             biased;
             outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,

@@ -20,9 +20,27 @@ use std::{
 const KEY: &str = "identity.key";
 const SETTINGS: &str = "bidder.toml";
 const LISTED: &str = "listed.toml";
+const OFFERED: &str = "offered.toml";
 const UNPRINTED: &str = "unprinted.toml";
 
-/// The round whose auctions were last shown to the folder's owner.
+/// What a command has shown to the folder's owner. The next round's auctions may be shown between a round's offers
+/// and the answers to them, so each has its own note.
+#[derive(Clone, Copy)]
+pub enum Shown {
+    Auctions,
+    Offers,
+}
+
+impl Shown {
+    fn file(self, folder: &Path) -> PathBuf {
+        folder.join(match self {
+            Self::Auctions => LISTED,
+            Self::Offers => OFFERED,
+        })
+    }
+}
+
+/// The round whose auctions or offers were last shown to the folder's owner.
 #[derive(Serialize, Deserialize)]
 struct Listed {
     /// See [`check`].
@@ -195,8 +213,8 @@ fn check_unprinted(welcome: &Welcome, window: Window) -> String {
 }
 
 /// From here on, no listing says which round a bid is for.
-pub fn forget_listed(folder: &Path) -> Result<()> {
-    let file = folder.join(LISTED);
+pub fn forget_listed(folder: &Path, shown: Shown) -> Result<()> {
+    let file = shown.file(folder);
     if !file.exists() {
         return Ok(());
     }
@@ -206,17 +224,17 @@ pub fn forget_listed(folder: &Path) -> Result<()> {
 }
 
 /// Notes that the owner has seen a round's auctions.
-pub fn note_listed(folder: &Path, welcome: &Welcome, round: u64) -> Result<()> {
+pub fn note_listed(folder: &Path, shown: Shown, welcome: &Welcome, round: u64) -> Result<()> {
     let listed = Listed {
         check: check(welcome, round, round),
         round,
     };
-    files::write_durably(&folder.join(LISTED), toml::to_string(&listed)?)
+    files::write_durably(&shown.file(folder), toml::to_string(&listed)?)
 }
 
 /// `None` if the owner has never listed this deployment's auctions.
-pub fn last_listed(folder: &Path, welcome: &Welcome) -> Result<Option<u64>> {
-    let file = folder.join(LISTED);
+pub fn last_listed(folder: &Path, shown: Shown, welcome: &Welcome) -> Result<Option<u64>> {
+    let file = shown.file(folder);
     if !file.exists() {
         return Ok(None);
     }

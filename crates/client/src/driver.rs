@@ -115,10 +115,14 @@ impl DriverHandle {
         self.commands.send(Command::Call(id, call, caller)).ok();
         let cancel = CancelOnDrop(self, id);
         let returned = loop {
+            let signing = async {
+                may_sign.notified().await;
+                self.sign(id, is_heavy).await
+            };
             tokio::select! {
                 biased;
                 returned = &mut returned => break returned.map_err(|_| Error::Stopped)?,
-                () = may_sign.notified() => self.sign(id, is_heavy).await?,
+                signed = signing => signed?,
             }
             // To await it might yield, and the caller could then give up on sheets that are on their way.
             match returned.try_recv() {
@@ -131,7 +135,8 @@ impl DriverHandle {
         returned
     }
 
-    async fn borrow(&self) -> Result<OwnedMutexGuard<Driver>, Error> {
+    /// Nothing is being signed while this is held.
+    pub async fn borrow(&self) -> Result<OwnedMutexGuard<Driver>, Error> {
         let driver = self.driver.upgrade().ok_or(Error::Stopped)?;
         Ok(driver.lock_owned().await)
     }

@@ -77,8 +77,14 @@ impl Client {
     pub(crate) async fn count_auctions(&self, round: u64) -> u32 {
         let listed = self.ask_everyone(round, Vec::new(), Wait::ForQuorum).await;
         // Those who answered first may be behind those who told us of the round's postings.
-        let known = self.0.listed_with_postings.lock().get(&round).copied();
-        listed.max(known.unwrap_or(0))
+        listed.max(self.listed_at_opening(round))
+    }
+
+    /// How many auctions a round had when its postings were added, once [that is known](Self::await_postings).
+    /// Every process of the party learns the same number. It is 0 under a rule without postings.
+    pub fn listed_at_opening(&self, round: u64) -> u32 {
+        let counts = self.0.listed_with_postings.lock();
+        counts.get(&round).copied().unwrap_or(0)
     }
 
     /// The auctions that are listed so far, once the round takes bids. Auctions that are asked for
@@ -190,9 +196,9 @@ impl Client {
         }
     }
 
-    /// What this party must not sign beyond. It comes with the [`Self::listing`], and is forgotten
+    /// What this party must not sign beyond. It comes with the round's listing, and is forgotten
     /// only once the round is over.
-    pub(crate) fn strict_quota(&self, round: u64) -> Option<Quota> {
+    pub fn strict_quota(&self, round: u64) -> Option<Quota> {
         self.0.listings.lock().get(&round)?.strict_quota
     }
 

@@ -13,10 +13,10 @@ use bulkhead_engine::Participant;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{bidder::Interest, shards::Sharding, sheet::Bid, versions};
-use futures::future::join;
+use futures::{FutureExt, future::join};
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
 /// So many orders go through the sender's program in one heavy task.
 const ORDERS_A_TASK: usize = 2048;
@@ -151,6 +151,26 @@ impl Client {
             return Ok(tickets);
         }
         self.sign_orders(window, naming, orders).await
+    }
+
+    /// Gives a [submission](Self::submit) up after so long, with [`Error::Unanswered`]. It has then signed nothing.
+    pub async fn unless_unanswered(
+        &self,
+        patience: Duration,
+        submission: impl Future<Output = Result<Vec<Ticket>, Error>>,
+    ) -> Result<Vec<Ticket>, Error> {
+        let mut submission = pin!(submission);
+        // Many bids are signed on another thread, which would go on without its caller.
+        let giving_up = async {
+            self.0.host.sleep(patience).await;
+            self.0.driver.borrow().await
+        };
+        let _unsigned = tokio::select! {
+            biased;
+            outcome = &mut submission => return outcome,
+            driver = giving_up => driver?,
+        };
+        submission.now_or_never().unwrap_or(Err(Error::Unanswered))
     }
 
     /// As [`Self::submit`], but with any version that a workload may have. It is only for a made-up

@@ -1,9 +1,9 @@
 //! A standing bid confirms what it is offered, and stands by on its other bids.
 //!
-//! Nothing records which bids it has placed. It answers for an auction only if the party's bids there are just what
+//! It answers for an auction only if the party's bids there are just what
 //! it would bid now. So it never binds the party to a bid by hand, or to a price that has since been changed.
 
-use super::StandingBid;
+use super::{StandingBid, placing::Signed};
 use crate::{
     bidder::{Bidder, TIMEOUT},
     bids::Bid,
@@ -14,7 +14,7 @@ use crate::{
 use bulkhead_client::Order;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::Window;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The answers to give. `live` are the standing bids that could bid in the round of these offers.
 pub(super) fn choose(
@@ -27,14 +27,6 @@ pub(super) fn choose(
     let Some(rule) = Confirming::of(interface) else {
         return Vec::new();
     };
-    // One that only states a group's input, such as trucks, has placed no bid and has no say.
-    let is_of_group = |name: &String| {
-        interface
-            .inputs
-            .iter()
-            .any(|it| it.of_group && it.name == *name)
-    };
-    let live = Vec::from_iter(live.iter().filter(|it| !is_of_group(&it.terms.input)));
     let mut bids: BTreeMap<_, Vec<_>> = BTreeMap::new();
     let mut answers = BTreeMap::new();
     for bid in held {
@@ -51,19 +43,19 @@ pub(super) fn choose(
         (!is_answered, it.named_as(OFFERED) != Some(party))
     });
 
-    let mut room = Vec::from_iter(
-        live.iter()
-            .map(|it| it.terms.wins_max.saturating_sub(it.won)),
-    );
+    let mut room = Vec::from_iter(live.iter().map(|it| it.wins_left()));
     let mut orders = Vec::new();
     for offer in offers {
+        if !bids.contains_key(&offer.auction) && !answers.contains_key(&offer.auction) {
+            continue;
+        }
         let covers = |index: &usize| live[*index].terms.covers(interface, &offer.parameters);
         let covering = Vec::from_iter((0..live.len()).filter(covers));
         let is_standing = |bid: &&Bid| {
             let mut terms = covering.iter().map(|&index| &live[index].terms);
             let oldest = terms.find(|it| it.input == bid.input);
             let value = oldest.and_then(|it| it.value_for(interface, &offer.parameters));
-            value.is_some_and(|value| bid.is_saved_as(&value))
+            value.is_some_and(|value| bid.has_counted_as(&value))
         };
         match answers.get(&offer.auction) {
             Some(answer) if answer.is_saved_as(&false.into()) => continue,
@@ -92,27 +84,30 @@ pub(super) fn choose(
 
 impl Bidder {
     /// Does nothing unless this window takes answers, and its offers are in.
-    pub(super) async fn confirm_standing_bids(&self, window: Window) -> Result<(), Problem> {
+    pub(super) async fn confirm_standing_bids(
+        &self,
+        window: Window,
+        all: &[StandingBid],
+    ) -> Result<Signed, Problem> {
         let rule = Confirming::of(self.interface());
         let Some(rule) = rule.filter(|it| it.answer_stage == window.stage) else {
-            return Ok(());
+            return Ok(Signed::Nothing(None));
         };
         let offering = self.window(window.round, rule.offer_stage);
         // One that has expired since then still answers for its last bids.
         let close = self.time_of(offering);
         let is_live =
             |it: &&StandingBid| it.uncounted_round == window.round && !it.is_expired(close);
-        let is_due = self.standing.lock().await.iter().any(|it| is_live(&it));
-        if !is_due || *self.awaited.borrow() <= offering {
-            return Ok(());
+        let live = Vec::from_iter(all.iter().filter(is_live).cloned());
+        if live.is_empty() || *self.awaited.borrow() <= offering {
+            return Ok(Signed::Nothing(None));
         }
         let offers = self.host.timeout(TIMEOUT, self.results(offering)).await;
-        let offers = offers.ok_or_else(Problem::unreachable)??.auctions;
-        let party = &self.description.party;
-        let answers = |all: &[StandingBid], held: &[Bid]| {
-            let live = Vec::from_iter(all.iter().filter(is_live));
-            choose(&live, self.interface(), party, &offers, held)
-        };
-        self.sign_chosen(window, answers).await
+        let offers = Arc::new(offers.ok_or_else(Problem::unreachable)??.auctions);
+        let party = self.description.party.clone();
+        let interface = self.interface().clone();
+        let answers =
+            move |held: &[Bid]| choose(&Vec::from_iter(&live), &interface, &party, &offers, held);
+        self.sign_chosen(window, all, answers).await
     }
 }

@@ -13,6 +13,7 @@ use bulkhead_language::{
 };
 use serde::Serialize;
 use serde_json::Value;
+use std::collections::BTreeSet;
 use utoipa::ToSchema;
 
 const EXAMPLES_MAX: usize = 5;
@@ -48,9 +49,21 @@ impl Preview {
         round: u64,
         auctions: Vec<Auction>,
     ) -> Self {
-        let open = auctions
-            .into_iter()
-            .filter(|it| it.takes_standing_bid(interface, &terms.input));
+        // A group's input is given in its first auction, for them all.
+        let taking = auctions
+            .iter()
+            .filter(|it| it.inputs.contains(&terms.input));
+        let taking = BTreeSet::from_iter(taking.map(|it| it.auction));
+        let mut inputs = interface.inputs.iter();
+        let is_of_group = inputs.any(|it| it.of_group && it.name == terms.input);
+        let open = auctions.into_iter().filter(|it| {
+            let place = if is_of_group {
+                it.first_of_group
+            } else {
+                it.auction
+            };
+            it.is_followed && taking.contains(&place)
+        });
         let (within, outside): (Vec<_>, _) =
             open.partition(|it| terms.covers(interface, &it.parameters));
         let matches = within.len();

@@ -44,12 +44,16 @@ struct StandingReport {
     #[serde(flatten)]
     standing: StandingBid,
     state: StandingState,
+    /// Null unless it is `hindered`.
+    hindrance: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum StandingState {
     Bidding,
+    /// It has room for bids that it cannot place. Its `hindrance` says why.
+    Hindered,
     /// An earlier round's results must be counted first.
     AwaitingResults,
     /// It has reached its cap. Until it expires or is removed, no other standing bid bids within its limits.
@@ -65,17 +69,26 @@ async fn list_standing_bids(State(context): Shared) -> Result<Json<Vec<StandingR
     let bidder = context.bidder().await?;
     let all = bidder.standing.lock().await.clone();
     let open = bidder.calendar().open;
+    let hindrances = bidder.standing.hindrances.lock().clone();
     let report = |standing: StandingBid| {
+        let mut hindrance = None;
         let state = if standing.is_expired(bidder.host.wall_clock()) {
             StandingState::Expired
         } else if standing.won >= standing.terms.wins_max {
             StandingState::Full
         } else if standing.uncounted_round < open.round {
             StandingState::AwaitingResults
+        } else if let Some(reason) = hindrances.get(&standing.name) {
+            hindrance = Some(reason.clone());
+            StandingState::Hindered
         } else {
             StandingState::Bidding
         };
-        StandingReport { standing, state }
+        StandingReport {
+            standing,
+            state,
+            hindrance,
+        }
     };
     Ok(Json(all.into_iter().map(report).collect()))
 }
@@ -135,11 +148,12 @@ fn read_terms(bidder: &Bidder, body: &[u8]) -> Result<StandingTerms, Problem> {
 
 /// Make, change or preview a standing bid
 ///
-/// A change keeps the count of wins and the bids that are placed, so it is safe to repeat a request. The input, the
-/// limits, the search and `won_by` say what is counted, and cannot be changed.
+/// A change keeps the count of wins, so it is safe to repeat a request. It is kept only once its open bids have the
+/// new value, and those beyond the new cap are withdrawn. The input, the limits, the search and `won_by` say what is
+/// counted, and cannot be changed.
 #[utoipa::path(put, path = "/v1/standing-bids/{name}", params(Name, Options), request_body = StandingTerms, responses(
     (status = OK, description = "It is on disk, or this is its preview", body = KeptOrPreviewed),
-    (status = CONFLICT, description = "The name is taken, no open auction matches, or a later request came first", body = Problem),
+    (status = CONFLICT, description = "The name is taken, no open auction matches, its open bids cannot be changed, or a later request came first", body = Problem),
     (status = UNPROCESSABLE_ENTITY, description = "It does not fit the program", body = Problem),
 ))]
 async fn put_standing_bid(
@@ -152,19 +166,23 @@ async fn put_standing_bid(
     let arrival = arrive(&context, position, &name)?;
     let bidder = context.bidder().await?;
     let terms = read_terms(&bidder, &body)?;
-    let mut standing = StandingBid {
+    let standing = StandingBid {
         name,
         terms,
         won: 0,
         uncounted_round: bidder.calendar().open.round,
+        won_by_round: Vec::new(),
+        refoundings: Some(bidder.first_void_rounds().len()),
     };
     if standing.is_expired(bidder.host.wall_clock()) {
         return Err(Problem::invalid("its expiry has passed"));
     }
 
+    let edit = |all: &[StandingBid]| with_standing_bid(all, &standing, options.new);
     if options.dry_run {
         drop(arrival);
-        return Ok(Json(bidder.preview(standing.terms).await?).into_response());
+        bidder.amend_open_bids(&edit, true).await?;
+        return Ok(Json(bidder.preview(standing.terms.clone()).await?).into_response());
     }
     let has_its_price =
         |it: &StandingBid| it.name == standing.name && it.terms.bids_the_same_as(&standing.terms);
@@ -184,30 +202,44 @@ async fn put_standing_bid(
     }
 
     arrival.turn(None).await?;
+    bidder.standing.look_again();
+    let _placing = bidder.standing.placing.lock().await;
+    bidder.amend_open_bids(&edit, false).await?;
     let all = bidder.standing.lock().await;
-    let mut next = all.clone();
-    if let Some(earlier) = next.iter_mut().find(|it| it.name == standing.name) {
-        if options.new {
-            let advice = "a standing bid has this name already; choose another";
-            return Err(Problem::new(StatusCode::CONFLICT, advice));
-        }
-        if !earlier.terms.counts_the_same_as(&standing.terms) {
-            let advice =
-                "a standing bid with other limits has this name; remove it, or choose another name";
-            return Err(Problem::new(StatusCode::CONFLICT, advice));
-        }
-        earlier.terms = standing.terms;
-        standing = earlier.clone();
-    } else if next.len() < STANDING_BIDS_MAX {
-        next.push(standing.clone());
-    } else {
-        return Err(Problem::invalid(format!(
-            "there may be {STANDING_BIDS_MAX} standing bids"
-        )));
-    }
+    let (next, kept) = edit(&all)?;
     bidder.standing.replace(all, next).await?;
-    bidder.standing.changed.notify_one();
-    Ok(Json(standing).into_response())
+    bidder.standing.look_again();
+    Ok(Json(kept).into_response())
+}
+
+/// All the standing bids once this one is put, and this one as it is then.
+fn with_standing_bid(
+    all: &[StandingBid],
+    standing: &StandingBid,
+    must_be_new: bool,
+) -> Result<(Vec<StandingBid>, StandingBid), Problem> {
+    let mut next = all.to_vec();
+    let Some(earlier) = next.iter_mut().find(|it| it.name == standing.name) else {
+        if next.len() >= STANDING_BIDS_MAX {
+            return Err(Problem::invalid(format!(
+                "there may be {STANDING_BIDS_MAX} standing bids"
+            )));
+        }
+        next.push(standing.clone());
+        return Ok((next, standing.clone()));
+    };
+    if must_be_new {
+        let advice = "a standing bid has this name already; choose another";
+        return Err(Problem::new(StatusCode::CONFLICT, advice));
+    }
+    if !earlier.terms.counts_the_same_as(&standing.terms) {
+        let advice =
+            "a standing bid with other limits has this name; remove it, or choose another name";
+        return Err(Problem::new(StatusCode::CONFLICT, advice));
+    }
+    earlier.terms = standing.terms.clone();
+    let changed = earlier.clone();
+    Ok((next, changed))
 }
 
 /// Remove a standing bid
@@ -227,6 +259,6 @@ async fn remove_standing_bid(
     let all = bidder.standing.lock().await;
     let next = all.iter().filter(|it| it.name != name).cloned().collect();
     let all = bidder.standing.replace(all, next).await?;
-    bidder.standing.changed.notify_one();
+    bidder.standing.look_again();
     Ok(Json(all.clone()))
 }

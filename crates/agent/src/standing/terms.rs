@@ -1,10 +1,7 @@
 //! What a standing bid says: where it bids, how much, and what counts as a win. All of it is in the
 //! program's own types.
 
-use crate::{
-    confirming::{CONFIRM, Confirming, WINNER},
-    results::AuctionResult,
-};
+use crate::confirming::{CONFIRM, Confirming, WINNER};
 use bulkhead_language::{
     date,
     interface::{Field, Interface, Shape},
@@ -12,7 +9,7 @@ use bulkhead_language::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::{cell::LazyCell, collections::BTreeMap, ops::Deref};
 use utoipa::ToSchema;
 
 /// Each word is looked for in every auction of every round.
@@ -141,16 +138,20 @@ impl StandingTerms {
     }
 
     pub fn covers(&self, interface: &Interface, parameters: &Value) -> bool {
-        let has = |wanted: String| {
-            let searched = interface
-                .parameters
-                .iter()
-                .filter(|it| is_searched(&it.shape));
-            let texts = searched.filter_map(|field| parameters[&field.name].as_str());
-            texts.flat_map(words).any(|word| word.starts_with(&wanted))
-        };
+        let found = LazyCell::new(|| searched_words(interface, parameters));
+        self.covers_given(parameters, &Vec::from_iter(words(&self.search)), &found)
+    }
+
+    /// The same, given the [`words`] of its search and the auction's [`searched_words`].
+    pub fn covers_given(
+        &self,
+        parameters: &Value,
+        search: &[String],
+        found: &impl Deref<Target = Vec<String>>,
+    ) -> bool {
+        let has = |wanted: &String| found.iter().any(|word| word.starts_with(wanted));
         let mut limits = self.limits.iter();
-        limits.all(|(name, limit)| limit.admits(&parameters[name])) && words(&self.search).all(has)
+        limits.all(|(name, limit)| limit.admits(&parameters[name])) && search.iter().all(has)
     }
 
     /// The bid for one auction. `None` if a rate comes to more than its field holds.
@@ -165,15 +166,6 @@ impl StandingTerms {
             };
         }
         canonical(interface, &input.shape, &value).ok()
-    }
-
-    /// Whether `party` has won this auction.
-    pub fn is_won(&self, result: &AuctionResult, party: &str) -> bool {
-        let Some(name) = &self.won_by else {
-            return true;
-        };
-        let output = result.public.as_ref().and_then(|public| public.get(name));
-        output.is_some_and(|output| output == party || output == true)
     }
 }
 
@@ -234,6 +226,14 @@ impl Limit {
 pub fn words(text: &str) -> impl Iterator<Item = String> {
     let words = text.split(|it: char| it.is_whitespace() || it == ',');
     words.filter(|word| !word.is_empty()).map(str::to_lowercase)
+}
+
+/// The words of an auction that a search looks among.
+pub fn searched_words(interface: &Interface, parameters: &Value) -> Vec<String> {
+    let fields = interface.parameters.iter();
+    let searched = fields.filter(|it| is_searched(&it.shape));
+    let texts = searched.filter_map(|field| parameters[&field.name].as_str());
+    texts.flat_map(words).collect()
 }
 
 /// Numbers have limits instead, though some are written as strings.

@@ -1,5 +1,13 @@
-use super::*;
+use super::{market::Market, *};
+use crate::{
+    bids::{Author, Bid},
+    program::Auction,
+};
+use bulkhead_client::Order;
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Party, Window};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 static FREIGHT: LazyLock<Interface> = LazyLock::new(|| {
@@ -30,6 +38,8 @@ fn standing(changes: Value) -> StandingBid {
         terms: terms(changes).unwrap(),
         won: 0,
         uncounted_round: ROUND,
+        won_by_round: Vec::new(),
+        refoundings: Some(0),
     }
 }
 
@@ -56,16 +66,17 @@ fn ten_loads() -> Vec<Auction> {
         inputs: vec!["offers".into()],
         reference: None,
         is_followed: true,
+        first_of_group: 0,
     };
     (0..10).map(auction).collect()
 }
 
 fn orders(all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
-    orders_among(&ten_loads(), all, held)
+    orders_among(ten_loads(), all, held)
 }
 
 /// In a window that closes a second into 1970.
-fn orders_among(auctions: &[Auction], all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
+fn market_of(auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
     let window = Window {
         deployment: 0,
         round: ROUND,
@@ -74,7 +85,11 @@ fn orders_among(auctions: &[Auction], all: &[StandingBid], held: &[Bid]) -> Vec<
     let close = Time {
         unix_micros: 1_000_000,
     };
-    choose(all, &FREIGHT, window, close, auctions, held)
+    Market::new(FREIGHT.clone(), window, live_at(close, all), auctions, true)
+}
+
+fn orders_among(auctions: Vec<Auction>, all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
+    market_of(auctions, all).to_place(held)
 }
 
 fn chosen(all: &[StandingBid], held: &[Bid]) -> Vec<u32> {
@@ -104,7 +119,7 @@ fn an_auction_that_is_listed_but_not_followed_gets_only_the_groups_input() {
     auctions[0].is_followed = false;
     auctions[0].inputs.push("fleet".into());
     let places = |standing| {
-        let orders = orders_among(&auctions, &[standing], &[]);
+        let orders = orders_among(auctions.clone(), &[standing], &[]);
         Vec::from_iter(orders.iter().map(|it| it.auction))
     };
     let offers = standing(json!({}));
@@ -211,6 +226,7 @@ fn wins_are_counted_within_the_limits() {
     let mut norfolk = standing(json!({"limits": {"origin": {"contains": "Norfolk"}}}));
     norfolk.count(
         &[serde_json::from_value(results).unwrap()],
+        &BTreeSet::new(),
         &FREIGHT,
         "carrier-0",
     );
@@ -314,4 +330,102 @@ fn it_confirms_its_own_bids_within_its_cap_and_no_others() {
     assert_eq!(confirmed(json!({"wins_max": 2})), [1]);
     assert!(confirmed(json!({"wins_max": 1})).is_empty());
     assert!(confirmed(json!({"times": {"linehaul": "distance"}})).is_empty());
+}
+
+/// Where one folder bids that sees the first `listed` of ten loads, of which six were there at the opening.
+fn drawn(all: &[StandingBid], party: u32, listed: usize) -> BTreeSet<u32> {
+    let mut auctions = ten_loads();
+    auctions.truncate(listed);
+    let party = Party {
+        role: 0,
+        number: party,
+    };
+    market::mix(&mut auctions, party, ROUND, 6);
+    let orders = orders_among(auctions, all, &[]);
+    orders.iter().map(|it| it.auction).collect()
+}
+
+#[test]
+fn a_folder_that_has_missed_later_auctions_or_a_higher_cap_bids_in_the_same_slots() {
+    let capped = |cap: u32| [standing(json!({"wins_max": cap}))];
+    for cap in 1..10 {
+        for listed in 6..10 {
+            let earlier = drawn(&capped(cap), 0, listed);
+            assert!(earlier.is_subset(&drawn(&capped(cap), 0, 10)));
+            assert!(earlier.is_subset(&drawn(&capped(cap + 1), 0, listed)));
+        }
+    }
+    let of_all = BTreeSet::from_iter((0..40).flat_map(|party| drawn(&capped(1), party, 10)));
+    assert_eq!(of_all, BTreeSet::from_iter(0..6));
+}
+
+#[test]
+#[should_panic(expected = "4 bids may count under a cap of 2")]
+fn folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet() {
+    let full = standing(json!({"wins_max": 0, "limits": {"origin": {"contains": "Norfolk"}}}));
+    let all = [standing(json!({"wins_max": 2})), full];
+    let both = &drawn(&all, 0, 10) | &drawn(&all[..1], 0, 10);
+    let count = both.len();
+    assert!(count <= 2, "{count} bids may count under a cap of 2");
+}
+
+#[test]
+fn a_cap_counts_the_bids_of_every_input_and_binds_every_standing_bid() {
+    let trucks = standing(json!({"input": "fleet", "value": {"trucks": 9}, "wins_max": 2}));
+    assert_eq!(chosen(&[standing(json!({})), trucks], &[]), [0, 1]);
+}
+
+#[test]
+fn it_makes_way_for_another_folders_bids_and_withdraws_none_that_was_made_by_hand() {
+    let by = |auction, author| {
+        let mut bid = bid(auction, false, "saved");
+        bid.author = author;
+        bid
+    };
+    let held = [
+        by(0, Author::Hand),
+        by(1, Author::StandingBid),
+        by(2, Author::StandingBid),
+        by(9, Author::OtherFolder),
+    ];
+    let market = market_of(ten_loads(), &[standing(json!({"wins_max": 2}))]);
+    let orders = market.to_withdraw(&held, |it| it.author == Author::OtherFolder, |_| true);
+    let withdrawn = Vec::from_iter(orders.into_iter().map(|it| (it.auction, it.value)));
+    assert_eq!(withdrawn, [(2, None)]);
+}
+
+#[test]
+fn a_refounding_takes_back_the_wins_of_void_rounds_once() {
+    let mut counted = StandingBid {
+        won: 6,
+        won_by_round: vec![(1, 1), (3, 2), (4, 3)],
+        ..standing(json!({}))
+    };
+    counted.allow_for(&[3], 3);
+    assert_eq!((counted.won, counted.uncounted_round), (1, 3));
+    counted.uncounted_round = 9;
+    counted.allow_for(&[3], 9);
+    assert_eq!((counted.won, counted.uncounted_round), (1, 9));
+}
+
+#[test]
+fn a_file_of_the_last_release_keeps_its_count_in_a_cluster_that_was_refounded_before() {
+    let terms = terms(json!({})).unwrap();
+    let stored = json!({"name": "lane", "terms": terms, "won": 4, "uncounted_round": 9});
+    let mut standing: StandingBid = serde_json::from_value(stored).unwrap();
+    standing.allow_for(&[3], 9);
+    assert_eq!((standing.won, standing.uncounted_round), (4, 9));
+}
+
+#[test]
+fn without_a_winner_only_the_auctions_that_it_bid_in_count() {
+    let result =
+        |number| json!({"auction": number, "parameters": load(number), "public": {}, "named": []});
+    let auctions = [0, 1, 2].map(result);
+    let results = json!({"round": ROUND, "stage": 0, "proof": {"head": "", "signers": []}, "auctions": auctions});
+    let mut all = standing(json!({}));
+    all.terms.won_by = None;
+    let stages = [serde_json::from_value(results).unwrap()];
+    all.count(&stages, &[1].into(), &FREIGHT, "carrier-0");
+    assert_eq!(all.won, 1);
 }

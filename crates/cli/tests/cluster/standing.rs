@@ -1,5 +1,7 @@
 //! Standing bids, under a rule that has nothing to do with freight.
 
+mod caps;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},

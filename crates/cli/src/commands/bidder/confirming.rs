@@ -1,11 +1,15 @@
 //! Confirming and dropping, under a rule that asks its winners to.
 
 use super::Bidder;
-use crate::{home, print_line};
+use crate::{
+    home::{self, Shown},
+    print_line,
+};
 use anyhow::{Context, Result, ensure};
 use bulkhead_agent::confirming::{Confirming, OFFERED};
 use bulkhead_client::{Ending, Focus, Order};
 use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_protocol::bidder::Calendar;
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -38,7 +42,9 @@ impl Bidder {
         let party = interface.party_name(self.client.party());
         let shape = interface.parameter_shape();
         // If the command is cut short, nobody can tell which round its user last saw.
-        home::forget_listed(&self.home)?;
+        for shown in [Shown::Offers, Shown::Auctions] {
+            home::forget_listed(&self.home, shown)?;
+        }
         for result in &published.results {
             let Ending::Result { public, .. } = &result.ending else {
                 continue;
@@ -59,7 +65,50 @@ impl Bidder {
             }
             print_line(line)?;
         }
-        home::note_listed(&self.home, self.client.welcome(), round)
+        for shown in [Shown::Offers, Shown::Auctions] {
+            home::note_listed(&self.home, shown, self.client.welcome(), round)?;
+        }
+        Ok(())
+    }
+
+    /// The rule's parts, if this input answers an offer and the user has not named the round.
+    fn answering_unnamed(&self, input: u8) -> Option<Confirming> {
+        Confirming::of(self.interface()).filter(|it| it.input == input && self.round.is_none())
+    }
+
+    /// An answer is for the offers that its user last saw, whichever auctions have been listed since.
+    pub(super) fn round_of_offers(&self, input: u8) -> Result<Option<u64>> {
+        if self.answering_unnamed(input).is_none() {
+            return Ok(None);
+        }
+        home::last_listed(&self.home, Shown::Offers, self.client.welcome())
+    }
+
+    /// Refuses an answer whose round is only implied, unless that round is taking answers to its offers.
+    pub(super) fn check_has_offers(
+        &self,
+        calendar: &Calendar,
+        window: Window,
+        input: u8,
+    ) -> Result<()> {
+        let Some(rule) = self.answering_unnamed(input) else {
+            return Ok(());
+        };
+        let offering = Window {
+            stage: rule.offer_stage,
+            ..window
+        };
+        ensure!(
+            offering < calendar.open || self.round_of_offers(input)?.is_some(),
+            "nothing was sent: round {} has made no offers yet; `offered` lists those that take an answer",
+            window.round
+        );
+        ensure!(
+            window >= calendar.open,
+            "nothing was sent: round {} has closed for answers; `offered` lists the next offers",
+            window.round
+        );
+        Ok(())
     }
 
     pub(super) async fn answer(&self, auctions: Vec<AuctionId>, will_haul: bool) -> Result<()> {
@@ -72,7 +121,12 @@ impl Bidder {
             value: Some(will_haul.into()),
         };
         let orders = BTreeSet::from_iter(auctions).into_iter().map(order);
-        self.send(self.round_to_bid_in()?, orders.collect(), &[], |_, why| why)
-            .await
+        self.send(
+            self.round_to_bid_in(input)?,
+            orders.collect(),
+            &[],
+            |_, why| why,
+        )
+        .await
     }
 }

@@ -1,0 +1,310 @@
+//! The task that places standing bids, and the one way in which they are signed.
+//!
+//! It goes by the window that the operators call open, and never by this machine's clock.
+
+use super::{
+    Hindrances, StandingBid,
+    market::{self, Market, Reach},
+    quota,
+};
+use crate::{
+    bidder::{Bidder, ListSource},
+    bids::{Author, Bid},
+    problem::Problem,
+};
+use anyhow::Result;
+use bulkhead_client::{Error, Order, Progress, RequestName};
+use bulkhead_primitives::{Time, Window};
+use bulkhead_protocol::{
+    sheet::{Refusal, SheetId},
+    timing,
+};
+use rand::RngExt;
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+/// An administrator may list more auctions while a round is open, and a withdrawal makes room.
+const LOOK_AGAIN: Duration = Duration::from_secs(10);
+
+const NO_GROUP_FITS: &str = "a bid for a group can win any of its auctions, and no open group is wholly followed, within its limits and within its cap";
+
+/// What came of an attempt to sign.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Signed {
+    /// There was nothing to sign, or else no quota for it.
+    Nothing(Option<Refusal>),
+    Something,
+    /// Another process of the party has taken over, or the standing bids have changed.
+    Overtaken,
+}
+
+/// The last market, and how many auctions were listed and what was followed when it was made.
+type KeptMarket = Option<(Arc<Market>, usize, u64)>;
+
+impl Bidder {
+    /// Ends only if the disk fails.
+    pub async fn place_standing_bids(&self) -> Result<Infallible> {
+        self.take_back_void_wins().await?;
+        let mut awaited = self.awaited.subscribe();
+        let mut kept = None;
+        loop {
+            let unpublished_round = awaited.borrow_and_update().round;
+            self.count_wins(unpublished_round).await?;
+            let calendar = self.calendar();
+            tokio::select! {
+                biased;
+                () = self.standing.changed.notified() => {}
+                _ = awaited.changed() => {}
+                _ = self.client.calendar_after(&calendar) => {}
+                never = self.keep_placing(calendar.open, &mut kept) => match never {},
+            }
+        }
+    }
+
+    async fn keep_placing(&self, window: Window, kept: &mut KeptMarket) -> Infallible {
+        loop {
+            let began = self.host.now();
+            let placing = self.standing.placing.lock().await;
+            let all = self.standing.lock().await.clone();
+            let mut hindrances = Hindrances::new();
+            let outcome = self.place(window, &all, kept, &mut hindrances).await;
+            drop(placing);
+            let pause = match outcome {
+                Ok(Signed::Nothing(_) | Signed::Something) => LOOK_AGAIN,
+                Ok(Signed::Overtaken) => timing::HEDGE,
+                // One that has waited for the operators in vain goes on waiting at once.
+                Err(_) => LOOK_AGAIN.saturating_sub(self.host.now().since(began)),
+            };
+            let has_signed = matches!(outcome, Ok(Signed::Something));
+            if let Err(problem) = outcome {
+                // The problem may quote a bid, so it is shown to the owner and is not logged.
+                let reason = problem.into_error().to_string();
+                hindrances.extend(all.into_iter().map(|it| (it.name, reason.clone())));
+            }
+            *self.standing.hindrances.lock() = hindrances;
+            // Two folders that looked at the same moments would keep overtaking each other.
+            let pause = self.host.rng().random_range(pause / 2..=pause);
+            tokio::select! {
+                biased;
+                () = self.host.sleep(pause) => {}
+                () = self.until_answered(window.round), if has_signed => {}
+            }
+        }
+    }
+
+    /// Waits until the operators have taken or turned down all that is on its way.
+    pub(super) async fn until_answered(&self, round: u64) {
+        let is_unanswered =
+            |it: &Progress| it.fate.is_none() && !it.objection.is_some_and(Refusal::is_objection);
+        while let Ok(sheets) = self.client.sheets(round).await
+            && sheets.iter().any(is_unanswered)
+        {
+            self.host.sleep(timing::BACKOFF_MIN).await;
+        }
+    }
+
+    async fn place(
+        &self,
+        window: Window,
+        all: &[StandingBid],
+        kept: &mut KeptMarket,
+        hindrances: &mut Hindrances,
+    ) -> Result<Signed, Problem> {
+        if !all.iter().any(|it| it.uncounted_round == window.round) {
+            return Ok(Signed::Nothing(None));
+        }
+        self.check_admitted()?;
+        self.check_signable(window).await?;
+        let confirmed = self.confirm_standing_bids(window, all).await?;
+        let Signed::Nothing(unconfirmed) = confirmed else {
+            return Ok(confirmed);
+        };
+        if let Some(reason) = unconfirmed {
+            hindrances.extend(all.iter().map(|it| (it.name.clone(), reason.to_string())));
+        }
+        let live = self.live_in(window, all);
+        let stage_of = |it: &StandingBid| {
+            let input = self.input(&it.terms.input).ok()?;
+            Some(self.interface().inputs[usize::from(input)].stage)
+        };
+        if !(live.iter()).any(|it| it.wins_left() > 0 && stage_of(it) == Some(window.stage)) {
+            return Ok(confirmed);
+        }
+
+        let market = self.current_market(window, live, kept).await?;
+        let from = market.clone();
+        let is_foreign = |bid: &Bid| bid.author == Author::OtherFolder;
+        let excess = move |held: &[Bid]| from.to_withdraw(held, is_foreign, |_| true);
+        let withdrawn = self.sign_chosen(window, all, excess).await?;
+        if !matches!(withdrawn, Signed::Nothing(_)) {
+            return Ok(withdrawn);
+        }
+        let from = market.clone();
+        let placed = self.sign_chosen(window, all, move |held| from.to_place(held));
+        let placed = placed.await?;
+        if let Signed::Nothing(over_quota) = placed {
+            let held = self.held(window).await?.0;
+            let finding = move || market.hindrances(&held, over_quota);
+            hindrances.extend(self.host.compute(finding).await);
+        }
+        Ok(placed)
+    }
+
+    /// Those that have not expired by the window's close.
+    pub(super) fn live_in(&self, window: Window, all: &[StandingBid]) -> Vec<StandingBid> {
+        let close = match self.calendar().close_of(window, self.client.program()) {
+            // A window that is closed by hand has no time to compare an expiry with.
+            Time::NEVER => self.host.wall_clock(),
+            close => close,
+        };
+        super::live_at(close, all)
+    }
+
+    /// A market is made anew only if something in it has changed.
+    async fn current_market(
+        &self,
+        window: Window,
+        live: Vec<StandingBid>,
+        kept: &mut KeptMarket,
+    ) -> Result<Arc<Market>, Problem> {
+        let followed = self.following.revision();
+        let listed = self.listing_with_postings(window.round).await?.len();
+        let held = self.bids_in_folder(window.round).await?;
+        if let Some((market, was_listed, was_followed)) = kept
+            && (market.window, *was_listed, *was_followed) == (window, listed, followed)
+            && market.standing == live
+            && held.iter().all(|bid| market.lot(bid.auction).is_some())
+        {
+            return Ok(market.clone());
+        }
+        let market = self.market_of(window, live, ListSource::Operators).await?;
+        *kept = Some((market.clone(), listed, followed));
+        Ok(market)
+    }
+
+    pub(super) async fn market_of(
+        &self,
+        window: Window,
+        live: Vec<StandingBid>,
+        source: ListSource,
+    ) -> Result<Arc<Market>, Problem> {
+        let mut auctions = self.auctions(window.round, source).await?;
+        let listed_at_opening = self.client.listed_at_opening(window.round);
+        let group_parameters = &self.description.group_parameters;
+        let has_whole_groups = self.following.goes_only_by(group_parameters).await;
+        let interface = self.interface().clone();
+        let party = self.client.party();
+        let making = move || {
+            market::mix(&mut auctions, party, window.round, listed_at_opening);
+            Market::new(interface, window, live, auctions, has_whole_groups)
+        };
+        Ok(Arc::new(self.host.compute(making).await))
+    }
+
+    /// The party's bids in the folder, and the name for the next request. A request's name is synced with its
+    /// sheets, so the names tell which sheets the standing bids have signed.
+    pub(super) async fn held(&self, window: Window) -> Result<(Vec<Bid>, RequestName)> {
+        // No header or command line can hold this, so no caller's name is the same.
+        let name = |serial: u64| RequestName::new(format!("\0standing bids {serial}"));
+        let mut sheets = BTreeSet::<SheetId>::new();
+        let mut serial = 0;
+        while let Some(tickets) = self.client.tickets_named(window, name(serial)).await? {
+            sheets.extend(tickets.iter().map(|it| it.sheet));
+            serial += 1;
+        }
+        let mut bids = self.bids_in_folder(window.round).await?;
+        for bid in &mut bids {
+            if bid.sheet.is_some_and(|it| sheets.contains(&it)) {
+                bid.author = Author::StandingBid;
+            }
+        }
+        Ok((bids, name(serial)))
+    }
+
+    /// Sends what `choose` picks, given all that the party holds in the round. It picks either bids or
+    /// withdrawals. Nothing is sent unless the standing bids are still the `expected` ones.
+    pub(super) async fn sign_chosen(
+        &self,
+        window: Window,
+        expected: &[StandingBid],
+        choose: impl Fn(&[Bid]) -> Vec<Order> + Clone + Send + Sync + 'static,
+    ) -> Result<Signed, Problem> {
+        // Taking stock takes over from any other process of the party, so it needs a reason.
+        self.open_bids(window.round).await?;
+        let (orders, over_quota, _) = self.choose_within_quota(window, choose.clone()).await?;
+        if orders.is_empty() {
+            return Ok(Signed::Nothing(over_quota));
+        }
+        self.prepare_to_sign(window).await?;
+        // From here on we outrank every other process, so the folder must have all that they have saved.
+        self.open_bids(window.round).await?;
+
+        let all = self.standing.lock().await;
+        let _alone = self.signing.write().await;
+        // A sheet is reported only once it is durable.
+        self.client.flush().await.map_err(anyhow::Error::from)?;
+        let (orders, over_quota, name) = self.choose_within_quota(window, choose).await?;
+        if orders.is_empty() {
+            return Ok(Signed::Nothing(over_quota));
+        }
+        // If another process has taken over again, its bids are not in the folder.
+        if *all != expected || !self.client.has_reserved(window) {
+            return Ok(Signed::Overtaken);
+        }
+        match self.sign(window, Some(name), orders).await {
+            Ok(_) => Ok(Signed::Something),
+            Err(Error::Orders(mut wrong)) => Err(Problem::invalid(wrong.swap_remove(0).1)),
+            Err(Error::Unanswered) => Err(Problem::unreachable()),
+            Err(error) => Err(anyhow::Error::from(error).into()),
+        }
+    }
+
+    async fn choose_within_quota(
+        &self,
+        window: Window,
+        choose: impl Fn(&[Bid]) -> Vec<Order> + Send + 'static,
+    ) -> Result<(Vec<Order>, Option<Refusal>, RequestName)> {
+        let (held, name) = self.held(window).await?;
+        let mut orders = self.host.compute(move || choose(&held)).await;
+        // Withdrawals have a quota of their own.
+        if orders.iter().all(|order| order.value.is_none()) {
+            return Ok((orders, None, name));
+        }
+        let sheets = self.client.sheets(window.round).await?;
+        let strict_bids = self.client.strict_quota(window.round).map(|it| it.bids);
+        let sharding = self.client.sharding(window.round).await;
+        let over_quota = quota::cut_to_fit(&mut orders, window, &sheets, strict_bids, sharding);
+        Ok((orders, over_quota, name))
+    }
+}
+
+impl Market {
+    /// Once all has been placed that can be.
+    pub(super) fn hindrances(&self, held: &[Bid], over_quota: Option<Refusal>) -> Hindrances {
+        let mut hindrances = Hindrances::new();
+        let mut hinder = |standing: Option<&StandingBid>, reason: &dyn ToString| {
+            if let Some(standing) = standing {
+                let entry = hindrances.entry(standing.name.clone());
+                entry.or_insert_with(|| reason.to_string());
+            }
+        };
+        if let Some(reason) = over_quota {
+            for order in self.to_place(held) {
+                let input = &self.interface.inputs[usize::from(order.input)].name;
+                let lot = self.lot(order.auction);
+                hinder(lot.and_then(|lot| self.bidder_for(lot, input)), &reason);
+            }
+        }
+        for input in self.interface.inputs.iter().filter(|it| it.of_group) {
+            let input = &input.name;
+            if !self.takes(input) || held.iter().any(|bid| bid.input == *input) {
+                continue;
+            }
+            for lot in &self.lots {
+                if lot.auction.is_followed && self.reach(lot, input) == Reach::WholeGroup {
+                    hinder(self.oldest_for(lot, input), &NO_GROUP_FITS);
+                }
+            }
+        }
+        hindrances
+    }
+}
