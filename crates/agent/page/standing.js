@@ -12,6 +12,7 @@ import { StandingForm, describeValue, pathOf } from "./standing-form.js";
 const LOOK_MS = 1_000;
 const STATES = {
   bidding: ["good", "Bidding"],
+  hindered: ["bad", "Held back"],
   awaiting_results: ["wait", "Waiting for the last round's results"],
   full: ["faint", "Cap reached"],
   expired: ["faint", "Expired"],

@@ -1,0 +1,30 @@
+# A standing bid won twice its cap
+
+**Found by** an independent test of the agent.
+
+**How it showed.** A folder and its restored backup ran side by side with the same twelve standing bids, each with a cap of 2. They won 3 or 4 loads each. One agent did the same if its sheet had reached only two operators when it came back on a backup.
+
+**Cause.** The cap rested on reading the party's sheets before signing. No reading shows a sheet that is on its way or with a minority. Each folder then shuffled the auctions by itself, so their bids lay in different slots and all counted.
+
+**Mend.** Every folder takes a round's auctions in one order, the hash of party, round and number. Two folders then bid in the same slots, where the higher version replaces the lower, whatever either has seen.
+A listing can grow while the round is open, and a new auction must not get ahead of one in which a hidden sheet has bid. So only those are mixed that were listed with the round's postings, a number on which all honest operators agree. Later ones follow in order.
+A lower cap picks a prefix of what a higher one picks.
+
+Folders may also hold different standing bids, or follow different auctions. One that sees another folder's bids therefore withdraws those of its own that are beyond a cap. It knows its own by the names of its requests, which are synced with their sheets.
+
+| option | against it |
+| --- | --- |
+| Only look again after signing, and withdraw the excess | A sheet may stay hidden until the close |
+| Withdraw from every match that is not chosen | Thousands of rows a round, against the quota for withdrawals |
+| Save a withdrawal in each chosen slot first, as a notice that every later reader sees | It would close the case below too, but doubles the sheets and uses up the quota that lets a party take its bids back |
+| The listing's order | All carriers on a lane meet in its first loads |
+| **A common order, mixed only up to the postings** | See below |
+
+These were weighed on paper, and only the last was built.
+
+**Still open.** If two folders differ in their overlapping standing bids or in what they follow, and neither sees the other's sheet before the close, their bids can still add up.
+`folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet` shows it, and is expected to fail.
+
+**Cost.** Under a rule without postings, all parties' standing bids start from the listing's first match. A rival can work out a party's order, though where it bids was public already. A bid by hand from another device can push out a standing bid.
+
+**Test.** `folders_that_see_none_of_each_others_sheets_bid_in_the_same_auctions` (agent) and `two_folders_with_the_same_standing_bids_win_each_cap_once` (cli). The planted bug `standing-bids-mix-later-auctions` guards the order.
