@@ -60,6 +60,20 @@ struct Balance {
     granted: u32,
 }
 
+impl Balance {
+    /// Whether a sheet that only withdraws gets so much of this kind on top of the quota. A party can take
+    /// back all that it has sent, however empty the pool is. Each kind is judged alone, so its rows stay free
+    /// when its sheet has to come out of the quota.
+    fn may_withdraw(self, amount: u32, quota: Quota, kind: usize) -> bool {
+        let withdrawn = self.withdrawn.saturating_add(amount);
+        if kind == SHEETS {
+            u64::from(withdrawn) <= quota.all_sheets() - quota.sheets
+        } else {
+            withdrawn <= self.used || excess(withdrawn, quota, kind) == 0
+        }
+    }
+}
+
 /// What the parties have used in a window, for a later one to keep for them.
 pub struct Leases(BTreeMap<Party, Vec<Balance>>);
 
@@ -103,12 +117,14 @@ impl Loans {
     /// Counts the sheet if its party's quota, its lease and the pool have room for it. A sheet within the
     /// first two always has.
     pub fn lend(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) -> bool {
-        let has_room = self.is_free(sheet, quota)
-            || amounts(sheet).all(|(kind, amount)| {
-                let balance = self.balance(sheet.party, kind);
-                let wanted = excess(balance.used.saturating_add(amount), quota, kind);
-                self.can_grant(kind, balance.granted, wanted)
-            });
+        let has_room = amounts(sheet).all(|(kind, amount)| {
+            let balance = self.balance(sheet.party, kind);
+            if sheet.only_withdraws && balance.may_withdraw(amount, quota, kind) {
+                return true;
+            }
+            let wanted = excess(balance.used.saturating_add(amount), quota, kind);
+            self.can_grant(kind, balance.granted, wanted)
+        });
         // The budget of an auction rests on this.
         let has_slots = self
             .further_slots(sheet.party, bids, quota)
@@ -124,10 +140,9 @@ impl Loans {
     /// The same, room or not.
     fn count(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) {
         let party = sheet.party;
-        let is_free = self.is_free(sheet, quota);
         for (kind, amount) in amounts(sheet) {
             let balance = of_kind(self.borrowers.entry(party).or_default(), kind);
-            if is_free {
+            if sheet.only_withdraws && balance.may_withdraw(amount, quota, kind) {
                 balance.withdrawn = balance.withdrawn.saturating_add(amount);
             } else {
                 balance.used = balance.used.saturating_add(amount);
@@ -144,20 +159,6 @@ impl Loans {
     fn balance(&self, party: Party, kind: usize) -> Balance {
         let balance = self.borrowers.get(&party).and_then(|it| it.get(kind));
         balance.copied().unwrap_or_default()
-    }
-
-    /// A party can take back all that it has sent, however empty the pool is.
-    fn is_free(&self, sheet: &Summary, quota: Quota) -> bool {
-        sheet.only_withdraws
-            && amounts(sheet).all(|(kind, amount)| {
-                let balance = self.balance(sheet.party, kind);
-                let withdrawn = balance.withdrawn.saturating_add(amount);
-                if kind == SHEETS {
-                    u64::from(withdrawn) <= quota.all_sheets() - quota.sheets
-                } else {
-                    withdrawn <= balance.used || excess(withdrawn, quota, kind) == 0
-                }
-            })
     }
 
     fn can_grant(&self, kind: usize, granted: u32, wanted: u32) -> bool {
