@@ -11,6 +11,7 @@
 use crate::{
     bidder::REPLY_LIST_BYTES_MAX,
     ledger::Ledger,
+    posting::Posting,
     results::{AuctionResult, Publication, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
@@ -80,6 +81,22 @@ pub fn books_bytes_max(seals: &[Signed<Seal>]) -> u64 {
         bytes += LENGTH_BYTES_MAX + INDEX_BYTES_MAX * u64::from(seal.statement.book.sheets);
     }
     bytes
+}
+
+/// The most memory that the lists in so many bytes of a true record take once they are decoded. A reader
+/// that allows less would lose published results, and one that allows more only helps a cheater.
+pub fn list_bytes_max(encoded_bytes: usize) -> usize {
+    // No item grows more than this: each is compared with its shortest encoding.
+    const GROWTH_MAX: usize = 16;
+    const {
+        assert!(size_of::<u64>() <= GROWTH_MAX);
+        assert!(size_of::<(Party, Vec<u8>)>() <= 3 * GROWTH_MAX);
+        assert!(size_of::<Posting>() <= 3 * GROWTH_MAX);
+        // A result with its empty entry of the carry. The sum below covers the few whose numbers are short.
+        assert!(size_of::<AuctionResult>() + size_of::<Bytes>() <= 10 * GROWTH_MAX);
+    }
+    let grown_bytes = encoded_bytes.saturating_mul(GROWTH_MAX);
+    grown_bytes.saturating_add(REPLY_LIST_BYTES_MAX)
 }
 
 /// What each of a shard's auctions hands on to the next window, in order, and after them the state
@@ -224,11 +241,9 @@ pub enum Flaw {
 }
 
 impl Record {
-    /// Decodes a copy that may come from a cheater. Sheets take at most four times their length,
-    /// and the rest of the budget is for the results.
+    /// Decodes a copy that may come from a cheater.
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
-        let sheets_bytes = bytes.len().saturating_mul(4);
-        codec::decode_within(bytes, sheets_bytes.saturating_add(REPLY_LIST_BYTES_MAX))
+        codec::decode_within(bytes, list_bytes_max(bytes.len()))
     }
 
     pub fn shard(&self) -> Shard {

@@ -20,9 +20,9 @@ use crate::{
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{AuctionId, Instant, Outcome, Party, Window, codec, merkle};
 use bulkhead_protocol::{
-    bidder::{REPLY_LIST_BYTES_MAX, Reply},
+    bidder::Reply,
     page::{self, PieceName},
-    record::{PIECE_BYTES, Piece},
+    record::{PIECE_BYTES, Piece, list_bytes_max},
     result_view::{ResultView, ViewCache},
     results::{Attestation, AuctionResult, ProvedResults},
 };
@@ -271,9 +271,7 @@ impl PageIndex {
         range: Range<u64>,
     ) -> Option<AuctionResult> {
         let bytes = record.read(range).await?;
-        // The same allowance as for the whole record.
-        let list_bytes_max = 4 * self.attestation.cleared.record.results_bytes as usize;
-        codec::decode_within(&bytes, list_bytes_max + REPLY_LIST_BYTES_MAX).ok()
+        codec::decode_within(&bytes, list_bytes_max(bytes.len())).ok()
     }
 
     /// Only the result shows whether a party's first piece is of a long page or a short one.

@@ -6,9 +6,8 @@ use bulkhead_host::{DiskError, Host, Journal, Spool, Spooled};
 use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_primitives::{Shard, Signed, codec};
 use bulkhead_protocol::{
-    bidder::REPLY_LIST_BYTES_MAX,
     page,
-    record::{OPENING_BYTES_MAX, PIECE_BYTES, Record, RecordSize, books_bytes_max},
+    record::{OPENING_BYTES_MAX, PIECE_BYTES, Record, RecordSize, books_bytes_max, list_bytes_max},
     results::Publication,
     seal::{BookPrefix, Seal},
     sheet::{SHEET_BYTES_MAX, Sheet, SheetId},
@@ -231,8 +230,7 @@ impl Reader<'_> {
     fn next<T: DeserializeOwned>(&mut self, bytes_max: usize) -> Result<T, Unreadable> {
         loop {
             let waiting = &self.buffer[self.start..];
-            // The same allowance as in `Record::decode`.
-            let list_bytes_max = 4 * waiting.len() + REPLY_LIST_BYTES_MAX;
+            let list_bytes_max = list_bytes_max(waiting.len());
             if let Ok((value, rest)) = codec::decode_start_within(waiting, list_bytes_max) {
                 self.start = self.buffer.len() - rest.len();
                 return Ok(value);
@@ -248,7 +246,8 @@ impl Reader<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::Window;
+    use bulkhead_primitives::{Outcome, Party, Window};
+    use bulkhead_protocol::{record::Carry, results::AuctionResult};
 
     #[test]
     fn values_come_back_whole_however_they_fall_across_pieces() {
@@ -283,5 +282,44 @@ mod tests {
         );
         assert!(patient.next::<Bytes>(usize::MAX).is_err());
         assert!(reader().next::<[Bytes; 4]>(PIECE_BYTES).is_err());
+    }
+
+    #[test]
+    fn results_that_take_many_times_their_bytes_in_memory_are_read() {
+        let result = |auction, words, recipients| AuctionResult {
+            auction,
+            parameters: vec![1; words],
+            outcome: Outcome::Result {
+                public: Vec::new(),
+                private: vec![(Party { role: 0, number: 1 }, vec![1]); recipients],
+            },
+            openings_bytes: 0,
+            blamed: Vec::new(),
+        };
+        for (auctions, words, recipients) in
+            [(18_001, 2_001, 0), (2_000_000, 0, 0), (80_000, 0, 100)]
+        {
+            let mut writer = Writer {
+                record: EncodedRecord::new(Window::first(0).shard(0), Spool::in_memory()),
+                buffer: Vec::new(),
+            };
+            writer.write(&auctions);
+            for auction in 0..auctions {
+                writer.write(&result(auction, words, recipients));
+            }
+            writer.write(&Carry(vec![Bytes::new(); auctions as usize]));
+            let record = writer.finish();
+            let mut reader = Reader {
+                pieces: record.pieces.iter(),
+                buffer: Vec::new(),
+                start: 0,
+            };
+            reader.fill(usize::MAX).unwrap();
+            let (results, _): (Vec<AuctionResult>, Carry) = reader.next(0).unwrap();
+            assert_eq!(
+                results.last(),
+                Some(&result(auctions - 1, words, recipients))
+            );
+        }
     }
 }
