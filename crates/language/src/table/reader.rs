@@ -121,21 +121,26 @@ impl<'a> Records<'a> {
         first.is_some_and(|cell| cell.starts_with('#') || cell.starts_with("sep="))
     }
 
-    /// A quote that is not closed makes one cell of the rows that follow it. A note of several lines
-    /// looks the same, so it goes by whether a cell has as many delimiters as a row needs.
-    fn check_quotes(&self, row_cells_min: usize) -> Result<(), String> {
-        let has_rows = |cell: &str| {
-            cell.trim().contains(['\r', '\n'])
-                && cell.split(char::from(self.delimiter)).count() >= row_cells_min.max(2)
-                && serde_json::from_str::<Json>(cell).is_err()
-        };
-        let has_break = self
-            .record
-            .as_slice()
-            .bytes()
-            .any(|it| it == b'\r' || it == b'\n');
-        if has_break && self.record.iter().any(has_rows) {
-            return Err("a quote (\") opens a cell that takes in the next lines, which look like rows; close or remove the quote".into());
+    /// A stray quote makes one cell of the rows that follow it. So a cell may have several lines only if
+    /// it is quoted as a spreadsheet would quote it, and could not be rows between two ditto marks.
+    /// A cell in one of the `typed` columns may also be JSON, which its type then checks.
+    fn check_quotes(&self, row_cells_min: usize, typed: &[Option<Found>]) -> Result<(), String> {
+        let (start, _) = self.counted;
+        let mut written = &self.text[start..self.reader.position().byte() as usize];
+        for (index, cell) in self.record.iter().enumerate() {
+            if !cell.contains(['\r', '\n']) {
+                continue;
+            }
+            let is_typed = typed.iter().flatten().any(|it| it.index == index);
+            let json = serde_json::from_str(cell);
+            let is_value = is_typed && matches!(json, Ok(Json::Array(_) | Json::Object(_)));
+            let cells = cell.split(char::from(self.delimiter)).count();
+            let could_be_rows = cells >= row_cells_min.max(2) && !is_value;
+            let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
+            match written.split_once(&quoted) {
+                Some((_, rest)) if !could_be_rows => written = rest,
+                _ => return Err("a quote (\") opens a cell that takes in the next lines, which look like rows; close or remove the quote".into()),
+            }
         }
         Ok(())
     }
@@ -229,7 +234,7 @@ impl<'a> Table<'a> {
         if self.headings.len() > COLUMNS_MAX {
             return Err(format!("{name} has over {COLUMNS_MAX} columns"));
         }
-        let quotes = self.records.check_quotes(self.row_cells_min());
+        let quotes = self.records.check_quotes(self.row_cells_min(), &[]);
         quotes.map_err(|flaw| format!("in {name}, {flaw}"))?;
         if self.headings.iter().any(|it| it.len() > HEADING_BYTES_MAX) {
             return Err(format!(
@@ -255,6 +260,8 @@ impl<'a> Table<'a> {
     fn pass_titles(&mut self) -> Result<(), String> {
         let mut above = Records::new(self.records.text, self.records.delimiter);
         while let Some(line) = above.advance().filter(|line| *line < self.header_line) {
+            let quotes = above.check_quotes(self.row_cells_min(), &[]);
+            quotes.map_err(|flaw| format!("in line {line}, {flaw}"))?;
             let cells: Vec<_> = self
                 .found
                 .iter()
@@ -308,7 +315,7 @@ impl<'a> Table<'a> {
     pub fn next_row(&mut self) -> Option<(usize, Result<(), String>)> {
         loop {
             let line = self.records.advance()?;
-            if let Err(flaw) = self.records.check_quotes(self.row_cells_min()) {
+            if let Err(flaw) = self.records.check_quotes(self.row_cells_min(), &self.found) {
                 return Some((line, Err(flaw)));
             }
             let is_whole = self.records.record.len() == self.headings.len();
