@@ -95,3 +95,34 @@ fn lots_choose_among_the_cheapest_only() {
             .collect()
     );
 }
+
+#[test]
+fn a_full_scorecard_forgets_the_carrier_that_was_rated_longest_ago() {
+    let rating = |carrier: u32, marks: u32| json!([["report", "shipper-0", { "carrier": format!("carrier-{carrier}"), "marks": marks }]]);
+    for other_marks in [0, 1] {
+        let mut game = Game::example("business/scorecard.bh");
+        game.parameters = json!({ "shipper": "shipper-0" });
+        let rate_all = |game: &mut Game, carriers: std::ops::Range<u32>| {
+            carriers.for_each(|carrier| drop(game.round(rating(carrier, other_marks))));
+        };
+        rate_all(&mut game, 100..300);
+        game.round(rating(0, 15));
+        rate_all(&mut game, 300..363);
+        let offers = json!([offer("offers", 0, 1000), offer("offers", 1, 1001)]);
+        assert_eq!(game.round(offers.clone())["all"]["winner"], "carrier-1");
+        rate_all(&mut game, 363..364);
+        assert_eq!(game.round(offers)["all"]["winner"], "carrier-0");
+    }
+}
+
+#[test]
+fn reports_of_no_loads_do_not_publish_a_shippers_rate() {
+    let index = |loads: [u32; 3]| {
+        let reports = (0..).zip(loads).map(|(shipper, loads)| {
+            json!(["reports", format!("shipper-{shipper}"), { "cents_a_mile": 237, "loads": loads }])
+        });
+        Game::example("business/rate_index.bh").round(reports.collect())["all"]["index"].take()
+    };
+    assert_eq!(index([12, 0, 0]), Json::Null);
+    assert_eq!(index([12, 1, 1]), 237);
+}

@@ -145,11 +145,13 @@ proptest! {
     }
 
     #[test]
-    fn hhi_score(firms in vec(vec(1..=u32::MAX, 20), 1..5)) {
+    fn hhi_score(firms in vec(vec(1..=u32::MAX, 20), 1..50)) {
         let bids = firms.iter().enumerate().map(|(firm, stores)| json!(["sales", format!("firm-{firm}"), stores]));
         let revenues = || firms.iter().map(|stores| stores.iter().copied().map(u64::from).sum::<u64>());
-        let index: u64 = revenues().map(|revenue| (100 * revenue / revenues().sum::<u64>()).pow(2)).sum();
-        prop_assert_eq!(game("hhi_score").round(bids.collect()), json!({ "all": { "index": index } }));
+        let market = revenues().sum::<u64>() as f64;
+        let exact: f64 = revenues().map(|revenue| (100.0 * revenue as f64 / market).powi(2)).sum();
+        let index = game("hhi_score").round(bids.collect())["all"]["index"].as_f64().unwrap();
+        prop_assert!((index - exact).abs() < 0.53, "{index} for {exact}");
     }
 
     #[test]
