@@ -151,7 +151,7 @@ impl<'a> Lowerer<'a> {
     /// that a late delivery came out early.
     fn move_date(&mut self, saturating: Binary, day: Var, days: Term<'a>) -> Lowered<Term<'a>> {
         let days = match days {
-            Term::Quantity(steps, measure)
+            Term::Quantity(steps, measure, _)
                 if measure.places == 0 && measure.unit.to_string() == "days" =>
             {
                 return self.move_date(saturating, day, *steps);

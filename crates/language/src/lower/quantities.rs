@@ -10,11 +10,12 @@ use super::{
     scope::Kind,
     term::Term,
     types::Type,
+    widths::Width,
 };
 use crate::{
     ir::Var,
     quantity::{FACTORS_MAX, Measure, PLACES_MAX, Unit},
-    scalar::{Binary, Scalar},
+    scalar::Binary,
     syntax::{self, Name},
 };
 
@@ -41,7 +42,7 @@ impl<'a> Lowerer<'a> {
         }
         let unit = measure.unit.times(&self.unit(unit)?);
         let measure = self.measure(places.unwrap_or(measure.places), unit)?;
-        Ok(Type::Scalar(scalar).measured(measure))
+        Ok(Type::Scalar(scalar).measured(measure, Width::Written))
     }
 
     /// `1.85 dollars per mile`
@@ -53,7 +54,7 @@ impl<'a> Lowerer<'a> {
     ) -> Lowered<Term<'a>> {
         let unit = self.unit(unit)?;
         let measure = self.measure(places, unit)?;
-        Ok(Term::Literal(steps.into()).measured(measure))
+        Ok(Term::Literal(steps.into()).measured(measure, Width::Written))
     }
 
     fn unit(&mut self, written: &syntax::Unit) -> Lowered<Unit> {
@@ -126,10 +127,11 @@ impl<'a> Lowerer<'a> {
             }
             _ => {
                 let common = self.common_type(&[&left, &right])?;
+                let common = self.type_of_sum(binary, common, [&first, &second]);
                 let (left, measure) = self.coerce(left, &common)?.into_steps();
                 let (right, _) = self.coerce(right, &common)?.into_steps();
                 let steps = self.arithmetic(binary, left, right)?;
-                Ok(self.result(steps, measure))
+                Ok(self.result(steps, measure, common.width()))
             }
         }
     }
@@ -146,28 +148,25 @@ impl<'a> Lowerer<'a> {
         let (left, _) = left.into_steps();
         let (right, _) = right.into_steps();
         // `count * 1 miles` only gives a number a unit, and costs nothing.
-        let steps = match (first.literal(), second.literal()) {
-            (Some(_), Some(_)) => self.arithmetic(binary, left, right)?,
-            (Some(1), None) => right,
-            (None, Some(1)) => left,
+        let (steps, width) = match (first.literal(), second.literal()) {
+            (Some(_), Some(_)) => (self.arithmetic(binary, left, right)?, Width::Written),
+            (Some(1), None) => (right, second.width_at(places)),
+            (None, Some(1)) => (left, first.width_at(places)),
             _ => {
                 let factors = first.range.or(second.range);
                 let exact = factors.or(first.range.times(second.range));
-                let widest = if exact.lowest < 0 {
-                    Scalar::Signed(64)
-                } else {
-                    Scalar::Unsigned(64)
-                };
+                let widest = exact.widest();
                 if !factors.fits(widest) {
                     return self.too_wide();
                 }
                 let scalar = exact.narrowest().unwrap_or(widest);
                 let left = self.as_scalar(left, scalar)?;
                 let right = self.as_scalar(right, scalar)?;
-                Term::Scalar(self.builder.binary(binary, left, right))
+                let product = self.builder.binary(binary, left, right);
+                (Term::Scalar(product), Width::Inferred)
             }
         };
-        Ok(self.result(steps, measure))
+        Ok(self.result(steps, measure, width))
     }
 
     /// The quotient has the places of the dividend, and is rounded towards zero.
@@ -199,12 +198,16 @@ impl<'a> Lowerer<'a> {
             None => dividend.or(Range::only(0)),
         };
 
-        let steps = match (first.literal(), second.literal()) {
+        let (steps, width) = match (first.literal(), second.literal()) {
             (Some(_), Some(_)) => {
                 let operands = first.range.or(second.range);
-                self.literal(Some(quotient.lowest), (operands.lowest, operands.highest))?
+                let operands = (operands.lowest, operands.highest);
+                (
+                    self.literal(Some(quotient.lowest), operands)?,
+                    Width::Written,
+                )
             }
-            (None, Some(1)) if shift == 0 => left,
+            (None, Some(1)) if shift == 0 => (left, first.width),
             _ => {
                 let working = dividend.or(second.range).or(quotient).narrowest();
                 let working = working.filter(|&scalar| first.range.fits(scalar));
@@ -217,10 +220,16 @@ impl<'a> Lowerer<'a> {
                 let right = self.as_scalar(right, working)?;
                 let quotient = self.builder.binary(Binary::Divide, left, right);
                 self.remember(quotient, &measure);
-                Term::Scalar(self.builder.cast(quotient, scalar))
+                let is_as_dividend = first.scalar == Some(scalar);
+                let width = if is_as_dividend {
+                    first.width
+                } else {
+                    Width::Inferred
+                };
+                (Term::Scalar(self.builder.cast(quotient, scalar)), width)
             }
         };
-        Ok(self.result(steps, measure))
+        Ok(self.result(steps, measure, width))
     }
 
     fn too_wide<T>(&mut self) -> Lowered<T> {
@@ -238,7 +247,7 @@ impl<'a> Lowerer<'a> {
         };
         if found.has_unit_of(&wanted) {
             let (steps, measure) = self.rescale(value, to)?.into_steps();
-            return Ok(self.result(steps, measure));
+            return Ok(self.result(steps, measure, Width::Written));
         }
         let help = match wanted.scalar {
             Some(scalar) if wanted.measure.unit.is_none() => format!(
@@ -294,7 +303,7 @@ impl<'a> Lowerer<'a> {
             }
             (steps, _) => steps,
         };
-        Ok(steps.measured(wanted.measure))
+        Ok(steps.measured(wanted.measure, wanted.width))
     }
 
     /// Multiplies or divides by ten, so many times.
@@ -308,11 +317,14 @@ impl<'a> Lowerer<'a> {
     }
 
     /// A quantity of these steps, whose measure messages and reports will name.
-    pub fn result(&mut self, steps: Term<'a>, measure: Measure) -> Term<'a> {
+    pub fn result(&mut self, steps: Term<'a>, measure: Measure, width: Width) -> Term<'a> {
         if let Term::Scalar(var) = steps {
+            if measure.is_plain() && width == Width::Inferred {
+                return self.inferred_integer(var);
+            }
             self.remember(var, &measure);
         }
-        steps.measured(measure)
+        steps.measured(measure, width)
     }
 
     /// Notes a variable's measure for messages, unless the author knows it by a name already.

@@ -1,6 +1,9 @@
 //! The types of quantities: which conversions lose nothing, and how wide a result must be.
 
-use super::types::{Meeting, Type, default_scalar};
+use super::{
+    types::{Meeting, Type, default_scalar},
+    widths::Width,
+};
 use crate::{quantity::Measure, scalar::Scalar};
 
 /// The type of any number, be it an integer or a quantity, and a literal or not.
@@ -11,6 +14,7 @@ pub struct Numeric {
     /// The fewest and the most steps that it can have.
     pub range: Range,
     pub measure: Measure,
+    pub width: Width,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +45,17 @@ impl Range {
         }
     }
 
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            lowest: self.lowest.saturating_add(other.lowest),
+            highest: self.highest.saturating_add(other.highest),
+        }
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        self.plus(other.times(Self::only(-1)))
+    }
+
     pub fn times(self, other: Self) -> Self {
         let corners = |steps: i128| {
             let first = Self::only(steps.saturating_mul(other.lowest));
@@ -58,6 +73,15 @@ impl Range {
         scalar.holds(self.lowest) && scalar.holds(self.highest)
     }
 
+    /// The integer of 64 bits that has a sign if it needs one.
+    pub fn widest(self) -> Scalar {
+        if self.lowest < 0 {
+            Scalar::Signed(64)
+        } else {
+            Scalar::Unsigned(64)
+        }
+    }
+
     /// The narrowest integer that holds it.
     pub fn narrowest(self) -> Option<Scalar> {
         let unsigned = (1..=64).map(Scalar::Unsigned);
@@ -72,11 +96,11 @@ pub fn ten_to(places: u8) -> i128 {
 
 impl<'a> Type<'a> {
     /// An integer or a literal, with a measure unless that is plain.
-    pub fn measured(self, measure: Measure) -> Self {
+    pub fn measured(self, measure: Measure, width: Width) -> Self {
         if measure.is_plain() {
             return self;
         }
-        Self::Quantity(Box::new(self), measure)
+        Self::Quantity(Box::new(self), measure, width)
     }
 
     pub fn is_quantity(&self) -> bool {
@@ -86,9 +110,10 @@ impl<'a> Type<'a> {
     /// `None` unless it is the type of a number.
     pub fn numeric(&self) -> Option<Numeric> {
         let (scalar, range) = match *self {
-            Self::Quantity(ref steps, ref measure) => {
+            Self::Quantity(ref steps, ref measure, width) => {
                 return Some(Numeric {
                     measure: measure.clone(),
+                    width,
                     ..steps.numeric()?
                 });
             }
@@ -100,6 +125,7 @@ impl<'a> Type<'a> {
             scalar,
             range,
             measure: Measure::default(),
+            width: Width::Written,
         })
     }
 
@@ -111,11 +137,15 @@ impl<'a> Type<'a> {
             return None;
         }
         if first.converts_to(&second) {
-            return Some(other.clone());
+            // Of two equal types, that which the author wrote prevails, on whichever side it stands.
+            let is_first_written = meeting == Meeting::Equals
+                && second.width == Width::Inferred
+                && second.converts_to(&first);
+            return Some(if is_first_written { self } else { other }.clone());
         }
         // A variable that holds only literals so far has not chosen its type.
         if meeting != Meeting::Equals && second.scalar.is_some() {
-            return None;
+            return second.grown_to_hold(&first);
         }
         if second.converts_to(&first) {
             return Some(self.clone());
@@ -123,18 +153,18 @@ impl<'a> Type<'a> {
 
         let places = first.measure.places.max(second.measure.places);
         let range = first.range_at(places)?.or(second.range_at(places)?);
-        let steps = if first.scalar.is_none() && second.scalar.is_none() {
+        let (steps, width) = if first.scalar.is_none() && second.scalar.is_none() {
             default_scalar(range.lowest, range.highest)?;
-            Self::Literal(range.lowest, range.highest)
+            (Self::Literal(range.lowest, range.highest), Width::Written)
         } else {
-            Self::Scalar(range.narrowest()?)
+            (Self::Scalar(range.narrowest()?), Width::Inferred)
         };
         let unit = if first.is_bare_zero() {
             second.measure.unit
         } else {
             first.measure.unit
         };
-        Some(steps.measured(Measure { places, unit }))
+        Some(steps.measured(Measure { places, unit }, width))
     }
 }
 

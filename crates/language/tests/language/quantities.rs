@@ -24,12 +24,21 @@ fn of_expression(expression: &str) -> String {
     )
 }
 
-#[track_caller]
-fn gives(expression: &str, expected: Json, ty: &str) {
+fn game_of(expression: &str) -> Game {
     let mut game = Game::new(&of_expression(expression));
     game.parameters = json!({
         "price": "$2,400.50", "rate": "1.855", "far": 412, "cold": "-2.5", "n": 3, "yes": true,
     });
+    game
+}
+
+pub fn value_of(expression: &str) -> Json {
+    game_of(expression).round(json!([]))["all"]["it"].take()
+}
+
+#[track_caller]
+pub fn gives(expression: &str, expected: Json, ty: &str) {
+    let mut game = game_of(expression);
     assert_eq!(game.round(json!([]))["all"]["it"], expected, "{expression}");
     let found = match &game.program.interface.outputs[0].shape {
         Shape::Quantity(scalar, measure) => format!("{scalar}{measure}"),
