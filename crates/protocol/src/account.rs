@@ -20,6 +20,8 @@ pub const TEXT_BYTES_MAX: usize = 200;
 pub const NAME_BYTES_MAX: usize = 64;
 /// How often one account can replace its keys. The ledger keeps them all.
 pub const KEY_CHANGES_MAX: usize = 1000;
+/// Where a registrar begins by default. Lower numbers are left for the parties that administrators admit by a bare key.
+pub const FIRST_NUMBER: u32 = 100_000;
 pub const APPLICATIONS_IN_A_BATCH: usize = 64;
 /// Of an encoded [`AccountEntry`].
 pub const ENTRY_BYTES_MAX: usize = 192 << 10;
@@ -139,7 +141,7 @@ pub struct Appointment {
     pub serial: u64,
     /// `None` leaves it without one.
     pub mandate: Option<Mandate>,
-    /// Also revokes every party from this number up to the last that a registrar has given out.
+    /// Also revokes every party from this number up to the last that any version of the rule has given out.
     pub revoke_from: Option<u32>,
 }
 

@@ -95,6 +95,8 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("id of a motion", sample::<Motion>().id());
     vectors.digest("declaration", sample::<Declaration>().digest());
     vectors.digest("acceptance", acceptance_digest(&GENESIS, 1, &[sample()]));
+    let appointer = crate::ledger::appointer_digest(sample(), sample());
+    vectors.digest("approver of an appointment", appointer);
     vectors.digest("name of a request", sample::<registry::Request>().name());
     vectors.digest("name of a lookup", sample::<registry::Lookup>().name());
     vectors.digest("profiles", sample::<registry::DirectoryPage>().digest());

@@ -1,4 +1,5 @@
 mod limits;
+mod line;
 mod listing;
 mod pool;
 mod proposals;
@@ -181,7 +182,7 @@ enum Action {
     Release,
     /// Offer a deployment's parties a later deployment as the rule's new version
     ///
-    /// They are admitted to it with the names and keys that they have. Each party's agent shows what
+    /// They are admitted to it with the names and keys that they have, or under a new number if a name is taken. Each party's agent shows what
     /// it releases differently, and bids nothing under it until the party accepts. The old rule runs
     /// until it is retired. Run this again to carry over parties that were admitted since.
     Succeed {
@@ -456,11 +457,7 @@ impl AdminSession {
     async fn revoke(&self, deployment: &str, name: &str) -> Result<String> {
         let (deployment, interface) = self.find(deployment).await?;
         let party = party(&interface, name)?;
-        let revocation = Change::Revoke {
-            deployment: deployment.id,
-            party,
-        };
-        self.enact(&deployment, revocation).await?;
+        self.enact_revocation(&deployment, party).await?;
         let ledger = self.ledger().await?;
         for (id, party) in ledger.in_later_versions(deployment.id, party) {
             let version = &ledger.deployments()[id as usize];
@@ -476,6 +473,16 @@ impl AdminSession {
         }
         self.until_party_is_sealed(deployment.id, party).await?;
         Ok(format!("revoked {name}"))
+    }
+
+    async fn enact_revocation(&self, deployment: &Deployment, party: Party) -> Result<()> {
+        let revocation = Change::Revoke {
+            deployment: deployment.id,
+            party,
+        };
+        self.enact(deployment, revocation).await?;
+        self.progress.notify_one();
+        Ok(())
     }
 
     async fn reschedule(&self, name: &str, clock: &Clock, round: Option<u64>) -> Result<String> {
@@ -720,10 +727,7 @@ impl AdminSession {
                 names.join(", ")
             )
         })?;
-        let interface = bulkhead_deployment::load(&deployment.program)?
-            .interface()
-            .clone();
-        Ok((deployment.clone(), interface))
+        Ok((deployment.clone(), interface_of(deployment)?))
     }
 
     fn schedule(&self, clock: &Clock, round: u64) -> Result<Schedule> {
@@ -744,6 +748,11 @@ impl AdminSession {
             period,
         })
     }
+}
+
+fn interface_of(deployment: &Deployment) -> Result<Interface> {
+    let engine = bulkhead_deployment::load(&deployment.program)?;
+    Ok(engine.interface().clone())
 }
 
 fn party(interface: &Interface, name: &str) -> Result<Party> {

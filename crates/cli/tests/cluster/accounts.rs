@@ -27,7 +27,7 @@ impl Market {
         Self { _up, folder, _turn }
     }
 
-    fn run(&self, words: &str) -> Command {
+    pub fn run(&self, words: &str) -> Command {
         let mut command = bulkhead(words, &[]);
         command.current_dir(&self.folder);
         command
@@ -37,7 +37,7 @@ impl Market {
         self.run(&format!("admin --cluster cluster/cluster.toml {words}"))
     }
 
-    fn with_code(&self, code: &str, words: &str) -> Command {
+    pub fn with_code(&self, code: &str, words: &str) -> Command {
         let file = self.folder.path().join("code");
         fs::write(&file, code).unwrap();
         let mut command = self.run(words);

@@ -1,6 +1,6 @@
 //! Gathering five operators' approval of a motion.
 //!
-//! A node signs only what its own administrator has handed it, and a program only after compiling
+//! But for a new cluster's protocol, a node signs only what its own administrator has handed it, and a program only after compiling
 //! and checking it itself. Peers exchange signatures, and a motion only [for an administrator to read](super::proposals), so no peer can make a node
 //! compile or store anything. Approvals live in memory, and the ledger counts none from before a
 //! restart. The administrator then approves again.
@@ -16,6 +16,7 @@ use bulkhead_protocol::{
     admin::{MOTION_BYTES_MAX, Reply},
     ledger::{Entry, Ledger, Rejection},
     motion::{Approval, ApprovedMotion, Change, Motion},
+    release::ProtocolVersion,
 };
 use bytes::Bytes;
 use std::{
@@ -72,6 +73,18 @@ struct Pending {
 }
 
 impl Pending {
+    fn new(motion: Motion, check: Option<Task<Verdict>>) -> Self {
+        Self {
+            motion,
+            listeners: VecDeque::new(),
+            check,
+            approvals: BTreeMap::new(),
+            allowed: None,
+            ripe_heartbeats: None,
+            submitted: None,
+        }
+    }
+
     fn allowed_by(&mut self, ledger: &Ledger) -> Result<(), Rejection> {
         self.allowed
             .take_if(|(height, _)| *height != ledger.height());
@@ -248,15 +261,7 @@ impl ControlNode {
             let committee = self.context.committee;
 
             let check = Some(self.context.host.compute(move || check(&copy, committee)));
-            Pending {
-                motion,
-                listeners: VecDeque::new(),
-                check,
-                approvals: BTreeMap::new(),
-                allowed: None,
-                ripe_heartbeats: None,
-                submitted: None,
-            }
+            Pending::new(motion, check)
         });
         pending.listeners.push_front((attempt, admin.clone()));
         pending.listeners.truncate(LISTENERS_MAX);
@@ -264,6 +269,16 @@ impl ControlNode {
             self.sign_approval(id);
         }
         None
+    }
+
+    /// The one motion that takes no administrator: see [`Self::raise_a_new_cluster`].
+    pub(super) fn approve_raise(&mut self, version: ProtocolVersion) {
+        let motion = self.ledger.next_motion(Change::RaiseProtocol { version });
+        let id = motion.id();
+        if self.rejoin.is_recorded() && !self.motions.pending.contains_key(&id) {
+            self.motions.pending.insert(id, Pending::new(motion, None));
+            self.judged(id, Ok(()));
+        }
     }
 
     fn has_room_for(&self, change: &Change) -> Verdict {

@@ -1,7 +1,11 @@
-//! Tells the log which release this operator runs (rule I1).
+//! Tells the log which release this operator runs, and puts a new cluster on its protocol (rules I1 and I6).
 
 use super::ControlNode;
-use bulkhead_protocol::{ledger::Entry, release::Release};
+use bulkhead_protocol::{
+    ledger::Entry,
+    release::{PROTOCOLS, Release},
+    timing,
+};
 
 impl ControlNode {
     /// Its bytes are the same each time, so the log's pool keeps one.
@@ -17,6 +21,26 @@ impl ControlNode {
         if let Some(release) = news(self.ledger.release(me), &running) {
             let statement = self.ledger.next_release(me, release.clone());
             self.submit(&Entry::Release(self.sign(statement)));
+        }
+    }
+
+    /// A cluster starts on the protocol of its format, and by itself the ledger leaves that only on the
+    /// word of all. One absent operator must not keep a new cluster on rules that have been mended.
+    pub(super) fn raise_a_new_cluster(&mut self) {
+        let version = PROTOCOLS.newest;
+        let committee = self.context.committee;
+        let began_with = |operator: &_| self.ledger.began_with(*operator, version);
+        // An operator that has upgraded may want to go back, so only its administrator speaks for it.
+        let is_due = self.ledger.protocol() < version
+            && began_with(&self.context.me)
+            && committee.operators().filter(began_with).count() >= committee.quorum();
+        if !is_due {
+            return;
+        }
+        let now = self.context.host.now();
+        // The others' word is usually on its way, and makes the motion needless.
+        if now >= *self.raise_due_since.get_or_insert(now) + timing::SUSPECT_AFTER {
+            self.approve_raise(version);
         }
     }
 }

@@ -59,6 +59,11 @@ impl Enacted {
         self.count = self.count.saturating_add(1);
     }
 
+    /// Keeps a digest that says more of a motion than its id does.
+    pub fn note(&mut self, fact: Digest) {
+        self.recent.insert(fact, Kept::ForGood);
+    }
+
     fn settle(&mut self, deployments: &[Deployment]) {
         let earlier = Arc::make_mut(&mut self.earlier);
         earlier.append(&mut self.recent);

@@ -106,6 +106,12 @@ impl Members {
         self.rekeyed.get(&party).and_then(|_| self.get(party))
     }
 
+    /// In any role.
+    pub(super) fn with_number(&self, number: u32) -> impl Iterator<Item = Party> {
+        let [first, last] = [u8::MIN, u8::MAX].map(|role| Party { number, role });
+        self.admissions.range(first..=last).map(|(party, _)| *party)
+    }
+
     /// The lowest from this one on that no party has, in any role.
     pub fn first_unused_number(&self, mut number: u32) -> u32 {
         for (party, _) in self.admissions.range(Party { number, role: 0 }..) {

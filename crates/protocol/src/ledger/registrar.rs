@@ -1,13 +1,14 @@
 //! A deployment's registrar: what it may still admit, and the numbers that its parties get.
 
-use super::{Deployment, Rejection, require, successors};
+use super::{Deployment, Ledger, Line, Rejection, line::LINES_SINCE, require, successors};
 use crate::{
     account::{Appointment, Mandate, WorkingKey},
-    motion::Bidder,
+    motion::{ApprovedMotion, Bidder, Change},
+    release::ProtocolVersion,
 };
-use bulkhead_primitives::{DeploymentId, Party, PublicKey};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Party, PublicKey};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 pub(super) const NO_REGISTRAR: &str = "that key is not the deployment's registrar";
 
@@ -22,27 +23,41 @@ pub struct Registrar {
 }
 
 impl Registrar {
-    /// Pays for a party for each of one account's keys that has a role in the mandate, and none in the deployment.
+    /// Under protocol 12, the number under which an applicant is known already.
+    pub(super) fn number_in_range(
+        &self,
+        deployment: &Deployment,
+        keys: &[WorkingKey],
+    ) -> Option<u32> {
+        // A lower number may be meant for somebody else in another role, and have outputs or state.
+        let own_numbers = self.mandate.as_ref()?.first_number..self.next_number;
+        let members = &deployment.admissions;
+        let admitted = keys.iter().filter_map(|it| members.with_key_bytes(&it.key));
+        let mut numbers = admitted.map(|party| party.number);
+        numbers.find(|number| own_numbers.contains(number))
+    }
+
+    /// Pays for a party for each of one account's keys that has a role in the mandate, has no party in the
+    /// deployment, and is not revoked. `number` is the account's, if it has one.
     pub(super) fn spend(
         &mut self,
         deployment: &Deployment,
+        line: &Line,
         keys: &[WorkingKey],
+        mut number: Option<u32>,
     ) -> Result<Vec<Bidder>, Rejection> {
         let members = &deployment.admissions;
         let mandate = self.mandate.as_mut();
         let mandate = mandate.ok_or(Rejection::NotNow(NO_REGISTRAR))?;
-        // A lower number may be meant for somebody else in another role, and have outputs or state.
-        let own_numbers = mandate.first_number..self.next_number;
-        let admitted = keys.iter().filter_map(|it| members.with_key_bytes(&it.key));
-        let mut numbers = admitted.map(|party| party.number);
-        let mut number = numbers.find(|number| own_numbers.contains(number));
-
         let mut bidders = Vec::new();
         for WorkingKey { role, key } in keys {
             let budget = mandate.budget.iter_mut().find(|it| it.name == *role);
             let Some(budget) = budget.filter(|_| members.with_key_bytes(key).is_none()) else {
                 continue;
             };
+            if line.revoked_in(key).is_some() {
+                continue;
+            }
             let left = budget.parties.checked_sub(1);
             budget.parties = left.ok_or(Rejection::NotNow(
                 "the registrar's budget has no room for another party of that role",
@@ -50,7 +65,7 @@ impl Registrar {
             let role = budget.role;
             number.take_if(|&mut number| members.get(Party { number, role }).is_some());
             let number = *number.get_or_insert_with(|| {
-                let unused = members.first_unused_number(self.next_number);
+                let unused = line.first_unused_number(self.next_number);
                 self.next_number = unused.saturating_add(1);
                 unused
             });
@@ -67,6 +82,11 @@ impl Registrar {
 impl Deployment {
     pub fn registrar(&self) -> &Registrar {
         &self.registrar
+    }
+
+    pub(super) fn parties_numbered(&self, numbers: Range<u32>) -> Vec<Party> {
+        let parties = self.admissions.iter().map(|(party, _)| *party);
+        parties.filter(|it| numbers.contains(&it.number)).collect()
     }
 
     pub(super) fn allows_appointment(&self, appointment: &Appointment) -> Result<(), Rejection> {
@@ -94,14 +114,61 @@ impl Deployment {
     }
 }
 
-pub(super) fn appoint(deployments: &mut [Deployment], id: DeploymentId, appointment: &Appointment) {
-    let deployment = &mut deployments[id as usize];
-    let registrar = &mut deployment.registrar;
+impl Ledger {
+    /// The parties that an appointment with this [`Appointment::revoke_from`] would revoke now.
+    pub fn revoked_from(&self, deployment: &Deployment, first: u32) -> Vec<Party> {
+        revoked_from(self.deployments(), deployment, first, self.protocol())
+    }
+
+    /// Whether an appointment was enacted with this operator's approval. The same command names a
+    /// registrar and fills its budget again, so this is what tells an administrator who is late
+    /// from one who asks anew. It is false for a motion of protocol 12.
+    pub fn has_appointed(&self, operator: OperatorId, motion: Digest) -> bool {
+        self.state
+            .enacted
+            .contains(&appointer_digest(operator, motion))
+    }
+
+    pub(super) fn note_appointers(&mut self, approved: &ApprovedMotion) {
+        if self.has_lines() && matches!(approved.motion.change, Change::Registrar { .. }) {
+            let motion = approved.motion.id();
+            for approval in &approved.approvals {
+                self.state
+                    .enacted
+                    .note(appointer_digest(approval.signer, motion));
+            }
+        }
+    }
+}
+
+pub(crate) fn appointer_digest(operator: OperatorId, motion: Digest) -> Digest {
+    Digest::of("approver of an appointment", &(operator, motion))
+}
+
+fn revoked_from(
+    deployments: &[Deployment],
+    deployment: &Deployment,
+    first: u32,
+    protocol: ProtocolVersion,
+) -> Vec<Party> {
+    if protocol < LINES_SINCE {
+        return deployment.parties_numbered(first..deployment.registrar.next_number);
+    }
+    Line::of(deployments, &[deployment.id]).given_from(deployment, first)
+}
+
+pub(super) fn appoint(
+    deployments: &mut [Deployment],
+    id: DeploymentId,
+    appointment: &Appointment,
+    protocol: ProtocolVersion,
+) {
     let mut revoked = Vec::new();
     if let Some(first) = appointment.revoke_from {
-        let parties = deployment.admissions.iter().map(|(party, _)| *party);
-        revoked.extend(parties.filter(|it| (first..registrar.next_number).contains(&it.number)));
+        revoked = revoked_from(deployments, &deployments[id as usize], first, protocol);
     }
+    let deployment = &mut deployments[id as usize];
+    let registrar = &mut deployment.registrar;
     registrar.appointments += 1;
     registrar.mandate = appointment.mandate.clone();
     if let Some(mandate) = &registrar.mandate {

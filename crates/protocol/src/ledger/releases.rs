@@ -81,6 +81,12 @@ impl Ledger {
         logged.all(|it| it.serial == 1 && it.release == *release)
     }
 
+    /// Whether the first release that the operator has logged is its only one, and has this protocol.
+    pub fn began_with(&self, operator: OperatorId, version: ProtocolVersion) -> bool {
+        let has_it = |release: &Release| release.protocols.has(version);
+        self.release_serial(operator) == 1 && self.release(operator).is_some_and(has_it)
+    }
+
     fn release_serial(&self, operator: OperatorId) -> u32 {
         let logged = self.state.releases.logged.get(&operator);
         logged.map_or(0, |it| it.serial)

@@ -1,11 +1,14 @@
 //! A rule's next version.
 //!
 //! A successor is a deployment like any other, with its own pad keys, rounds, quotas and persistent
-//! state. The ledger only links the two, so that parties hear of it, and so that a key that is
-//! revoked does not live on in the next version.
+//! state. The ledger only links the two into a [`Line`], so that parties hear of it, and so that a key
+//! that is revoked does not live on in the next version.
 
-use super::{Deployment, Rejection, require, require_now};
-use crate::motion::{Bidder, Successor};
+use super::{Deployment, Line, Rejection, line::LINES_SINCE, require, require_now};
+use crate::{
+    motion::{Bidder, Successor},
+    release::ProtocolVersion,
+};
 use bulkhead_primitives::{DeploymentId, Party};
 
 impl Deployment {
@@ -55,11 +58,19 @@ pub(super) fn succeed(
     old: DeploymentId,
     id: DeploymentId,
     bidders: &[Bidder],
+    protocol: ProtocolVersion,
 ) {
     let successor = &mut deployments[id as usize];
     successor.admit(bidders);
     let name = successor.program.name.clone();
     deployments[old as usize].successor = Some(Successor { id, name });
+    if protocol < LINES_SINCE {
+        return;
+    }
+    // A revoked key may have joined the successor while nothing linked the two.
+    for (version, party) in Line::of(deployments, &[id]).escaped() {
+        deployments[version as usize].revoke(party);
+    }
 }
 
 /// A party, and its key in every later version, where it may be another party.

@@ -1,6 +1,6 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
-use super::{AdminSession, party, pool, time::Windows};
+use super::{AdminSession, line, party, pool, time::Windows};
 use crate::{
     access,
     deployment::{Compilation, check_disk},
@@ -181,7 +181,9 @@ impl AdminSession {
         let parties: Vec<_> = keys.iter().map(|(party, _)| *party).collect();
         let (room, batches) = plan_batches(&deployment, &keys, options)?;
         // Nobody's quota is lowered, and no batch is admitted, if some newcomer cannot come.
-        deployment.are_newcomers(&batches.concat())?;
+        let newcomers = batches.concat();
+        deployment.are_newcomers(&newcomers)?;
+        line::check_newcomers(&self.ledger().await?, deployment.id, &interface, &newcomers)?;
 
         let mut lines = room.describe(&interface);
         if let Some(change) = room.change(&deployment) {

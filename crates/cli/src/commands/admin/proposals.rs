@@ -103,9 +103,15 @@ impl AdminSession {
             Change::Revoke { deployment, party } => {
                 self.until_party_is_sealed(*deployment, *party).await?
             }
-            Change::Registrar { deployment, .. } => {
-                self.until_all_revoked_are_sealed(*deployment).await?
+            Change::Registrar {
+                deployment,
+                appointment,
+            } => {
+                if let Some(first) = appointment.revoke_from {
+                    self.finish_revoking(*deployment, first).await?;
+                }
             }
+            Change::Succeed { successor, .. } => _ = self.revoke_escaped(*successor).await?,
             Change::Reschedule { deployment, .. } => self.until_in_force(*deployment).await?,
             _ => {}
         }

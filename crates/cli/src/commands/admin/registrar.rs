@@ -8,15 +8,12 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 use bulkhead_protocol::{
-    account::{Appointment, Mandate, RoleBudget},
-    ledger::Deployment,
+    account::{Appointment, FIRST_NUMBER, Mandate, RoleBudget},
+    ledger::{Deployment, Ledger, Line},
     limits::Quota,
     motion::Change,
     timing,
 };
-
-/// Lower numbers are left for the parties that administrators admit by a bare key.
-const FIRST_NUMBER: u32 = 100_000;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -31,10 +28,13 @@ pub struct Options {
     /// The registrar gives out the numbers from this one on. No listing should have named any of them
     #[arg(long, value_name = "N", default_value_t = FIRST_NUMBER)]
     first_number: u32,
+    /// Fill the budget again, although this operator had no part in the same appointment before
+    #[arg(long, requires = "key")]
+    refill: bool,
     /// Leave the deployment without a registrar. Its accounts stay
     #[arg(long, conflicts_with = "key")]
     dismiss: bool,
-    /// Also revoke every party from this number up to the last that a registrar has given out
+    /// Also revoke every party from this number up to the last that a registrar of any version has given out
     #[arg(long, value_name = "N", requires = "dismiss")]
     revoke_from: Option<u32>,
     #[command(flatten)]
@@ -43,53 +43,134 @@ pub struct Options {
 
 impl AdminSession {
     pub(super) async fn registrar(&self, options: Options) -> Result<String> {
-        let (mut deployment, interface) = self.find(&options.deployment).await?;
+        let (deployment, interface) = self.find(&options.deployment).await?;
         let id = deployment.id;
-        let mut lines = Vec::new();
-        let mut mandate = deployment
-            .registrar()
-            .mandate
-            .clone()
-            .filter(|_| !options.dismiss);
-        if let Some(key) = &options.key {
-            let (budget, room) = budget(&deployment, &interface, &options)?;
-            mandate = Some(Mandate {
-                key: key.clone(),
-                first_number: options.first_number,
-                budget,
-            });
-            lines = room.describe(&interface);
-            if let Some(change) = room.change(&deployment) {
-                deployment = self.enact(&deployment, change).await?;
-            }
+        let mut lines = match &options.key {
+            Some(key) => self.appoint(deployment, &interface, key, &options).await?,
+            None if options.dismiss => self.dismiss(&deployment, options.revoke_from).await?,
+            None => Vec::new(),
+        };
+        lines.extend(show(&self.ledger().await?, id, &interface));
+        Ok(lines.join("\n"))
+    }
+
+    async fn appoint(
+        &self,
+        mut deployment: Deployment,
+        interface: &Interface,
+        key: &PublicKey,
+        options: &Options,
+    ) -> Result<Vec<String>> {
+        let mut mandate = Mandate {
+            key: key.clone(),
+            first_number: options.first_number,
+            budget: read_budget(&deployment, interface, options)?,
+        };
+        if !options.refill && self.is_late(&deployment, &mandate, options.quota).await? {
+            let note = "the other administrators have made this appointment; to fill its budget again, add --refill";
+            return Ok(vec![note.into()]);
         }
-        let registrar = deployment.registrar();
-        let numbers = options.revoke_from.unwrap_or(u32::MAX)..registrar.next_number;
-        let mut members = deployment.admissions().iter();
-        let revokes =
-            members.any(|(party, it)| numbers.contains(&party.number) && it.until_round.is_none());
-        drop(members);
-        // An administrator who comes after the others have done it must not start another motion.
-        if revokes || mandate != registrar.mandate {
-            let appointment = Appointment {
-                serial: registrar.appointments,
-                mandate,
-                revoke_from: options.revoke_from,
-            };
-            let change = Change::Registrar {
-                deployment: id,
-                appointment,
-            };
+        let room = set_quotas(&deployment, &mut mandate.budget, options)?;
+        let lines = room.describe(interface);
+        // Taken before the wait for room, in which the others may make this very appointment.
+        let serial = deployment.registrar().appointments;
+        if let Some(change) = room.change(&deployment) {
             deployment = self.enact(&deployment, change).await?;
         }
-        if let Some(first) = options.revoke_from {
-            self.until_all_revoked_are_sealed(id).await?;
-            lines.push(format!(
-                "revoked the registrar's parties from number {first} on"
-            ));
+        let mandate = Some(mandate);
+        if mandate != deployment.registrar().mandate {
+            let appointment = Appointment {
+                serial,
+                mandate,
+                revoke_from: None,
+            };
+            self.enact(&deployment, change(&deployment, appointment))
+                .await?;
         }
-        lines.extend(show(&deployment, &interface));
-        Ok(lines.join("\n"))
+        Ok(lines)
+    }
+
+    /// Whether the last appointment is the one that is asked for, and was made without us. Another
+    /// motion would give the registrar back what it has spent since.
+    async fn is_late(
+        &self,
+        deployment: &Deployment,
+        asked: &Mandate,
+        quota: QuotaOptions,
+    ) -> Result<bool> {
+        let registrar = deployment.registrar();
+        let Some(present) = registrar.mandate.as_ref().filter(|_| !self.is_alone) else {
+            return Ok(false);
+        };
+        let mut mandate = asked.clone();
+        for (asked, present) in mandate.budget.iter_mut().zip(&present.budget) {
+            asked.quota = quota.or(present.quota);
+        }
+        let appointment = Appointment {
+            serial: registrar.appointments.saturating_sub(1),
+            mandate: Some(mandate),
+            revoke_from: None,
+        };
+        let ledger = self.ledger().await?;
+        let motion = ledger.next_motion(change(deployment, appointment)).id();
+        let ours = self.admin.operators();
+        Ok(ledger.has_enacted(&motion) && !ours.iter().any(|it| ledger.has_appointed(*it, motion)))
+    }
+
+    async fn dismiss(
+        &self,
+        deployment: &Deployment,
+        revoke_from: Option<u32>,
+    ) -> Result<Vec<String>> {
+        let ledger = self.ledger().await?;
+        let reached = revoke_from.map(|first| ledger.revoked_from(deployment, first));
+        let revokes = reached
+            .iter()
+            .flatten()
+            .any(|it| !deployment.is_revoked(*it));
+        let registrar = deployment.registrar();
+        // An administrator who comes after the others have done it must not start another motion.
+        if revokes || registrar.mandate.is_some() {
+            let appointment = Appointment {
+                serial: registrar.appointments,
+                mandate: None,
+                revoke_from,
+            };
+            self.enact(deployment, change(deployment, appointment))
+                .await?;
+        }
+        match revoke_from {
+            Some(first) => self.finish_revoking(deployment.id, first).await,
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Under protocol 12 a dismissal may miss parties that another version has numbered. Each of
+    /// those takes a motion of its own.
+    pub(super) async fn finish_revoking(
+        &self,
+        id: DeploymentId,
+        first: u32,
+    ) -> Result<Vec<String>> {
+        let ledger = self.ledger().await?;
+        let deployment = &ledger.deployments()[id as usize];
+        let parties = Line::of(ledger.deployments(), &[id]).given_from(deployment, first);
+        if parties.is_empty() {
+            return Ok(vec![format!(
+                "nobody is revoked, since no party has a registrar's number from {first} on"
+            )]);
+        }
+        for &party in parties.iter().filter(|it| !deployment.is_revoked(**it)) {
+            self.enact_revocation(deployment, party).await?;
+        }
+        let mut lines = self.revoke_escaped(id).await?;
+        self.until_in_force(id).await?;
+        self.until_all_revoked_are_sealed(id).await?;
+        lines.insert(
+            0,
+            format!("revoked the registrar's parties from number {first} on"),
+        );
+        Ok(lines)
     }
 
     pub(super) async fn until_all_revoked_are_sealed(&self, id: DeploymentId) -> Result<()> {
@@ -110,19 +191,27 @@ impl AdminSession {
     }
 }
 
-/// The quotas are those that `admit` would give if all these parties came at once.
-fn budget(
+fn change(deployment: &Deployment, appointment: Appointment) -> Change {
+    Change::Registrar {
+        deployment: deployment.id,
+        appointment,
+    }
+}
+
+/// A number from which on all are unused.
+fn first_spare_number(deployment: &Deployment, options: &Options) -> u32 {
+    let last = deployment.admissions().iter().last();
+    let last_number = last.map_or(0, |(party, _)| party.number);
+    options.first_number.max(last_number + 1)
+}
+
+/// In order of role, and without its quotas.
+fn read_budget(
     deployment: &Deployment,
     interface: &Interface,
     options: &Options,
-) -> Result<(Vec<RoleBudget>, RoomToMake)> {
-    let last_number = deployment
-        .admissions()
-        .iter()
-        .last()
-        .map_or(0, |(party, _)| party.number);
-    let first = options.first_number.max(last_number + 1);
-    let mut parties = Vec::new();
+) -> Result<Vec<RoleBudget>> {
+    let first = first_spare_number(deployment, options);
     let mut budget: Vec<RoleBudget> = Vec::new();
     for text in &options.budget {
         let parsed = text
@@ -142,7 +231,6 @@ fn budget(
             (1..=most).contains(&count),
             "the count of `{name}` must be from 1 to {most}"
         );
-        parties.extend((first..first + count).map(|number| Party { number, role }));
         budget.push(RoleBudget {
             name,
             role,
@@ -150,21 +238,37 @@ fn budget(
             quota: Quota::UNLIMITED,
         });
     }
+    budget.sort_by_key(|it| it.role);
+    Ok(budget)
+}
+
+/// The quotas are those that `admit` would give if all these parties came at once.
+fn set_quotas(
+    deployment: &Deployment,
+    budget: &mut [RoleBudget],
+    options: &Options,
+) -> Result<RoomToMake> {
+    let first = first_spare_number(deployment, options);
+    let mut parties = Vec::new();
+    for entry in &*budget {
+        let role = entry.role;
+        parties.extend((first..first + entry.parties).map(|number| Party { number, role }));
+    }
     let Plan { room, newcomers } = plan(deployment, &parties, options.quota)?;
-    for entry in &mut budget {
+    for entry in budget {
         let example = newcomers.iter().find(|(party, _)| party.role == entry.role);
         (_, entry.quota) = *example.context("a role has got no quota")?;
     }
-    budget.sort_by_key(|it| it.role);
-    Ok((budget, room))
+    Ok(room)
 }
 
-fn show(deployment: &Deployment, interface: &Interface) -> Vec<String> {
+fn show(ledger: &Ledger, id: DeploymentId, interface: &Interface) -> Vec<String> {
+    let deployment = &ledger.deployments()[id as usize];
     let registrar = deployment.registrar();
     let Some(mandate) = &registrar.mandate else {
         return vec![format!("`{}` has no registrar", deployment.program.name)];
     };
-    let number = registrar.next_number;
+    let number = Line::of(ledger.deployments(), &[id]).next_number(deployment);
     let quotas = mandate.budget.iter().map(|it| {
         (
             Party {

@@ -6,9 +6,9 @@ use super::{
     pool,
     time::Windows,
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bulkhead_protocol::{
-    ledger::Deployment,
+    ledger::{Deployment, Line},
     motion::{Bidder, Change},
 };
 
@@ -22,11 +22,12 @@ impl AdminSession {
         let (old, old_interface) = self.find(old_name).await?;
         let (new, new_interface) = self.find(new_name).await?;
         let members = old.quotas(old.first_future_round());
+        let ledger = self.ledger().await?;
+        let line = Line::of(ledger.deployments(), &[old.id, new.id]);
 
         // Parties go by name, since the new rule may declare its roles in another order.
         let mut bidders = Vec::new();
         let mut lines = Vec::new();
-        let mut old_roles = Vec::new();
         for (&member, &quota) in &members {
             let name = old_interface.party_name(member);
             let Some(admission) = old.admission(member) else {
@@ -40,9 +41,36 @@ impl AdminSession {
                 lines.push(format!("`{new_name}` has no role for {name}"));
                 continue;
             };
+            if let Some(version) = line.revoked_in(&key.to_bytes()) {
+                lines.push(format!("{name} is revoked in `{}`", version.program.name));
+                continue;
+            }
             bidders.push(Bidder { party, key, quota });
-            old_roles.push(member.role);
         }
+        let numbers = ledger.numbers_in_successor(&old, &new, &bidders);
+        let mut stuck = Vec::new();
+        for (mut bidder, number) in std::mem::take(&mut bidders).into_iter().zip(numbers) {
+            let name = new_interface.party_name(bidder.party);
+            let Some(number) = number else {
+                stuck.push(name);
+                continue;
+            };
+            if number != bidder.party.number {
+                bidder.party.number = number;
+                let renamed = new_interface.party_name(bidder.party);
+                // Only the members of a family have numbers.
+                if new_interface.party_named(&renamed).is_none() {
+                    lines.push(format!("{name} has another key in `{new_name}`"));
+                    continue;
+                }
+                lines.push(format!(
+                    "{name} is {renamed} in `{new_name}`, so that each owner has one number of its own"
+                ));
+            }
+            bidders.push(bidder);
+        }
+        let old_parties = bidders.iter().filter_map(|it| old.party_with_key(&it.key));
+        let old_roles = Vec::from_iter(old_parties.map(|party| party.role));
 
         let room = choose_quotas(&old, &new, &mut bidders, &old_roles, options)?;
         if let Some(change) = room.change(&new) {
@@ -63,12 +91,19 @@ impl AdminSession {
             )
             .await?;
         }
+        lines.extend(self.revoke_escaped(new.id).await?);
         lines.push(format!(
             "`{new_name}` succeeds `{old_name}`; admitted {} to it",
             quotas.len()
         ));
         lines.extend(describe(&new_interface, &quotas));
-        Ok(lines.join("\n"))
+        let done = lines.join("\n");
+        ensure!(
+            stuck.is_empty(),
+            "{done}\nbut not {}: in `{new_name}`, two accounts share a number. Deploy another version, and let it succeed `{new_name}`",
+            stuck.join(", ")
+        );
+        Ok(done)
     }
 }
 

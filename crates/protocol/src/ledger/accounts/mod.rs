@@ -1,5 +1,6 @@
 //! The ledger's rules for an [`AccountEntry`]: AC1 and AC2 of `docs/protocol/governance.md`.
 
+mod numbers;
 mod reading;
 mod store;
 #[cfg(test)]
@@ -8,8 +9,8 @@ mod tests;
 pub(super) use store::Accounts;
 
 use super::{
-    Deployment, Ledger, Registrar, Rejection, is_next, registrar::NO_REGISTRAR, require,
-    require_now,
+    Deployment, Ledger, Line, Registrar, Rejection, is_next, line::LINES_SINCE,
+    registrar::NO_REGISTRAR, require, require_now,
 };
 use crate::{
     account::{
@@ -43,6 +44,21 @@ impl Ledger {
                 require(is_short, "the batch is too long")
             }
         }
+    }
+
+    /// Whether an entry that the ledger allows would do the same under the rules for a [`Line`].
+    /// Gateways pass on no other, which protects a cluster whose protocol is yet to be raised.
+    pub fn allows_as_in_a_line(&self, entry: &AccountEntry) -> Result<(), Rejection> {
+        let acceptance = match entry {
+            AccountEntry::Accepted(acceptance) if !self.has_lines() => acceptance,
+            _ => return Ok(()),
+        };
+        let mut raised = self.clone();
+        raised.state.releases.raise_protocol(LINES_SINCE);
+        require_now(
+            raised.admissions_by(acceptance)?.0 == self.admissions_by(acceptance)?.0,
+            "under protocol 12 the account would get a wrong number; accept it again once the operators have finished their upgrade",
+        )
     }
 
     /// The administrators may have approved a motion before one of its keys was stolen.
@@ -159,6 +175,11 @@ impl Ledger {
         let mut registrar = deployment.registrar.clone();
         let mut bidders = Vec::new();
         let mut claimed = BTreeSet::new();
+        let line = if self.has_lines() {
+            Line::of(self.deployments(), &[deployment.id])
+        } else {
+            Line::of_only(deployment)
+        };
         for declaration in &acceptance.declarations {
             let adopted = self.allows_application(deployment, declaration)?;
             let record = &declaration.record;
@@ -166,7 +187,23 @@ impl Ledger {
             let mut keys = keys.chain([record.recovery_key]).chain(adopted);
             require(keys.all(|key| claimed.insert(key)), KEY_IN_USE)?;
             let newcomers = &record.keys[usize::from(adopted.is_some())..];
-            bidders.extend(registrar.spend(deployment, newcomers)?);
+            let number = if self.has_lines() {
+                self.number_of_applicant(&line, deployment, newcomers, &bidders)
+            } else {
+                registrar.number_in_range(deployment, newcomers)
+            };
+            let admitted = registrar.spend(deployment, &line, newcomers, number)?;
+            if self.has_lines() {
+                require(
+                    number.is_none_or(|number| admitted.iter().all(|it| it.party.number == number)),
+                    "another party has the account's number in that role",
+                )?;
+                if admitted.is_empty() {
+                    let keys = record.keys.iter().map(|it| it.key).chain(adopted);
+                    require_a_party(&line, deployment, &Vec::from_iter(keys))?;
+                }
+            }
+            bidders.extend(admitted);
         }
         deployment.allows_admitting(&bidders)?;
         Ok((bidders, registrar))
@@ -283,6 +320,26 @@ impl Ledger {
         account.rested_at = rested_at.saturating_add(ROUNDS_A_CHANGE);
         self.state.accounts.put(&new.recovery_key, account);
     }
+}
+
+/// An application that admits nobody is for an account that can bid in the deployment already.
+fn require_a_party(
+    line: &Line,
+    deployment: &Deployment,
+    keys: &[KeyBytes],
+) -> Result<(), Rejection> {
+    let members = &deployment.admissions;
+    let mut parties = keys.iter().filter_map(|key| members.with_key_bytes(key));
+    if parties.any(|party| !deployment.is_revoked(party)) {
+        return Ok(());
+    }
+    require(
+        keys.iter().all(|key| line.revoked_in(key).is_none()),
+        "the account is revoked in a version of the rule",
+    )?;
+    Err(Rejection::NotNow(
+        "the registrar may admit none of the account's roles",
+    ))
 }
 
 /// The keyring counts the changes of key, which bounds the former keys that the ledger keeps.

@@ -1,0 +1,144 @@
+//! The versions of a rule share their parties' names and revocations.
+#![cfg(target_os = "linux")]
+
+use crate::{Expect, Running, accounts::Market, example};
+use serde_json::Value as Json;
+
+pub fn at(rule: &str) -> String {
+    format!("--cluster cluster/cluster.toml --deployment {rule}")
+}
+
+impl Market {
+    pub fn deploy(&self, rule: &str) {
+        self.admin(&format!("deploy --name {rule}"))
+            .arg(example("lane"))
+            .succeeds();
+    }
+
+    /// The words that make `desk-RULE` the registrar.
+    pub fn desk(&self, rule: &str, budget: &str) -> String {
+        let key = self
+            .run(&format!("bidder desk-{rule} init {}", at(rule)))
+            .succeeds();
+        format!("registrar {rule} {} {budget}", key.trim())
+    }
+
+    /// Gives the recovery code.
+    pub fn join(&self, home: &str, rule: &str, role: &str) -> String {
+        let words = format!(
+            "account {home} apply {} --role {role} --company {home}",
+            at(rule)
+        );
+        let code = self.run(&words).succeeds();
+        self.run(&format!(
+            "registrar desk-{rule} accept {home}/application.txt"
+        ))
+        .succeeds();
+        code
+    }
+
+    /// Those that are not revoked.
+    fn parties(&self, home: &str, rule: &str) -> Vec<Json> {
+        let shown: Json = self
+            .run(&format!("account {home} show"))
+            .succeeds()
+            .parse()
+            .unwrap();
+        let parties = shown["parties"].as_array().unwrap().iter();
+        let here = parties.filter(|it| it["deployment"] == rule && it["revoked"] == false);
+        here.map(|it| it["party"].clone()).collect()
+    }
+}
+
+#[test]
+fn a_successors_registrar_gives_no_number_twice_and_lets_nobody_back_in() {
+    let market = Market::open();
+    market.admin(&market.desk("lane", "carrier=3")).succeeds();
+    let [gone, broker] = ["gone", "broker"].map(|home| market.join(home, "lane", "carrier"));
+    market.admin("revoke lane carrier-100000").succeeds();
+    market.deploy("lane-2");
+    market.admin("succeed lane lane-2").succeeds();
+    market
+        .admin(&market.desk("lane-2", "carrier=2 shipper=1"))
+        .succeeds();
+
+    let apply = |code, words| {
+        market
+            .with_code(code, &format!("account {words} {}", at("lane-2")))
+            .succeeds()
+    };
+    apply(&gone, "gone apply");
+    market
+        .run("registrar desk-lane-2 accept gone/application.txt")
+        .fails();
+    assert!(market.parties("gone", "lane-2").is_empty());
+    apply(&broker, "broker apply --role shipper");
+    market
+        .run("registrar desk-lane-2 accept broker/application.txt")
+        .succeeds();
+    assert_eq!(
+        market.parties("broker", "lane-2"),
+        ["carrier-100001", "shipper-100001"]
+    );
+
+    market.join("new", "lane-2", "carrier");
+    market.join("late", "lane", "carrier");
+    let key = market
+        .run(&format!("bidder bare init {}", at("lane-2")))
+        .succeeds();
+    let said = market
+        .admin(&format!("admit lane-2 carrier-100003={}", key.trim()))
+        .fails();
+    assert!(said.contains("has another key in `lane`"), "{said}");
+    market.admin("succeed lane lane-2").succeeds();
+    assert_eq!(market.parties("late", "lane-2"), ["carrier-100003"]);
+
+    market
+        .admin("registrar lane-2 --dismiss --revoke-from 100003")
+        .succeeds();
+    assert!(market.parties("late", "lane-2").is_empty());
+    assert_eq!(market.parties("new", "lane-2"), ["carrier-100002"]);
+}
+
+#[test]
+fn a_party_whose_name_is_taken_in_the_successor_gets_another() {
+    let market = Market::open();
+    market.deploy("lane-2");
+    for (home, rule) in [("old", "lane"), ("new", "lane-2")] {
+        market.admin(&market.desk(rule, "carrier=1")).succeeds();
+        market.join(home, rule, "carrier");
+    }
+    let said = market.admin("succeed lane lane-2").succeeds();
+    assert!(said.contains("carrier-100000 is carrier-100001"), "{said}");
+    assert_eq!(market.parties("old", "lane-2"), ["carrier-100001"]);
+}
+
+#[test]
+fn a_late_administrator_fills_no_budget_and_five_who_ask_again_do() {
+    let market = Market::open();
+    let appointment = market.desk("lane", "carrier=2");
+    let admin = |operator: u8, words: &str| {
+        market.admin(&format!("--admin-key {operator}=cluster/admin.key {words}"))
+    };
+    let by_five = || {
+        let mut five = [0, 1, 2, 3, 4].map(|it| Running(admin(it, &appointment).spawn().unwrap()));
+        assert!(five.iter_mut().all(|it| it.0.wait().unwrap().success()));
+    };
+    let left = || {
+        market
+            .run("registrar desk-lane budget")
+            .succeeds()
+            .parse::<Json>()
+            .unwrap()["left"]
+            .clone()
+    };
+    // So the appointment is of protocol 13, however slowly the operators have told their releases.
+    crate::processes::until(|| market.admin("release").status().unwrap().success());
+    by_five();
+    market.join("first", "lane", "carrier");
+    admin(5, &appointment).succeeds();
+    assert!(!admin(5, "pending").succeeds().contains("registrar"));
+    assert_eq!(left(), 1);
+    by_five();
+    assert_eq!(left(), 2);
+}

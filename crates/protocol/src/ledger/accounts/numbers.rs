@@ -1,0 +1,149 @@
+//! One number for each account, in all its roles and in all versions of a rule: rule AC8 of
+//! `docs/protocol/governance.md`. Rules rely on it to keep a broker off its own load.
+
+use super::store::KeyUse;
+use crate::{
+    account::{FIRST_NUMBER, WorkingKey},
+    ledger::{Deployment, Ledger, Line, Rejection, require_now},
+    motion::Bidder,
+};
+use bulkhead_primitives::Party;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The parties of a succession that must have one number.
+struct Mover {
+    /// Their account's. A party whose number the administrators chose has none.
+    keys: Vec<WorkingKey>,
+    /// Their places among the motion's bidders, the account's oldest role first.
+    places: Vec<usize>,
+}
+
+impl Ledger {
+    /// The keys of the account whose number this party has. `None` if the administrators chose the
+    /// number: in another role it may then be meant for somebody else, and have outputs or state.
+    fn number_holder(
+        &self,
+        line: &Line,
+        version: &Deployment,
+        party: Party,
+    ) -> Option<Vec<WorkingKey>> {
+        let key = version.admission(party)?.key.to_bytes();
+        let (account, record) = self.account_with(&key, KeyUse::Working)?;
+        let mut mandates = line.versions().flat_map(|it| &it.registrar.mandate);
+        if mandates.any(|it| party.number >= it.first_number) {
+            return Some(record.keys);
+        }
+        if record.keyring.adopted_seed.is_some() && record.keys.first()?.key == key {
+            return None;
+        }
+        // The ledger forgets the first number of a registrar that has been replaced.
+        let is_at_home = line.versions().any(|it| it.id == account.home);
+        (is_at_home || party.number >= FIRST_NUMBER).then_some(record.keys)
+    }
+
+    /// The number of the account with these keys in one version.
+    fn number_in(&self, line: &Line, version: &Deployment, keys: &[WorkingKey]) -> Option<u32> {
+        let members = &version.admissions;
+        let mut parties = keys.iter().filter_map(|it| members.with_key_bytes(&it.key));
+        let party = parties.find(|it| self.number_holder(line, version, *it).is_some())?;
+        Some(party.number)
+    }
+
+    /// The number under which an applicant is known already. `batch` is admitted along with it.
+    pub(super) fn number_of_applicant(
+        &self,
+        line: &Line,
+        deployment: &Deployment,
+        keys: &[WorkingKey],
+        batch: &[Bidder],
+    ) -> Option<u32> {
+        // Two versions may have given out one number before they were linked.
+        let is_free = |number: &u32| {
+            deployment.admissions.with_number(*number).next().is_none()
+                && batch.iter().all(|it| it.party.number != *number)
+        };
+        let number_in = |version| self.number_in(line, version, keys);
+        number_in(deployment).or_else(|| line.versions().filter_map(number_in).find(is_free))
+    }
+
+    /// The number under which each of these parties of `old` can go on in `new`. That is the one
+    /// which it is given with, unless that is another's there, or its account has another.
+    /// `None` if its account has a number there that is another party's in this role.
+    pub fn numbers_in_successor(
+        &self,
+        old: &Deployment,
+        new: &Deployment,
+        bidders: &[Bidder],
+    ) -> Vec<Option<u32>> {
+        let line = Line::of(self.deployments(), &[old.id, new.id]);
+        let names = BTreeSet::from_iter(bidders.iter().map(|it| it.party));
+        let is_vacant = |place: usize, number| {
+            let own = bidders[place].party;
+            let party = Party { number, ..own };
+            new.admission(party).is_none() && (party == own || !names.contains(&party))
+        };
+        let is_an_accounts = |number| {
+            let mut parties = new.admissions.with_number(number);
+            parties.any(|party| self.number_holder(&line, new, party).is_some())
+        };
+
+        let mut numbers = vec![None; bidders.len()];
+        let mut of_accounts = BTreeSet::new();
+        let mut next_new = line.end_of_given_numbers().unwrap_or(FIRST_NUMBER);
+        for Mover { keys, places } in self.movers(&line, old, bidders) {
+            let is_free = |&number: &u32| {
+                let is_shared = is_an_accounts(number) || of_accounts.contains(&number);
+                places.iter().all(|it| is_vacant(*it, number)) && (keys.is_empty() || !is_shared)
+            };
+            let mut own = places.iter().map(|place| bidders[*place].party.number);
+            let kept = self.number_in(&line, new, &keys).or(own.find(is_free));
+            let number = kept.unwrap_or_else(|| line.first_unused_number(next_new));
+            if kept.is_none() {
+                next_new = number.saturating_add(1);
+            }
+            if !keys.is_empty() {
+                of_accounts.insert(number);
+            }
+            for place in places {
+                numbers[place] = is_vacant(place, number).then_some(number);
+            }
+        }
+        numbers
+    }
+
+    /// In the order of their first bidders.
+    fn movers(&self, line: &Line, old: &Deployment, bidders: &[Bidder]) -> Vec<Mover> {
+        let mut by_key = BTreeMap::new();
+        for (place, Bidder { key, .. }) in bidders.iter().enumerate() {
+            let party = old.party_with_key(key);
+            let holder = party.and_then(|party| self.number_holder(line, old, party));
+            let keys = holder.unwrap_or_default();
+            // The first key of an account may be that of an adopted party, which goes by itself.
+            let name = keys.last().map_or(key.to_bytes(), |it| it.key);
+            let places = Vec::new();
+            let mover = by_key.entry(name).or_insert(Mover { keys, places });
+            mover.places.push(place);
+        }
+        let mut movers = Vec::from_iter(by_key.into_values());
+        movers.sort_by_key(|it| it.places[0]);
+        for Mover { keys, places } in &mut movers {
+            let key_at = |place: usize| bidders[place].key.to_bytes();
+            places.sort_by_key(|place| keys.iter().position(|it| it.key == key_at(*place)));
+        }
+        movers
+    }
+
+    /// A registrar may have given out a number since the administrators approved a succession.
+    pub(in crate::ledger) fn allows_numbers(
+        &self,
+        old: &Deployment,
+        new: &Deployment,
+        bidders: &[Bidder],
+    ) -> Result<(), Rejection> {
+        let named = bidders.iter().map(|it| Some(it.party.number));
+        require_now(
+            named.eq(self.numbers_in_successor(old, new, bidders)),
+            "an account would have two numbers, or share one with another",
+        )
+    }
+}
