@@ -2,6 +2,11 @@
 //!
 //! The folder keeps only their hashes. They count only over TLS: on the plain port, whoever held it
 //! while the agent was down would be sent a token that still works.
+//!
+//! A token that a restored or copied folder brings is *held*: it may have been revoked since, so it
+//! counts again only on the owner's word.
+
+mod roll;
 
 use crate::{bidder::AgentContext, caller::Caller, files, platform, problem::Problem};
 use anyhow::Result;
@@ -55,6 +60,8 @@ struct Sharing {
     /// The SHA-256 hash of its certificate, which a browser can show.
     fingerprint: Option<String>,
     colleagues: Vec<Colleague>,
+    /// Those whose tokens came with a restored or copied folder, and do not work until they are resumed.
+    held: Vec<Colleague>,
 }
 
 /// By the hash of their tokens.
@@ -63,7 +70,8 @@ type Colleagues = BTreeMap<String, Colleague>;
 pub struct Tokens {
     file: PathBuf,
     colleagues: watch::Sender<Colleagues>,
-    changing: Arc<Mutex<()>>,
+    /// Its lock is taken for any change.
+    held: Arc<Mutex<Colleagues>>,
 }
 
 /// A lookup by this leaks, by its timing, nothing that helps to find a token.
@@ -73,11 +81,28 @@ fn hash(token: &[u8]) -> String {
 
 impl Tokens {
     pub fn open(file: PathBuf) -> Result<Self> {
-        let colleagues = files::read_checked_blocking(&file)?.unwrap_or_default();
+        let mut colleagues: Colleagues = files::read_checked_blocking(&file)?.unwrap_or_default();
+        let roll_file = file.with_file_name(roll::FILE);
+        let mut held = Colleagues::new();
+        match roll::read_blocking(&roll_file)? {
+            Some(in_force) => {
+                held.extend(colleagues.extract_if(.., |it, _| !in_force.contains(it)))
+            }
+            None if colleagues.is_empty() => {}
+            // The previous release kept no roll.
+            None => roll::write_blocking(&roll_file, colleagues.keys().cloned().collect())?,
+        }
+        if !held.is_empty() {
+            tracing::warn!(
+                path = "tokens-held",
+                count = held.len(),
+                "colleagues' tokens are from a copy of the folder, and may have been revoked since; resume them, or make new ones"
+            );
+        }
         Ok(Self {
             file,
             colleagues: watch::Sender::new(colleagues),
-            changing: Arc::default(),
+            held: Arc::new(Mutex::new(held)),
         })
     }
 
@@ -95,20 +120,26 @@ impl Tokens {
     }
 
     /// A change is on disk before it takes effect, so no restart brings a revoked token back.
+    /// `edit` gets those in force, and those that are held.
     async fn change(
         &self,
-        edit: impl FnOnce(&mut Colleagues) -> Result<(), Problem>,
+        edit: impl FnOnce(&mut Colleagues, &mut Colleagues) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
-        let changing = self.changing.clone().lock_owned().await;
+        let mut changing = self.held.clone().lock_owned().await;
         let mut colleagues = self.colleagues.borrow().clone();
-        edit(&mut colleagues)?;
+        let mut held = changing.clone();
+        edit(&mut colleagues, &mut held)?;
         let file = self.file.clone();
         let in_force = self.colleagues.clone();
         // It goes on if the caller hangs up, or else this write could land on top of a later one.
         let commit = platform::spawn(async move {
-            files::write_checked(file, &colleagues).await?;
+            let roll_file = file.with_file_name(roll::FILE);
+            let hashes = colleagues.keys().cloned().collect();
+            platform::unblock(move || roll::write_blocking(&roll_file, hashes)).await??;
+            let all = BTreeMap::from_iter(colleagues.iter().chain(&held));
+            files::write_checked(file, &all).await?;
             in_force.send_replace(colleagues);
-            drop(changing);
+            *changing = held;
             anyhow::Ok(())
         });
         Ok(commit.await.map_err(anyhow::Error::from)??)
@@ -119,6 +150,7 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
         .routes(routes!(list_tokens, issue_token))
         .routes(routes!(revoke_token))
+        .routes(routes!(resume_token))
 }
 
 /// Who has a token
@@ -130,14 +162,25 @@ async fn list_tokens(
     Extension(caller): Extension<Caller>,
 ) -> Result<Json<Sharing>, Problem> {
     caller.check_owner()?;
-    let mut colleagues = Vec::from_iter(context.tokens.colleagues.borrow().values().cloned());
-    colleagues.sort_by(|one, other| one.name.cmp(&other.name));
+    let held = by_name(&*context.tokens.held.lock().await);
+    let colleagues = by_name(&context.tokens.colleagues.borrow());
     let site = context.site.get();
     Ok(Json(Sharing {
         url: site.map(|site| site.url.clone()),
         fingerprint: site.map(|site| site.fingerprint.clone()),
         colleagues,
+        held,
     }))
+}
+
+fn by_name(colleagues: &Colleagues) -> Vec<Colleague> {
+    let mut sorted = Vec::from_iter(colleagues.values().cloned());
+    sorted.sort_by(|one, other| one.name.cmp(&other.name));
+    sorted
+}
+
+fn take(colleagues: &mut Colleagues, name: &str) -> Option<(String, Colleague)> {
+    colleagues.extract_if(.., |_, it| it.name == name).next()
 }
 
 /// Make a token for a colleague, a phone or a program
@@ -163,11 +206,12 @@ async fn issue_token(
         )));
     }
     let token = hex::encode(rand::random::<[u8; 16]>());
-    let add = |colleagues: &mut Colleagues| {
+    let add = |colleagues: &mut Colleagues, held: &mut Colleagues| {
         if colleagues.values().any(|it| it.name == colleague.name) {
             let reason = "that name has a token already; revoke it first";
             return Err(Problem::new(StatusCode::CONFLICT, reason));
         }
+        take(held, &colleague.name);
         colleagues.insert(hash(token.as_bytes()), colleague);
         Ok(())
     };
@@ -191,8 +235,8 @@ async fn revoke_token(
 ) -> Result<Json<Option<Colleague>>, Problem> {
     caller.check_owner()?;
     let mut revoked = None;
-    let remove = |colleagues: &mut Colleagues| {
-        let Some((_, colleague)) = colleagues.extract_if(.., |_, it| it.name == name).next() else {
+    let remove = |colleagues: &mut Colleagues, held: &mut Colleagues| {
+        let Some((_, colleague)) = take(colleagues, &name).or_else(|| take(held, &name)) else {
             return Err(Problem::new(
                 StatusCode::NOT_FOUND,
                 "no token has that name",
@@ -203,4 +247,29 @@ async fn revoke_token(
     };
     context.tokens.change(remove).await?;
     Ok(Json(revoked))
+}
+
+/// Let a held token work again
+///
+/// For the owner alone. Tokens are held if the folder is a copy, which knows of no later revocation.
+#[utoipa::path(post, path = "/v1/tokens/{name}/resume", params(("name" = String, Path)), responses(
+    (status = OK, description = "Whose it is", body = Colleague),
+    (status = NOT_FOUND, description = "No held token has that name", body = Problem),
+))]
+async fn resume_token(
+    State(context): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Result<Json<Option<Colleague>>, Problem> {
+    caller.check_owner()?;
+    let mut resumed = None;
+    let resume = |colleagues: &mut Colleagues, held: &mut Colleagues| {
+        let unknown = || Problem::new(StatusCode::NOT_FOUND, "no held token has that name");
+        let (hash, colleague) = take(held, &name).ok_or_else(unknown)?;
+        resumed = Some(colleague.clone());
+        colleagues.insert(hash, colleague);
+        Ok(())
+    };
+    context.tokens.change(resume).await?;
+    Ok(Json(resumed))
 }

@@ -66,6 +66,24 @@ pub fn list_private_folder(folder: &Path) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
+/// Nothing blocks in a page.
+pub async fn unblock<T>(work: impl FnOnce() -> T) -> io::Result<T> {
+    Ok(work())
+}
+
+/// Only colleagues' tokens need this, and a page has no port at which one could count.
+pub fn identity(_: &Path) -> io::Result<String> {
+    Err(ErrorKind::Unsupported.into())
+}
+
+/// It keeps nothing, for the same reason.
+pub fn write_with_identity(
+    _: &Path,
+    _: impl FnOnce(String) -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
+    Ok(())
+}
+
 pub fn read_blocking(path: &Path) -> io::Result<Vec<u8>> {
     let content = FILES.lock().get(path).ok_or(ErrorKind::NotFound)?.clone();
     Ok(content.ok_or(ErrorKind::WouldBlock)?)

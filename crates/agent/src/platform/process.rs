@@ -13,8 +13,9 @@ use futures::Stream;
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, FileExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 pub fn list_private_folder(folder: &Path) -> io::Result<Vec<String>> {
@@ -28,16 +29,41 @@ pub fn list_private_folder(folder: &Path) -> io::Result<Vec<String>> {
 }
 
 pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
-    let write = move || {
-        let mut folder = std::path::absolute(&path)?;
-        folder.pop();
-        let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
-        draft.write_all(&bytes)?;
-        draft.as_file().sync_all()?;
-        draft.persist(&path)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    tokio::task::spawn_blocking(write).await?
+    unblock(move || write_with_identity(&path, |_| Ok(bytes))).await?
+}
+
+/// Runs work that blocks where it holds up no task.
+pub async fn unblock<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await?)
+}
+
+/// What a file keeps when it is renamed, and does not pass on to a copy: when it was made, or
+/// its inode on a file system that does not record that.
+pub fn identity(path: &Path) -> io::Result<String> {
+    let metadata = fs::metadata(path)?;
+    let made = metadata.created().ok();
+    Ok(
+        match made.and_then(|it| it.duration_since(UNIX_EPOCH).ok()) {
+            Some(time) => format!("made at {}", time.as_nanos()),
+            None => format!("inode {}", metadata.ino()),
+        },
+    )
+}
+
+/// Replaces a file, whose new content may depend on its new [`identity`]. It blocks.
+pub fn write_with_identity(
+    path: &Path,
+    content: impl FnOnce(String) -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
+    let mut folder = std::path::absolute(path)?;
+    folder.pop();
+    let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+    draft.write_all(&content(identity(draft.path())?)?)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    fs::File::open(folder)?.sync_all()
 }
 
 /// Durably replaces all of a file from `start` on.

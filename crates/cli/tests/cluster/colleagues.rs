@@ -173,6 +173,51 @@ fn a_token_gives_only_what_it_was_made_for() {
 }
 
 #[test]
+fn no_backup_brings_a_revoked_token_back() {
+    let home = TempDir::new().unwrap();
+    let agent = without_a_cluster(home.path());
+    let running = share(&agent);
+    let both = ["stays", "leaves"].map(|name| Colleague::new(&agent, name, false));
+    let statuses = || both.each_ref().map(|it| it.ask("GET /v1/status", b"").0);
+    let mut files = files_in(home.path());
+    files.retain(|it| it.extension().is_some_and(|ending| ending == "json"));
+    let backup = Vec::from_iter(files.iter().map(|it| (it, fs::read(it).unwrap())));
+    let restore = |ending: &str| {
+        for (file, bytes) in &backup {
+            if file.to_str().unwrap().ends_with(ending) {
+                fs::write(file, bytes).unwrap();
+            }
+        }
+    };
+    assert_eq!(statuses(), [200, 200]);
+    assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
+
+    drop(running);
+    restore("tokens.json");
+    let running = share(&agent);
+    assert_eq!(statuses(), [200, 401]);
+
+    drop(running);
+    restore(".json");
+    let running = share(&agent);
+    assert_eq!(statuses(), [401, 401]);
+    assert_eq!(agent.ask("POST /v1/tokens/stays/resume", "").0, 200);
+    drop(running);
+    let running = share(&agent);
+    assert_eq!(statuses(), [200, 401]);
+    let held = &agent.ask("GET /v1/tokens", "").1["held"];
+    assert_eq!(*held, json!([{"name": "leaves", "read_only": false}]));
+
+    // This is how the previous release left a folder.
+    assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
+    drop(running);
+    let roll = files.iter().find(|it| it.ends_with("tokens-in-force.json"));
+    fs::remove_file(roll.unwrap()).unwrap();
+    let _running = share(&agent);
+    assert_eq!(statuses(), [200, 401]);
+}
+
+#[test]
 fn silent_connections_close_no_colleagues_stream() {
     const BEYOND_THE_BOUND: usize = 600;
     let home = TempDir::new().unwrap();
