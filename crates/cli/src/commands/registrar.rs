@@ -5,7 +5,9 @@ use bulkhead_client::account::Registry;
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_protocol::{
     account::{APPLICATIONS_IN_A_BATCH, Declaration},
-    registry::{AccountView, Lookup, RegistrarView},
+    ledger::Rejection,
+    registry::{AccountView, Lookup, Membership, RegistrarView},
+    timing,
 };
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
@@ -77,14 +79,7 @@ pub fn run(
             timeout,
         };
         match action {
-            Action::Review { files } => {
-                let (applicants, damaged) = read(&files)?;
-                applicants
-                    .iter()
-                    .try_for_each(|it| print_line_and_go_on(it.describe()))?;
-                ensure!(damaged == 0, "{damaged} of the applications cannot be read");
-                Ok(())
-            }
+            Action::Review { files } => registrar.review(&files).await,
             Action::Accept { files } => registrar.accept(&files).await,
             Action::Budget => registrar.show_budget().await,
             Action::List => registrar.list().await,
@@ -138,6 +133,17 @@ impl Applicant {
     }
 }
 
+/// The ledger keeps a revoked key out of its own rule. Another role or rule is the registrar's to judge.
+fn note_revocations(line: &mut Value, account: &AccountView) {
+    let revoked = account.memberships.iter().filter(|it| it.is_revoked);
+    let named = Vec::from_iter(
+        revoked.map(|it| json!({"deployment": it.deployment, "party": party_name(it)})),
+    );
+    if !named.is_empty() {
+        line["revoked"] = named.into();
+    }
+}
+
 impl Registrar {
     async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         let outcome = self.host.timeout(self.timeout, work).await;
@@ -157,6 +163,30 @@ impl Registrar {
         })
     }
 
+    async fn review(&self, files: &[PathBuf]) -> Result<()> {
+        let (applicants, damaged) = read(files)?;
+        let mut is_answered = true;
+        for applicant in applicants {
+            let mut line = applicant.describe();
+            let record = &applicant.declaration.record;
+            if record.revision > 0 && is_answered {
+                let asking = self.registry.account(record.recovery_key);
+                let patience = self.timeout.min(timing::STEP_TIMEOUT);
+                match self.host.timeout(patience, asking).await {
+                    Some(Some(account)) => note_revocations(&mut line, &account),
+                    Some(None) => {}
+                    None => is_answered = false,
+                }
+            }
+            print_line_and_go_on(line)?;
+        }
+        if !is_answered {
+            eprintln!("warning: too few operators answered, so revocations are not shown");
+        }
+        ensure!(damaged == 0, "{damaged} of the applications cannot be read");
+        Ok(())
+    }
+
     async fn accept(&self, files: &[PathBuf]) -> Result<()> {
         let (applicants, mut failures) = read(files)?;
         let view = self.view().await?;
@@ -164,26 +194,37 @@ impl Registrar {
         let mut batches = Vec::from_iter(applicants.chunks(APPLICATIONS_IN_A_BATCH).rev());
         while let Some(batch) = batches.pop() {
             let declarations = batch.iter().map(|it| it.declaration.clone()).collect();
-            match (
-                self.patiently(self.registry.accept(&view, declarations))
-                    .await?,
-                batch,
-            ) {
-                (Ok(accounts), _) => {
-                    for (applicant, account) in batch.iter().zip(&accounts) {
-                        self.report_accepted(applicant, account)?;
-                    }
-                }
-                (Err(reason), [applicant]) => {
-                    failures += 1;
-                    let mut line = applicant.describe();
-                    line["status"] = format!("refused: {reason}").into();
-                    print_line_and_go_on(line)?;
-                }
+            let outcome = self
+                .patiently(self.registry.accept(&view, declarations))
+                .await?;
+            let outcomes = match (outcome, batch) {
+                (Ok(accounts), _) => accounts.into_iter().map(Ok).collect(),
+                (Err(reason), [applicant]) => vec![
+                    self.after_refusal(&view, applicant, reason.to_string())
+                        .await?,
+                ],
                 (Err(_), _) => {
                     let (first, second) = batch.split_at(batch.len() / 2);
                     batches.extend([second, first]);
+                    continue;
                 }
+            };
+            for (applicant, outcome) in batch.iter().zip(outcomes) {
+                let mut line = applicant.describe();
+                if let Ok(account) = &outcome {
+                    note_revocations(&mut line, account);
+                }
+                match outcome.and_then(|account| self.parties_of(applicant, &account)) {
+                    Ok(parties) => {
+                        line["status"] = "accepted".into();
+                        line["parties"] = parties.into();
+                    }
+                    Err(reason) => {
+                        failures += 1;
+                        line["status"] = format!("refused: {reason}").into();
+                    }
+                }
+                print_line_and_go_on(line)?;
             }
         }
         ensure!(
@@ -193,15 +234,60 @@ impl Registrar {
         Ok(())
     }
 
-    fn report_accepted(&self, applicant: &Applicant, account: &AccountView) -> Result<()> {
-        let here = account
-            .memberships
-            .iter()
-            .filter(|it| it.deployment == self.deployment);
-        let mut line = applicant.describe();
-        line["status"] = "accepted".into();
-        line["parties"] = here.map(party_name).collect();
-        print_line_and_go_on(line)
+    /// The ledger takes no application from before its account's last change. That is no failure if
+    /// the account has all that it asks for.
+    async fn after_refusal(
+        &self,
+        view: &RegistrarView,
+        applicant: &Applicant,
+        reason: String,
+    ) -> Result<Result<AccountView, String>> {
+        if reason != Rejection::Repeated.to_string() {
+            return Ok(Err(reason));
+        }
+        let asked = &applicant.declaration.record;
+        let mut budget = view.mandate.iter().flat_map(|it| &it.budget);
+        let has_it_all = |account: &AccountView| {
+            let lacks = |role: &String| {
+                asked.keys.iter().any(|it| it.role == *role)
+                    && self.memberships(account).all(|it| it.role != *role)
+            };
+            // No account has come to be without its first record.
+            let has_profile =
+                asked.revision == 0 || asked.profile.is_same_company(&account.record.profile);
+            has_profile && !budget.any(|it| lacks(&it.name))
+        };
+        let account = self
+            .patiently(self.registry.account(asked.recovery_key))
+            .await?;
+        let outdated = "the account has changed since it was made, so ask for a new application";
+        Ok(account.filter(has_it_all).ok_or(outdated.into()))
+    }
+
+    fn memberships<'a>(&self, account: &'a AccountView) -> impl Iterator<Item = &'a Membership> {
+        let all = account.memberships.iter();
+        all.filter(|it| it.deployment == self.deployment)
+    }
+
+    /// The account may have the application's record although that has not let it in here.
+    fn parties_of(
+        &self,
+        applicant: &Applicant,
+        account: &AccountView,
+    ) -> Result<Vec<String>, String> {
+        let application = applicant.declaration.application.as_ref();
+        if application.is_none_or(|it| it.deployment != self.deployment) {
+            return Err("the application is not for this deployment".into());
+        }
+        if self.memberships(account).next().is_none() {
+            return Err("the account has got no party in this deployment".into());
+        }
+        let in_force = self.memberships(account).filter(|it| !it.is_revoked);
+        let parties = Vec::from_iter(in_force.map(party_name));
+        if parties.is_empty() {
+            return Err("the account is revoked".into());
+        }
+        Ok(parties)
     }
 
     async fn show_budget(&self) -> Result<()> {
