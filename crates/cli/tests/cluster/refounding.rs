@@ -192,6 +192,21 @@ pub fn killed_and_repeated(command: &mut Command) {
 }
 
 #[test]
+fn a_shipper_of_the_old_release_can_post_under_a_successor() {
+    let (_turn, site) = (Turn::take(), Site::unpack("running"));
+    site.refound(0..7, |command| drop(command.succeeds()));
+    let _nodes = site.start(0..7);
+    site.await_all_ready();
+    let mut deploy = site.run("admin deploy --name lane-2 --memory 1GiB --disk 20GiB");
+    deploy.arg(crate::example("lane")).succeeds();
+    site.run("admin succeed lane lane-2").succeeds();
+    site.run("bidder bidders/lane/shipper-0 init --cluster cluster.toml --deployment lane-2")
+        .succeeds();
+    site.party("lane/shipper-0", 1, r#"post 17 {"miles":500}"#)
+        .succeeds();
+}
+
+#[test]
 fn a_stopped_cluster_goes_on_with_its_bids_state_and_results_although_each_step_is_killed() {
     let (_turn, site) = (Turn::take(), Site::unpack("running"));
     let mut journals = contents(&site.path(""));

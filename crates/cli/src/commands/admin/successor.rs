@@ -7,10 +7,14 @@ use super::{
     time::Windows,
 };
 use anyhow::{Result, ensure};
+use bulkhead_deployment::{crowd, sizing};
+use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     ledger::{Deployment, Line},
-    motion::{Bidder, Change},
+    limits::Quota,
+    motion::{Bidder, Change, Program},
 };
+use std::collections::BTreeMap;
 
 impl AdminSession {
     pub(super) async fn succeed(
@@ -107,6 +111,16 @@ impl AdminSession {
     }
 }
 
+/// Format 11 gave a party in every shard what one shard gives today, and kept no sheets back for
+/// withdrawals. The refounding has added the shards' sheets up.
+fn is_default_of_format_11(old: &Deployment, quota: Quota, in_one_shard: Quota) -> bool {
+    const SHEETS_MAX: u64 = 20_000;
+    let sheets = quota.sheets / u64::from(old.program.shards);
+    let are_sheets_default = sheets == SHEETS_MAX
+        || [sheets, Quota::sheets_within(sheets)].contains(&in_one_shard.sheets);
+    are_sheets_default && (quota.bids, quota.slots) == (in_one_shard.bids, in_one_shard.slots)
+}
+
 /// Turns the bidders' old quotas into their new ones, if those fit the capacity and the window. A
 /// quota that the administrators chose stays. A default becomes the new rule's default.
 pub(super) fn choose_quotas(
@@ -119,13 +133,36 @@ pub(super) fn choose_quotas(
     let members_of =
         |it: &Deployment| Vec::from_iter(it.quotas(it.first_future_round()).into_keys());
     let old_defaults = Windows::of(old)?.default_quotas(&members_of(old));
+    let one_shard_defaults = old.carried_program(0).map(|_| {
+        let program = Program {
+            shards: 1,
+            ..old.program.clone()
+        };
+        sizing::default_quotas(&program, program.capacity, members_of(old))
+    });
     let mut everyone = members_of(new);
     everyone.extend(bidders.iter().map(|it| it.party));
     let defaults = Windows::of(new)?.default_quotas(&everyone);
     let mut quotas = Vec::new();
     for (bidder, old_role) in bidders.iter_mut().zip(old_roles) {
-        if bidder.quota == old_defaults[old_role] {
-            bidder.quota = defaults[&bidder.party.role];
+        let default = defaults[&bidder.party.role];
+        let former = Party {
+            role: *old_role,
+            ..bidder.party
+        };
+        let is_former_default =
+            |it: &BTreeMap<u8, Quota>| is_default_of_format_11(old, bidder.quota, it[old_role]);
+        if bidder.quota == old_defaults[old_role]
+            || one_shard_defaults.as_ref().is_some_and(is_former_default)
+        {
+            bidder.quota = default;
+        } else if bidder.quota.postings == 0 && !old.program.form.may_post(former) {
+            // Nobody has chosen a number of postings for a party that could not post.
+            bidder.quota.postings = if bidder.quota.borrows {
+                crowd::basic_quota(new, bidder.party).postings
+            } else {
+                default.postings
+            };
         }
         bidder.quota = options.or(bidder.quota);
         quotas.push((bidder.party, bidder.quota));
