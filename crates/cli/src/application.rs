@@ -1,16 +1,37 @@
-//! Reading the applications in a file.
+//! Reading the applications in a file, which may be plain text, a mail or a mailbox.
 
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::account::application::{BEGIN, find_all};
 use bulkhead_protocol::account::Declaration;
+use mail_parser::{
+    Encoding, MessageParser, MessagePart, MimeHeaders, PartType, decoders::html::html_to_text,
+    mailbox::mbox,
+};
 use std::{fs, io::Read, path::Path};
 
 /// Enough for 200,000 applications.
 const FILE_BYTES_MAX: u64 = 256 << 20;
+const DAMAGED: &str = "damaged: it is cut short or altered, so ask for it again";
+const UNDECODED: &str = "unread: an encoded part is outside any mail; save the mails as a mailbox (mbox), or each in a file of its own";
 
-/// All that a file has, each with its first line. `None` stands for one that is damaged.
-pub fn read(file: &Path) -> Result<Vec<(usize, Option<Declaration>)>> {
-    let shown = file.display();
+/// An application, or why there is none where one may have been.
+pub struct Found {
+    /// Its file, and its line or mail.
+    pub source: String,
+    pub declaration: Result<Declaration, &'static str>,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    /// One application may come several times.
+    pub found: Vec<Found>,
+    /// A warning for each mail and attachment that has none.
+    pub passed_over: Vec<String>,
+    base64_parts: usize,
+}
+
+pub fn read(file: &Path) -> Result<Contents> {
+    let shown = file.display().to_string();
     let mut bytes = Vec::new();
     fs::File::open(file)
         .and_then(|it| it.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes))
@@ -20,11 +41,91 @@ pub fn read(file: &Path) -> Result<Vec<(usize, Option<Declaration>)>> {
         "{shown} is over {} MiB; split it",
         FILE_BYTES_MAX >> 20
     );
-    // An application is ASCII, whatever the text around it is.
-    let found = find_all(&String::from_utf8_lossy(&bytes));
+    let contents = Contents::of(&shown, &bytes)?;
     ensure!(
-        !found.is_empty(),
+        !contents.found.is_empty(),
         "{shown} has no line {BEGIN}; if it shows one, save it as plain text in UTF-8"
     );
-    Ok(found)
+    Ok(contents)
+}
+
+impl Contents {
+    fn of(file: &str, bytes: &[u8]) -> Result<Self> {
+        let mut contents = Self::default();
+        let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+        let mut is_plain = false;
+        if bytes.starts_with(b"From ") {
+            for (number, mail) in (1..).zip(mbox::MessageIterator::new(bytes)) {
+                let source = format!("{file}, mail {number}");
+                let before = contents.found.len();
+                contents.add_mail_or_text(&source, mail?.contents());
+                if contents.found.len() == before {
+                    contents.passed_over.push(source);
+                }
+            }
+        } else {
+            is_plain = !contents.add_mail_or_text(file, bytes);
+        }
+
+        // Mails that were pasted together are one mail to the parser, which drops what follows it.
+        let text = String::from_utf8_lossy(bytes);
+        if !is_plain {
+            let whole = in_text(file, &text).filter(|it| it.declaration.is_ok());
+            contents.found.extend(whole);
+        }
+        let is_header = |line: &&str| {
+            line.trim_end()
+                .eq_ignore_ascii_case("Content-Transfer-Encoding: base64")
+        };
+        if text.lines().filter(is_header).count() > contents.base64_parts {
+            contents.found.push(Found {
+                source: file.into(),
+                declaration: Err(UNDECODED),
+            });
+        }
+        Ok(contents)
+    }
+
+    /// Gives whether it has MIME headers. Without any, nothing in it is encoded.
+    fn add_mail_or_text(&mut self, source: &str, bytes: &[u8]) -> bool {
+        let mail = MessageParser::default().parse(bytes);
+        let Some(mail) = mail
+            .filter(|it| it.content_type().is_some() || it.content_transfer_encoding().is_some())
+        else {
+            // An application is ASCII, whatever the text around it is.
+            self.found
+                .extend(in_text(source, &String::from_utf8_lossy(bytes)));
+            return false;
+        };
+        let mut parts = Vec::from_iter(mail.parts.iter().rev());
+        while let Some(part) = parts.pop() {
+            match &part.body {
+                PartType::Multipart(_) => {}
+                PartType::Message(forwarded) => parts.extend(forwarded.parts.iter().rev()),
+                PartType::Html(html) => self.add_part(source, part, &html_to_text(html)),
+                _ => self.add_part(source, part, &String::from_utf8_lossy(part.contents())),
+            }
+            self.base64_parts += usize::from(part.encoding == Encoding::Base64);
+        }
+        true
+    }
+
+    fn add_part(&mut self, mail: &str, part: &MessagePart, text: &str) {
+        let name = part.attachment_name();
+        let source = name.map_or(mail.into(), |name| format!("{mail}, {name:?}"));
+        let before = self.found.len();
+        self.found.extend(in_text(&source, text));
+        if name.is_some() && self.found.len() == before {
+            self.passed_over.push(source);
+        }
+    }
+}
+
+fn in_text(source: &str, text: &str) -> impl Iterator<Item = Found> {
+    find_all(text)
+        .into_iter()
+        .map(move |(line, declaration)| Found {
+            source: format!("{source}, line {line}"),
+            declaration: declaration.ok_or(DAMAGED),
+        })
 }

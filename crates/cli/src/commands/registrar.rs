@@ -1,5 +1,9 @@
 use super::account::party_name;
-use crate::{application, files, print_line, print_line_and_go_on, values::seconds};
+use crate::{
+    application::{self, Found},
+    files, print_line, print_line_and_go_on,
+    values::seconds,
+};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::account::Registry;
 use bulkhead_host::{Host, Runtime, Threads};
@@ -48,7 +52,7 @@ enum Action {
 }
 
 struct Applicant {
-    /// Its file and line.
+    /// As in [`Found`].
     source: String,
     declaration: Declaration,
 }
@@ -93,13 +97,22 @@ fn read(files: &[PathBuf]) -> Result<(Vec<Applicant>, usize)> {
     let mut seen = BTreeSet::new();
     let mut damaged = 0;
     for file in files {
-        for (line, declaration) in application::read(file)? {
-            let source = format!("{}, line {line}", file.display());
-            let Some(declaration) = declaration else {
-                damaged += 1;
-                let status = "damaged: it is cut short or altered, so ask for it again";
-                print_line_and_go_on(json!({"source": source, "status": status}))?;
-                continue;
+        let contents = application::read(file)?;
+        for source in contents.passed_over {
+            eprintln!("warning: {source} has no application");
+        }
+        for Found {
+            source,
+            declaration,
+        } in contents.found
+        {
+            let declaration = match declaration {
+                Ok(declaration) => declaration,
+                Err(status) => {
+                    damaged += 1;
+                    print_line_and_go_on(json!({"source": source, "status": status}))?;
+                    continue;
+                }
             };
             if seen.insert(declaration.digest()) {
                 applicants.push(Applicant {
