@@ -61,13 +61,6 @@ impl StandingBid {
 }
 
 impl Bidder {
-    /// One for each refounding, the oldest first.
-    pub(super) fn first_void_rounds(&self) -> Vec<u64> {
-        let deployment = self.client.welcome().deployment;
-        let ancestors = self.client.roster().lineage().0.iter();
-        Vec::from_iter(ancestors.map(|it| it.first_void_round(deployment)))
-    }
-
     pub(super) async fn take_back_void_wins(&self) -> Result<()> {
         let first_void_rounds = self.first_void_rounds();
         let all = self.standing.lock().await;
