@@ -71,7 +71,7 @@ impl Bidder {
         while !progress.gaps(&name).is_empty() {
             for (count, round) in (0..).zip(progress.gaps(&name).into_iter().flatten()) {
                 if count % UNSAVED_ROUNDS_MAX == 0 {
-                    progress.save().await?;
+                    self.save_progress().await?;
                 }
                 // A record that the operators cannot read now must not hide the later ones.
                 match self.host.timeout(patience, self.read_round(round)).await {
@@ -80,7 +80,7 @@ impl Bidder {
                 }
                 progress.note(&name, round);
             }
-            progress.save().await?;
+            self.save_progress().await?;
             patience = patience.saturating_add(TIMEOUT);
         }
         Ok(())
@@ -98,7 +98,11 @@ impl Bidder {
     /// The awards and events of all its stages must be on disk.
     pub async fn note_round_read(&self, round: u64) -> Result<()> {
         self.awards.progress.note(&self.name_in_progress(), round);
-        self.awards.progress.save().await
+        self.save_progress().await
+    }
+
+    async fn save_progress(&self) -> Result<()> {
+        self.awards.progress.save(|| self.events.latest_ids()).await
     }
 
     /// Whether every round is read that was over when the agent joined, and every one since that the

@@ -13,6 +13,7 @@ mod recognition;
 mod tests;
 
 pub use api::routes;
+pub use progress::LatestIds;
 
 use crate::{
     batches::{Batch, Batches, Numbered},

@@ -13,6 +13,15 @@ pub struct Progress {
     file: PathBuf,
     /// By cluster, deployment and party.
     readings: Mutex<BTreeMap<String, Reading>>,
+    /// As the file had them when it was opened.
+    written: LatestIds,
+}
+
+/// Of the awards and of the events.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct LatestIds {
+    pub award: u64,
+    pub event: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -58,13 +67,20 @@ impl Reading {
 
 impl Progress {
     pub fn open(file: PathBuf) -> Self {
-        let readings = files::read_checked_blocking(&file).unwrap_or_else(|_| {
+        let kept = files::read_checked_blocking(&file).unwrap_or_else(|_| {
             tracing::warn!(file = %file.display(), "a file is damaged, so all rounds are looked through again");
             None
         });
-        Self {
-            file,
-            readings: Mutex::new(readings.unwrap_or_default()),
+        let (readings, written) = kept.unwrap_or_default();
+        Self { file, readings: Mutex::new(readings), written }
+    }
+
+    /// A copy of a running agent's folder may have this file from a later moment than the others.
+    pub fn discard_unless_backed_by(&self, found: LatestIds) {
+        if found.award < self.written.award || found.event < self.written.event {
+            for reading in self.readings.lock().values_mut() {
+                *reading = Reading::default();
+            }
         }
     }
 
@@ -84,9 +100,9 @@ impl Progress {
     }
 
     /// Two calls may overtake each other. The file then only says that less is read.
-    pub async fn save(&self) -> Result<()> {
+    pub async fn save(&self, latest: impl Fn() -> LatestIds) -> Result<()> {
         let readings = self.readings.lock().clone();
-        files::write_checked(self.file.clone(), &readings).await
+        files::write_checked(self.file.clone(), &(readings, latest())).await
     }
 
     pub fn gaps(&self, version: &str) -> Vec<Range<u64>> {

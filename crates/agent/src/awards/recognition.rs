@@ -15,10 +15,13 @@ use serde_json::Value;
 /// - the auction is the party's own, and a public output is something.
 ///
 /// Outputs of a stage before that of a public `winner` do not count. If winners confirm, only `winner` does.
+/// If `winner` is none, only the first case holds: a serial number or a balance is no award.
 pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> bool {
     let is_own = result.is_of(interface, party);
     let final_stage = public_party(interface, WINNER).map_or(0, |it| it.stage);
     let must_confirm = Confirming::of(interface).is_some();
+    let winner = result.public.as_ref().and_then(|all| all.get(WINNER));
+    let is_unsold = winner.is_some_and(Value::is_null);
     for output in &interface.outputs {
         if output.stage < final_stage || (must_confirm && output.name != WINNER) {
             continue;
@@ -31,7 +34,7 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
         let Some(value) = outputs.as_ref().and_then(|all| all.get(&output.name)) else {
             continue;
         };
-        let is_for_party = is_own || !output.public;
+        let is_for_party = (is_own || !output.public) && !is_unsold;
         if names(&output.shape, value, party) || (is_for_party && is_something(value)) {
             return true;
         }

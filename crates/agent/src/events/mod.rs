@@ -14,7 +14,7 @@ pub use routes::routes;
 pub use webhook::Webhook;
 
 use crate::{
-    awards::{Award, Awards, References},
+    awards::{Award, Awards, LatestIds, References},
     batches::{Batch, Batches, Numbered},
     bidder::TIMEOUT,
     confirming::OFFERS,
@@ -105,11 +105,13 @@ impl Events {
                 awards.note_void(window);
             }
         }
-        Ok(Self {
-            batches,
-            awards,
-            leftover: Default::default(),
-        })
+        let events = Self { batches, awards, leftover: Default::default() };
+        events.awards.progress.discard_unless_backed_by(events.latest_ids());
+        Ok(events)
+    }
+
+    pub fn latest_ids(&self) -> LatestIds {
+        LatestIds { award: self.awards.latest(), event: self.latest() }
     }
 
     /// Zero if there is none.

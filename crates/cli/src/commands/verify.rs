@@ -74,15 +74,24 @@ fn check_against_record(proof: &Proof, folder: &Path) -> Result<()> {
         bail!("--record is for the proof of an award");
     };
     let record = PublicRecord::read_log(folder)?;
+    let of_record = record.genesis.statement.roster().context("the record has no committee")?;
+    let of_proof = proof.subject.genesis.roster_in_any_format().context("the proof has no committee")?;
+    // A proof names the cluster that gave it out. A refounding begins a new log, so the voucher may be in an ancestor's.
+    let may_have_voucher = of_record.genesis() == of_proof.genesis() || of_proof.lineage().contains(of_record.genesis());
+    if may_have_voucher && record.has_voucher(&result.voucher.statement)? {
+        return Ok(());
+    }
+    let window = result.head.statement.window;
     ensure!(
-        record.genesis.statement == proof.subject.genesis,
-        "the record is of another cluster"
+        of_record.lineage().genesis_of(window) != Some(of_proof.genesis_of(window)),
+        "the record's log begins at a refounding after that round; use a record that was fetched before it"
     );
     ensure!(
-        record.has_voucher(&result.voucher.statement)?,
-        "the record's log does not have this voucher: the record is older than the award, or the proof is forged"
+        !of_record.lineage().contains(of_proof.genesis_of(window)),
+        "a refounding has declared that round void"
     );
-    Ok(())
+    ensure!(may_have_voucher, "the record is of another cluster");
+    bail!("the record's log does not have this voucher: the record is older than the award, or the proof is forged")
 }
 
 fn show(name: &str, value: &Json) -> Result<()> {

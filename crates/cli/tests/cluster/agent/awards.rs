@@ -260,3 +260,21 @@ fn a_reader_of_results_skips_no_round_of_a_version_that_the_folder_is_set_up_for
     assert_eq!(market.carrier.id_after("1-0"), "0-0@1");
     assert_eq!(market.carrier.id_after("0-0@1"), "1-0@1");
 }
+
+#[test]
+fn a_copy_that_took_the_awards_and_events_before_a_result_and_the_rest_after_it_heals() {
+    let market = Market::with_an_award();
+    let agent = &market.carrier;
+    for _ in 0..2 {
+        let running = agent.start();
+        assert_eq!(column(agent, "/v1/awards", "/round"), json!([1]));
+        assert_eq!(column(agent, "/v1/events", "/type"), json!(["award.made"]));
+        drop(running);
+        for file in files_in(&agent.home) {
+            let name = file.file_name().unwrap().to_string_lossy();
+            if name.starts_with("1-1-") || name == "index.jsonl" {
+                fs::remove_file(file).unwrap();
+            }
+        }
+    }
+}
