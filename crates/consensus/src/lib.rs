@@ -12,6 +12,8 @@
 //! - Beside [joint](Effect::Joint) entries and their blocks, cheaters can add only
 //!   [`CHEATERS_BYTES_PER_DAY_MAX`] (`allowance`).
 //! - What is delivered carries a quorum's signatures, which a [`Verifier`] checks offline.
+//! - What is delivered is on the operator's own disk, with those signatures. So whatever a quorum does
+//!   because of a block, any t + 1 disks can prove that block final after a disaster.
 //!
 //! Agreement is Commonware's Simplex, which orders digests. Around it, this crate holds the entries
 //! that wait (`mempool`), the blocks (`chain`, `archive`, `pending_blocks`), and the engine's clock
@@ -92,8 +94,8 @@ pub struct Config {
     pub me: OperatorId,
     pub key: SecretKey,
     pub timing: Timing,
-    /// The genesis, or a snapshot. Unless a quorum has certified that, the archive must have
-    /// [synced](History::synced) its block.
+    /// The genesis, or a snapshot. Unless a quorum has certified that, its block must have been
+    /// delivered here.
     pub start: Position,
     /// As things stand there.
     pub judge: Box<dyn Judge>,
@@ -174,6 +176,9 @@ pub struct PeerStatus {
 pub struct Log {
     commands: mpsc::UnboundedSender<Command>,
     finals: mpsc::Receiver<Final>,
+    /// The next of them, while it waits for the archive.
+    unsynced: Option<Final>,
+    archived: watch::Receiver<View>,
     status: watch::Receiver<Status>,
     task: Task<Result<Infallible, Error>>,
 }
@@ -194,6 +199,8 @@ impl Log {
         Ok(Self {
             commands,
             finals,
+            unsynced: None,
+            archived: node.watch_archive(),
             status,
             task: host.spawn(node.run(links.1, orders)),
         })
@@ -245,14 +252,24 @@ impl Log {
             .ok();
     }
 
-    /// The next final blocks, which may not be on our own disk yet. Cancelling this loses nothing.
-    /// After an error the log is dead.
+    /// The next final blocks, once they are on our own disk. Cancelling this loses nothing. After an
+    /// error the log is dead.
     pub async fn next(&mut self) -> Result<Final, Error> {
-        tokio::select! {
-            biased;
-            Some(delivered) = self.finals.recv() => Ok(delivered),
-            Err(error) = &mut self.task => Err(error),
+        if self.unsynced.is_none() {
+            self.unsynced = self.finals.recv().await;
         }
+        // Otherwise we could sign a result whose agreement a power cut takes from us, and a refounding
+        // would run that round again.
+        if let Some(view) = self.unsynced.as_ref().map(Final::view)
+            && self.archived.wait_for(|it| *it >= view).await.is_ok()
+            && let Some(delivered) = self.unsynced.take()
+        {
+            return Ok(delivered);
+        }
+        // The node may be waiting for room here, and has yet to see that its disk has failed.
+        self.finals.close();
+        let Err(error) = (&mut self.task).await;
+        Err(error)
     }
 
     pub fn status(&self) -> Status {
@@ -269,15 +286,6 @@ impl Log {
 pub struct History(mpsc::UnboundedSender<Command>);
 
 impl History {
-    /// Waits until all that has been delivered is on the disk. It never ends if the log dies first.
-    pub async fn synced(&self) {
-        let (done, synced) = oneshot::channel();
-        self.0.send(Command::Sync(done)).ok();
-        if synced.await.is_err() {
-            std::future::pending().await
-        }
-    }
-
     /// The next megabyte or so of what became final after `view`. Empty if there is none. Of a lot
     /// that is longer than a frame it gives only the head: see [`Verifier::offer`].
     pub async fn after(&self, view: View) -> Vec<Final> {

@@ -4,6 +4,9 @@
 //! administrators sign and join on new disks. Of the two survivors, one may cheat: it takes part in
 //! every cluster, and reports or hides whatever is certified. Any plan that some reports give may be
 //! put before anybody at any time.
+//!
+//! A survivor may lose power at any step, and reports only what it had synced. Its shard may move to a
+//! spare at any step, which leaves the round's books or record in a folder that is no longer its home.
 
 use stateright::{Checker, Model, Property};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +20,8 @@ const CHEATER: usize = 1;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Safeguard {
+    SyncsBeforeDelivering,
+    ReportsEveryFolder,
     FencesBeforeReporting,
     TakesEnoughReports,
     VoidsWhatIsNotAgreed,
@@ -46,9 +51,12 @@ const PLANS: [Cluster; 2] = [Cluster::Keeping, Cluster::Voiding];
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct Operator {
     has_voted_for_close: bool,
+    /// Its disk has the proof that the round is agreed.
+    has_synced_agreement: bool,
+    has_moved_shard: bool,
     /// The serial under which its old machine has computed the round.
     has_computed: Option<u8>,
-    /// Whether its report shows the round agreed.
+    /// Whether its report shows the round agreed, with its books or its record.
     report: Option<bool>,
     is_fenced: bool,
     joined: BTreeSet<Cluster>,
@@ -66,6 +74,8 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     VoteForClose(usize),
+    SyncAgreement(usize),
+    MoveShard(usize),
     Compute(usize),
     MoveCircuits,
     Report(usize),
@@ -178,7 +188,9 @@ impl Model for Disaster {
             steps.extend([Step::VoteForClose(operator), Step::Compute(operator)]);
             steps.extend(PLANS.map(|plan| Step::Finish(operator, plan)));
             if operator < FIRST_LOST {
-                steps.push(Step::Report(operator));
+                steps.extend(
+                    [Step::SyncAgreement, Step::MoveShard, Step::Report].map(|it| it(operator)),
+                );
             }
         }
     }
@@ -186,19 +198,33 @@ impl Model for Disaster {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
         match step {
-            Step::VoteForClose(it) | Step::Compute(it) if state.operators[it].is_fenced => {
+            Step::VoteForClose(it)
+            | Step::SyncAgreement(it)
+            | Step::MoveShard(it)
+            | Step::Compute(it)
+                if state.operators[it].is_fenced =>
+            {
                 return None;
             }
             Step::VoteForClose(it) => next.operators[it].has_voted_for_close = true,
-            Step::Compute(_) if !self.is_agreed(state) => return None,
+            Step::SyncAgreement(_) | Step::Compute(_) if !self.is_agreed(state) => return None,
+            Step::SyncAgreement(it) => next.operators[it].has_synced_agreement = true,
+            Step::MoveShard(it) => next.operators[it].has_moved_shard = true,
             Step::Compute(it) => {
+                // What a lost disk has synced makes no difference.
+                let is_unsynced = it < FIRST_LOST && !state.operators[it].has_synced_agreement;
+                if is_unsynced && self.has(Safeguard::SyncsBeforeDelivering) {
+                    return None;
+                }
                 next.operators[it].has_computed = Some(state.has_moved_circuits.into());
             }
             Step::MoveCircuits if self.count(state, |it| !it.is_fenced) < QUORUM => return None,
             Step::MoveCircuits => next.has_moved_circuits = true,
             Step::Report(it) => {
                 let me = &mut next.operators[it];
-                me.report.get_or_insert(me.has_computed.is_some());
+                let finds_round = !me.has_moved_shard || self.has(Safeguard::ReportsEveryFolder);
+                me.report
+                    .get_or_insert(me.has_synced_agreement && finds_round);
                 me.is_fenced |= self.has(Safeguard::FencesBeforeReporting);
             }
             Step::Finish(it, plan) => {
@@ -281,6 +307,8 @@ fn a_disaster_reuses_no_mask_and_declares_what_it_loses() {
 #[test]
 fn each_safeguard_is_needed() {
     for (safeguard, has_cheater, broken) in [
+        (Safeguard::SyncsBeforeDelivering, false, RESULTS_KEPT),
+        (Safeguard::ReportsEveryFolder, false, RESULTS_KEPT),
         (Safeguard::FencesBeforeReporting, false, RESULTS_KEPT),
         (Safeguard::TakesEnoughReports, false, RESULTS_KEPT),
         (Safeguard::VoidsWhatIsNotAgreed, true, ONE_RESULT),

@@ -1,7 +1,7 @@
 //! Final blocks on disk, and then in the operator's cold store if it has one.
 //!
 //! They are kept in volumes of up to a megabyte, each named after the view that it follows. Only
-//! the last volume is in memory. Nothing waits for the archive before it delivers: until a block is
+//! the last volume is in memory. Delivery waits for the archive, but voting does not: until a block is
 //! synced here it stays on the [store of pending blocks](crate::pending_blocks), and the votes that
 //! made it final are on their signers' disks.
 //!

@@ -4,6 +4,7 @@
 mod allowances;
 mod censors;
 mod cluster;
+mod durability;
 mod epochs;
 mod filter;
 mod growth;

@@ -137,10 +137,7 @@ impl ControlNode {
     /// `ledger` is as it was after `block`, which holds a checkpoint.
     pub(super) fn make_snapshot(&mut self, block: BlockRef, ledger: Ledger) {
         let host = self.context.host.clone();
-        let history = self.log.history();
         self.checkpoints.making = Some(self.context.host.spawn(async move {
-            // Whoever skips these blocks counts on the signers to have them.
-            history.synced().await;
             let serial = ledger.checkpoints();
             let image = host.compute(move || ledger.image()).await?;
             let summary = Summary {
