@@ -1,21 +1,25 @@
 //! Reading the log from the disk of a node that is stopped.
 
-use crate::{Block, Error, Final, Position, archive::Archive, pending_blocks::PendingBlocks};
+use crate::{
+    Block, ColdLog, Error, Final, Position, archive::Archive, pending_blocks::PendingBlocks,
+};
 use bulkhead_host::Host;
 use bulkhead_primitives::Roster;
+use std::sync::Arc;
 
 /// The final blocks after `start`, and the later ones that this node may have voted to finalize.
 pub async fn read_log(
     host: &Host,
     roster: &Roster,
     start: &Position,
+    cold: Option<ColdLog>,
 ) -> Result<(Vec<Final>, Vec<Block>), Error> {
     let mut log = Vec::new();
     let keep = |lot: &Final| {
         log.push(lot.clone());
         Ok(())
     };
-    Archive::open(host, roster, start, None, keep).await?;
+    Archive::open(host, roster, start, cold.map(Arc::new), keep).await?;
     let tip = log.last().map_or(start.view(), Final::view);
     let (_, pending) = PendingBlocks::open(host, tip).await?;
     Ok((log, pending))

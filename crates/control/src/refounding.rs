@@ -10,7 +10,7 @@ use crate::{
     vault::{self, Vault},
 };
 use bulkhead_cold_store::{Failure, Retention};
-use bulkhead_consensus::{Block, Final, Position, refounding::read_log};
+use bulkhead_consensus::{Block, ColdLog, Final, Position, refounding::read_log};
 use bulkhead_host::{Condition, Host};
 use bulkhead_mpc_core::{Holders, Seed};
 use bulkhead_primitives::{Certificate, DeploymentId, SeedEpoch, codec};
@@ -64,7 +64,12 @@ pub async fn read_vault(host: &Host) -> Result<Remains, Error> {
     })
 }
 
-pub async fn read_log_end(host: &Host, genesis: SignedGenesis) -> Result<LogEnd, Error> {
+/// `cold` is the cluster's part of the operator's cold store. It is read only if the snapshot is damaged.
+pub async fn read_log_end(
+    host: &Host,
+    cold: Option<&Retention>,
+    genesis: SignedGenesis,
+) -> Result<LogEnd, Error> {
     let statement = genesis.statement.clone();
     let (summary, image) = match (Certified::load(host).await?, statement.start()) {
         (Some(latest), _) => (Some(latest.summary), Some(latest.image)),
@@ -80,7 +85,7 @@ pub async fn read_log_end(host: &Host, genesis: SignedGenesis) -> Result<LogEnd,
         Some(summary) => Position::of_snapshot(&summary.statement, &ledger),
         None => Position::genesis(ledger.roster()),
     };
-    let (log, pending) = read_log(host, ledger.roster(), &start).await?;
+    let (log, pending) = read_log(host, ledger.roster(), &start, cold.map(ColdLog::new)).await?;
     Ok(LogEnd {
         genesis,
         summary,

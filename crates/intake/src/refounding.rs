@@ -1,14 +1,14 @@
-//! What a stopped worker's journal shows of the books of one shard of a window.
+//! What stopped workers' journals show of the books of one shard of a window.
 
-use crate::{copies::starts_with, messages::Record};
-use bulkhead_primitives::Roster;
-use bulkhead_protocol::{seal::BookPrefix, sheet::SheetId};
+use crate::{Intake, IntakeContext, Start, copies::starts_with, messages::Record};
+use bulkhead_primitives::{Roster, codec};
+use bulkhead_protocol::{ledger::Ledger, seal::BookPrefix, sheet::SheetId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The operator's own book and its copies of the others, as far as it has their sheets.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldBooks {
     pub sheets: Vec<SheetId>,
     /// As indexes into `sheets`.
@@ -47,6 +47,15 @@ impl HeldBooks {
         Self { sheets, books }
     }
 
+    /// Adds what another of the operator's workers has.
+    pub fn add(&mut self, other: Self) {
+        let offset = self.sheets.len() as u32;
+        self.sheets.extend(other.sheets);
+        for book in other.books {
+            self.books.push(book.iter().map(|it| it + offset).collect());
+        }
+    }
+
     /// Whether it has every sheet under a seal.
     pub fn has(&self, sealed: BookPrefix) -> bool {
         self.books.iter().any(|book| {
@@ -54,4 +63,19 @@ impl HeldBooks {
             starts_with(&Vec::from_iter(ids.copied()), sealed)
         })
     }
+}
+
+/// The items to append to the journal `ours`, so that it has each sealed book that one of `theirs` has.
+pub fn items_to_inherit(
+    seat: IntakeContext,
+    ours: &[Bytes],
+    theirs: &[Vec<Bytes>],
+    ledger: &Ledger,
+) -> Result<Vec<Bytes>, codec::Malformed> {
+    let mut intake = Intake::open(seat, Start::Rebuilding, ours, ledger)?;
+    intake.inherit(theirs, None, ledger);
+    // A running intake would write its copies only once it had all five books.
+    intake.copies.journal(&mut intake.next_commit);
+    let commit = intake.commit().unwrap_or_default();
+    Ok(commit.records().to_vec())
 }

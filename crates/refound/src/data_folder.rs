@@ -69,8 +69,17 @@ pub fn check_is_not_halfway(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-fn sync(folder: &Path) -> io::Result<()> {
-    fs::File::open(folder)?.sync_all()
+fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
+    make_private(to)?;
+    for file in fs::read_dir(from)? {
+        let file = file?;
+        fs::copy(file.path(), to.join(file.file_name()))?;
+    }
+    Ok(())
+}
+
+fn sync(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
 }
 
 fn make_private(folder: &Path) -> io::Result<()> {
@@ -152,17 +161,32 @@ impl<'a> DataFolder<'a> {
         };
         // Opening a journal writes to it.
         let read = self.in_scratch(|scratch| {
-            let copy = scratch.join(&folder_name);
-            fs::create_dir(&copy)?;
-            for file in fs::read_dir(&original)? {
-                let file = file?;
-                fs::copy(file.path(), copy.join(file.file_name()))?;
-            }
+            copy_files(&original, &scratch.join(&folder_name))?;
             let host = self.runtime.host(scratch);
             self.runtime
                 .block_on(async { Ok(host.open_journal(name).await?.1) })
         });
         read.with_context(|| format!("cannot read {}", original.display()))
+    }
+
+    /// Puts a copy of another folder's journal in the place of ours. A crash never leaves a part of it.
+    pub fn copy_journal(&self, from: &Self, name: &str) -> Result<()> {
+        let name = format!("{JOURNAL}{name}");
+        let copied = self.in_scratch(|scratch| {
+            let copy = scratch.join(&name);
+            copy_files(&from.path.join(&name), &copy)?;
+            for file in fs::read_dir(&copy)? {
+                sync(&file?.path())?;
+            }
+            sync(&copy)?;
+            let target = self.path.join(&name);
+            if target.exists() {
+                fs::rename(&target, scratch.join("replaced"))?;
+            }
+            fs::rename(copy, target)?;
+            Ok(sync(&self.path)?)
+        });
+        copied.with_context(|| format!("cannot copy {name} from {from} to {self}"))
     }
 
     /// Decodes the start of each record of these old journals.

@@ -1,6 +1,8 @@
 //! The runbook's refounding after lost disks.
 #![cfg(target_os = "linux")]
 
+mod survivors;
+
 use crate::{
     Expect, Running, Turn,
     agent::Agent,
@@ -109,10 +111,21 @@ impl Exchange {
 
     fn spawn(&mut self, operators: Range<u8>) {
         for operator in operators {
-            let spawn = |node| Running(self.at(operator, node).spawn().unwrap());
-            let nodes = ["control", "worker"].map(spawn);
-            self.nodes.insert(operator, nodes.into());
+            let spawn = |node: &str| Running(self.at(operator, node).spawn().unwrap());
+            let mut nodes = vec![spawn("control")];
+            for index in self.workers(operator) {
+                nodes.push(spawn(&format!("worker --index {index}")));
+            }
+            self.nodes.insert(operator, nodes);
         }
+    }
+
+    fn workers(&self, operator: u8) -> Range<usize> {
+        let file = self.path(&format!("operator-{operator}/operator.toml"));
+        0..fs::read_to_string(file)
+            .unwrap()
+            .matches("[[workers]]")
+            .count()
     }
 
     fn start(&mut self, operators: Range<u8>) {
@@ -165,6 +178,13 @@ impl Exchange {
     /// Kills every node, empties the disks of the operators from `first_lost` on, and takes the runbook's
     /// steps. Gives the plan.
     fn refound(&mut self, first_lost: u8, run: fn(&mut Command)) -> String {
+        let plan = self.found_successor(first_lost, run);
+        self.start(ALL);
+        plan
+    }
+
+    /// The same, but no node starts.
+    fn found_successor(&mut self, first_lost: u8, run: fn(&mut Command)) -> String {
         self.nodes.clear();
         fs::remove_dir_all(self.path("refounding")).ok();
         for operator in first_lost..ALL.end {
@@ -192,7 +212,6 @@ impl Exchange {
             run(&mut self.at(operator, &format!("refound finish {hash}")));
         }
         assert!(self.at(0, &report).fails().contains("nothing was done"));
-        self.start(ALL);
         plan
     }
 }

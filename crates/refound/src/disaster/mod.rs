@@ -8,6 +8,7 @@
 //! age. A void round opens again under new seeds. So no mask is used twice, even if the "lost" machines
 //! run on, and whatever the survivors hide.
 
+mod inventory;
 mod plan;
 mod report;
 mod salvage;

@@ -15,6 +15,7 @@ use bulkhead_protocol::{
     ledger::{Deployment, Entry, Ledger},
     snapshot::Image,
 };
+use bulkhead_worker::refounding::AllHoldings;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
@@ -32,7 +33,8 @@ pub struct Plan {
     pub(super) image: Image,
     /// The epochs of which some seed is on no survivor's disk.
     pub(super) erased: ErasedEpochs,
-    pub(super) reporters: BTreeSet<OperatorId>,
+    /// What each reporter says that its workers have.
+    pub(super) reported: BTreeMap<OperatorId, AllHoldings>,
     /// By deployment.
     salvaged: Vec<Salvage>,
 }
@@ -75,16 +77,21 @@ impl Plan {
         let void_from = salvaged.iter().map(|it| it.first_void).collect();
         let reporters = BTreeSet::from_iter(reports.keys().copied());
         let losses = Digest::of("losses", &(tip, &reporters, &erased, &salvaged));
-        let successor = old.successor(void_from, losses);
+        let mut remembered = old.clone();
+        for salvage in &salvaged {
+            remembered.forget_before(salvage.first_remembered);
+        }
+        let successor = remembered.successor(void_from, losses);
         let (genesis, image) =
             successor.context("the ledger cannot go back to the first void round")?;
+        let reported = reports.into_iter().map(|(by, it)| (by, it.report.shards));
         Ok(Self {
             ledger: Ledger::from_image(genesis, &image).context("the new ledger is impossible")?,
             old,
             tip,
             image,
             erased,
-            reporters,
+            reported: reported.collect(),
             salvaged,
         })
     }
@@ -92,10 +99,6 @@ impl Plan {
     /// That of the new genesis, which covers the losses.
     pub fn id(&self) -> Digest {
         *self.ledger.roster().genesis()
-    }
-
-    pub(super) fn keeps(&self, window: Window) -> bool {
-        self.ledger.roster().lineage().genesis_of(window).is_some()
     }
 }
 
@@ -236,7 +239,7 @@ impl fmt::Display for Plan {
         writeln!(
             to,
             "reports of operators {}",
-            listed(self.reporters.iter().map(|it| it.0))
+            listed(self.reported.keys().map(|it| it.0))
         )?;
         writeln!(
             to,

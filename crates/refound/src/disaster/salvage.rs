@@ -12,7 +12,7 @@ use bulkhead_protocol::{
 };
 use bulkhead_worker::refounding::Holdings;
 use serde::Serialize;
-use std::{collections::BTreeSet, iter::successors};
+use std::collections::BTreeSet;
 
 /// All that the reports claim to have.
 pub(super) struct Survivors<'a> {
@@ -35,6 +35,21 @@ pub(super) struct Salvage {
     pub void_postings: usize,
     /// The kept rounds of which nobody has every record.
     pub lost_rounds: BTreeSet<u64>,
+    /// The successor forgets the windows before this one, so that it waits for no lost round.
+    #[serde(skip)]
+    pub first_remembered: Window,
+}
+
+/// Of all of a round's stages.
+fn shards_of(deployment: &Deployment, round: u64) -> impl Iterator<Item = Shard> {
+    (0..deployment.program.form.stages).flat_map(move |stage| {
+        let window = Window {
+            deployment: deployment.id,
+            round,
+            stage,
+        };
+        deployment.sharding(round).shards_of(window)
+    })
 }
 
 impl Survivors<'_> {
@@ -66,40 +81,63 @@ impl Survivors<'_> {
         self.have_record(shard) || sealed.all(|book| book.sheets == 0 || is_held(book))
     }
 
-    pub fn salvage(&self, deployment: &Deployment) -> Result<Salvage> {
-        let shards = |window: Window| deployment.sharding(window.round).shards_of(window);
-        let first_open = deployment.first_open();
-        let windows = successors(Some(Window::first(deployment.id)), |it| {
-            Some(deployment.after(*it))
-        });
-        let mut lost_rounds = BTreeSet::new();
-        let mut first_unstored = first_open.round;
-        // A round has one epoch, so it is kept only if all its stages are agreed.
-        let mut first_void = first_open.round;
-        for window in windows.take_while(|it| it.round < first_open.round) {
-            if shards(window).all(|it| self.have_record(it)) {
-                continue;
-            }
-            if window < deployment.first_remembered() {
-                lost_rounds.insert(window.round);
-                continue;
-            }
-            first_unstored = first_unstored.min(window.round);
-            let has_bids = shards(window).all(|it| self.have_agreed_set(it));
-            if !has_bids || !self.have_seeds(deployment.epoch_of(window.round)) {
-                first_void = window.round;
-                break;
+    fn have_records(&self, deployment: &Deployment, round: u64) -> bool {
+        shards_of(deployment, round).all(|it| self.have_record(it))
+    }
+
+    fn have_bids_and_seeds(&self, deployment: &Deployment, round: u64) -> bool {
+        shards_of(deployment, round).all(|it| self.have_agreed_set(it))
+            && self.have_seeds(deployment.epoch_of(round))
+    }
+
+    /// Whether the secret state from which a round begins is stored, or will be computed.
+    fn have_state_for(&self, deployment: &Deployment, round: u64, first_remembered: u64) -> bool {
+        let Some(before) = round.checked_sub(1) else {
+            return true;
+        };
+        let has_carry = before >= first_remembered || self.have_records(deployment, before);
+        deployment.program.form.state_key.is_none()
+            || (has_carry && self.have_seeds(deployment.epoch_of(before)))
+    }
+
+    /// All rounds before a stored one have been published, and must never run again. So if one of them
+    /// cannot be finished, the successor forgets it, and it is lost rather than void.
+    fn first_to_remember(&self, deployment: &Deployment) -> u64 {
+        let agreed = deployment.first_remembered().round..deployment.first_open().round;
+        let last_stored = agreed
+            .clone()
+            .rfind(|it| self.have_records(deployment, *it));
+        let mut first = agreed.start;
+        for round in agreed.start..last_stored.unwrap_or(agreed.start) {
+            let can_finish = self.have_bids_and_seeds(deployment, round)
+                && self.have_state_for(deployment, round, first);
+            if !can_finish && !self.have_records(deployment, round) {
+                first = round + 1;
             }
         }
+        first
+    }
 
-        let is_finished = deployment.has_ended() && first_unstored == first_open.round;
-        if let Some(round) = first_unstored.checked_sub(1)
-            && deployment.program.form.state_key.is_some()
-            && !is_finished
-        {
+    pub fn salvage(&self, deployment: &Deployment) -> Result<Salvage> {
+        let first_open = deployment.first_open();
+        let first_remembered = self.first_to_remember(deployment);
+        // A round has one epoch, so it is kept only if all its stages are agreed.
+        let agreed = 0..first_open.round;
+        let mut lost_rounds =
+            BTreeSet::from_iter(agreed.filter(|it| !self.have_records(deployment, *it)));
+        let unstored = lost_rounds.split_off(&first_remembered);
+        let first_unstored = *unstored.first().unwrap_or(&first_open.round);
+        let hopeless = unstored
+            .iter()
+            .find(|it| !self.have_bids_and_seeds(deployment, **it));
+        let first_void = *hopeless.unwrap_or(&first_open.round);
+
+        for &round in unstored.range(..first_void).chain([&first_void]) {
+            let will_run = round < deployment.first_future_round();
             ensure!(
-                !lost_rounds.contains(&round) && self.have_seeds(deployment.epoch_of(round)),
-                "these reports lack the secret state that round {round} of {} has left, or its seeds. It takes another operator's report",
+                !will_run || self.have_state_for(deployment, round, first_remembered),
+                "these reports lack the secret state that round {} of {} has left, or its seeds. It takes another operator's report",
+                round - 1,
                 deployment.program.name
             );
         }
@@ -117,6 +155,10 @@ impl Survivors<'_> {
                 .filter(|it| matches!(it, PostingFate::Listed(_)))
                 .count(),
             lost_rounds,
+            first_remembered: Window {
+                round: first_remembered,
+                ..Window::first(deployment.id)
+            },
         })
     }
 

@@ -2,25 +2,23 @@
 //!
 //! An operator that has lost its disks takes the same steps on empty folders, but makes no report.
 
-use super::{DisasterReport, Plan};
+use super::{DisasterReport, Plan, inventory::Inventory};
 use crate::{
     Consent,
     consent::quorum_of,
     data_folder::{DataFolder, PREDECESSOR},
     node_folders::NodeFolders,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bulkhead_cold_store::Retention;
-use bulkhead_control::refounding::{
-    Contents, Homes, Remains, copy_results, read_log_end, read_vault,
-};
+use bulkhead_control::refounding::{Contents, Remains, copy_results, read_log_end, read_vault};
 use bulkhead_host::Runtime;
-use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Signed, Statement};
+use bulkhead_primitives::{Digest, OperatorId, SecretKey, Signed, Statement};
 use bulkhead_protocol::{
     genesis::{Cluster, SignedGenesis},
     operator::Operator,
 };
-use bulkhead_worker::refounding::{AllHoldings, read_holdings, window_of};
+use bulkhead_worker::refounding::outlasts_disaster;
 
 /// The folders of one operator, whose nodes must be stopped.
 pub struct Site<'a> {
@@ -28,6 +26,7 @@ pub struct Site<'a> {
     me: OperatorId,
     folders: NodeFolders<'a>,
     vault: Remains,
+    cold: Option<Retention>,
 }
 
 impl<'a> Site<'a> {
@@ -36,6 +35,7 @@ impl<'a> Site<'a> {
         operator: &Operator,
         cluster: &Cluster,
         key: SecretKey,
+        cold: Option<Retention>,
     ) -> Result<Self> {
         let place = cluster.keys().iter().position(|it| it == key.public());
         let place = place.context("this operator's key is not in the cluster's file")?;
@@ -58,6 +58,7 @@ impl<'a> Site<'a> {
             me: OperatorId(place as u8),
             folders,
             vault,
+            cold,
         })
     }
 
@@ -77,6 +78,11 @@ impl<'a> Site<'a> {
     /// The id of the cluster that a report would give up.
     pub fn cluster(&self) -> Result<Digest> {
         Ok(self.genesis()?.statement.id())
+    }
+
+    /// One cluster's part of the operator's cold store.
+    fn cold_store_of(&self, genesis: &Digest) -> Option<Retention> {
+        self.cold.as_ref().map(|it| it.of(genesis, self.me))
     }
 
     /// From here on, no node starts on this operator's folders until they have joined a successor.
@@ -102,43 +108,14 @@ impl<'a> Site<'a> {
                 .iter()
                 .map(|(holders, seed)| seed.commitment(*epoch, *holders))
         });
+        let cold = self.cold_store_of(roster.genesis());
         let report = DisasterReport {
-            log: runtime.block_on(read_log_end(&control.host(), genesis))?,
+            log: runtime.block_on(read_log_end(&control.host(), cold.as_ref(), genesis))?,
             is_rebuilding: self.vault.is_rebuilding,
             commitments: seeds.collect(),
-            shards: self.holdings(&roster)?.1,
+            shards: Inventory::of(&self.folders, &roster)?.total(),
         };
         Ok(Signed::new(report, &roster, self.me, &self.key))
-    }
-
-    /// The worker that is to serve each shard, and what it has. Without a vault that names one, it is
-    /// the worker with the latest record.
-    fn holdings(&self, roster: &Roster) -> Result<(Homes, AllHoldings)> {
-        let mut homes = self.vault.homes.clone();
-        homes.retain(|_, address| self.folders.workers.contains_key(address));
-        let named = homes.clone();
-        let mut chosen = AllHoldings::new();
-        for (address, folder) in &self.folders.workers {
-            let host = folder.host();
-            for (shard, holdings) in self
-                .folders
-                .runtime
-                .block_on(read_holdings(&host, roster))?
-            {
-                let is_home = match named.get(&shard) {
-                    Some(home) => home == address,
-                    None => {
-                        holdings.records.last()
-                            > chosen.get(&shard).and_then(|it| it.records.last())
-                    }
-                };
-                if is_home {
-                    homes.insert(shard, address.clone());
-                    chosen.insert(shard, holdings);
-                }
-            }
-        }
-        Ok((homes, chosen))
     }
 
     /// Fails unless the plan has all that this operator could add to it.
@@ -147,9 +124,19 @@ impl<'a> Site<'a> {
         let has_survived = self
             .cluster()
             .is_ok_and(|it| it == *plan.old.roster().genesis());
+        if !has_survived || self.vault.is_rebuilding {
+            return Ok(());
+        }
+        const AGAIN: &str =
+            "Run `bulkhead refound report`, give that report to all, and make a new plan";
+        let Some(reported) = plan.reported.get(&self.me) else {
+            bail!("the plan lacks this operator's report. {AGAIN}");
+        };
+        // A disk that was mounted after the report may have rounds that the plan gives up.
         ensure!(
-            !has_survived || self.vault.is_rebuilding || plan.reporters.contains(&self.me),
-            "the plan lacks this operator's report. Run `bulkhead refound report`, give that report to all, and make a new plan"
+            self.folders.control.plan_begun().is_some()
+                || *reported == Inventory::of(&self.folders, plan.old.roster())?.total(),
+            "this operator's workers' folders are not as its report says. {AGAIN}"
         );
         Ok(())
     }
@@ -191,12 +178,7 @@ impl<'a> Site<'a> {
     }
 
     /// Writes the new folders. This operator need be neither among the reporters nor among the signers.
-    pub fn finish(
-        &self,
-        plan: &Plan,
-        consents: &[Consent],
-        cold: Option<&Retention>,
-    ) -> Result<()> {
+    pub fn finish(&self, plan: &Plan, consents: &[Consent]) -> Result<()> {
         let genesis = certify(plan, consents)?;
         self.check_may_join(plan)?;
         let NodeFolders {
@@ -208,7 +190,7 @@ impl<'a> Site<'a> {
         if control.membership()? == Some(plan.id()) {
             return Ok(());
         }
-        let is_kept = |journal: &str| window_of(journal).is_some_and(|it| plan.keeps(it));
+        let is_kept = |journal: &str| outlasts_disaster(journal, &plan.ledger);
         // The vault is replaced where it is, so no copy of a seed is left that nobody would erase.
         let is_vault = |journal: &str| journal.starts_with("vault-");
         prepare(control, plan, is_vault)?;
@@ -220,14 +202,16 @@ impl<'a> Site<'a> {
             }
         }
 
-        let (former, _) = self.holdings(plan.ledger.roster())?;
+        let inventory = Inventory::of(&self.folders, plan.ledger.roster())?;
+        let former = inventory.homes(&self.vault.homes);
         let homes = self.folders.homes(&plan.ledger, &former)?;
         for address in unfinished {
+            inventory.gather(address, &homes, &plan.ledger, (self.me, &self.key))?;
             self.folders
                 .commit_worker(address, &homes, &plan.ledger, self.me)?;
         }
         let (old, new) = (control.old_host(), control.host());
-        let cold = cold.map(|it| it.of(plan.old.roster().genesis(), self.me));
+        let cold = self.cold_store_of(plan.old.roster().genesis());
         runtime.block_on(copy_results(&old, cold.as_ref(), &new, &plan.ledger))?;
         self.folders.commit_control(Contents {
             genesis,

@@ -31,6 +31,7 @@ impl Cluster {
             &config.read_from(&file),
             &self.file(),
             self.key(&owner),
+            None,
         )
         .unwrap()
     }
@@ -126,7 +127,7 @@ fn a_cheater_cannot_give_the_successor_a_ledger_of_its_own() {
     ] {
         reports[3].log.summary = summary;
         let plan = cluster.plan_from(&reports).unwrap();
-        assert!(plan.reporters.len() == 3 && !is_retired(&plan));
+        assert!(plan.reported.len() == 3 && !is_retired(&plan));
     }
 }
 
@@ -192,15 +193,27 @@ fn an_operator_joins_only_one_successor() {
     };
     let (first, consents) = signed(5, [0, 1, 2, 3, 4]);
     let (second, others) = signed(4, [0, 1, 2, 3, 5]);
-    assert!(
-        refusal(cluster.survivor(0).finish(&first, &consents[..4], None)).contains("there are 4")
-    );
+    assert!(refusal(cluster.survivor(0).finish(&first, &consents[..4])).contains("there are 4"));
     for operator in [0, 5] {
         cluster
             .survivor(operator)
-            .finish(&first, &consents, None)
+            .finish(&first, &consents)
             .unwrap();
-        let again = cluster.survivor(operator).finish(&second, &others, None);
+        let again = cluster.survivor(operator).finish(&second, &others);
         assert!(refusal(again).contains("another plan"));
     }
+}
+
+#[test]
+fn nobody_signs_a_plan_that_lacks_a_disk_which_it_has_mounted_since_its_report() {
+    let cluster = Cluster::converted();
+    let [folder, unmounted] = ["operator-0/worker-0", "unmounted"].map(|it| cluster.path(it));
+    fs::rename(&folder, &unmounted).unwrap();
+    let plan = cluster.plan_from(&cluster.true_reports(0..3)).unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&unmounted, &folder).unwrap();
+    assert!(refusal(cluster.survivor(0).sign(&plan, None)).contains("not as its report says"));
+
+    let plan = cluster.plan_from(&cluster.true_reports(0..3)).unwrap();
+    cluster.survivor(0).sign(&plan, None).unwrap();
 }

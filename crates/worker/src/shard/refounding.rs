@@ -1,9 +1,14 @@
 //! Taking stock of a stopped worker's folder, and filling the one on which it starts after a
-//! refounding. Each journal that is written must be new.
+//! refounding.
+
+pub use super::records::{
+    archive::{intake_journal, record_journal},
+    voucher_store::voucher_journal,
+};
 
 use super::{
-    records::archive::{intake_journal, record_journal, shard_named},
-    seat::incarnation,
+    records::archive::shard_named,
+    seat::{disk_check::check_disk, incarnation},
 };
 use crate::Error;
 use bulkhead_host::{Condition, Host};
@@ -22,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const RECORDS_CHECKED: usize = 16;
 
 /// What a disk has of one shard of a deployment's windows.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {
     /// The operator's cold store has the records before this one.
     pub horizon: Option<Window>,
@@ -34,22 +39,32 @@ impl Holdings {
     pub fn has_record(&self, window: Window) -> bool {
         Some(window) < self.horizon || self.records.contains(&window)
     }
+
+    /// Adds what another of the operator's workers has. They share one cold store.
+    pub fn add(&mut self, other: Self) {
+        self.horizon = self.horizon.max(other.horizon);
+        self.records.extend(other.records);
+        for (window, books) in other.books {
+            self.books.entry(window).or_default().add(books);
+        }
+    }
 }
 
 /// By deployment and shard.
 pub type AllHoldings = BTreeMap<(DeploymentId, u16), Holdings>;
 
-/// Whatever is damaged is left out.
+/// It finds all that a worker would, if it started here. Whatever is damaged is left out.
 pub async fn read_holdings(host: &Host, roster: &Roster) -> Result<AllHoldings, Error> {
+    check_disk(host).await?;
     let journals = BTreeSet::from_iter(host.journals().await?);
     let mut all = AllHoldings::new();
     for name in &journals {
         if let Some(Shard { window, index }) = shard_named(name, "intake") {
-            if host.check_journal(name).await? == Condition::Whole {
-                let books = HeldBooks::of(&host.open_journal(name).await?.1, roster);
-                let holdings = all.entry((window.deployment, index)).or_default();
-                holdings.books.insert(window, books);
-            }
+            let books = HeldBooks::of(&host.open_journal(name).await?.1, roster);
+            let holdings = all.entry((window.deployment, index)).or_default();
+            holdings.books.insert(window, books);
+        } else if let Some(shard) = horizon_named(name) {
+            all.entry(shard).or_default().horizon = read_horizon(host, name).await?;
         } else if let Some(shard) = shard_named(name, "record")
             && !journals.contains(&intake_journal(shard))
         {
@@ -57,18 +72,13 @@ pub async fn read_holdings(host: &Host, roster: &Roster) -> Result<AllHoldings, 
             holdings.or_default().records.insert(shard.window);
         }
     }
-    for (&(deployment, index), holdings) in &mut all {
+    for (&(_, index), holdings) in &mut all {
         let latest = holdings.records.iter().rev().take(RECORDS_CHECKED);
         for window in Vec::from_iter(latest.copied()) {
             let name = record_journal(window.shard(index));
             if host.check_journal(&name).await? != Condition::Whole {
                 holdings.records.remove(&window);
             }
-        }
-        let name = horizon_journal(deployment, index);
-        if host.check_journal(&name).await? == Condition::Whole {
-            let note = host.open_journal(&name).await?.1.pop();
-            holdings.horizon = note.and_then(|it| codec::decode(&it).ok());
         }
     }
     Ok(all)
@@ -78,10 +88,41 @@ fn horizon_journal(deployment: DeploymentId, index: u16) -> String {
     format!("horizon-d{deployment}-{index}")
 }
 
-/// The window whose record, voucher or books a journal has.
-pub fn window_of(journal: &str) -> Option<Window> {
+/// The inverse of [`horizon_journal`].
+fn horizon_named(journal: &str) -> Option<(DeploymentId, u16)> {
+    let (deployment, index) = journal.strip_prefix("horizon-d")?.split_once('-')?;
+    Some((deployment.parse().ok()?, index.parse().ok()?))
+}
+
+async fn read_horizon(host: &Host, journal: &str) -> Result<Option<Window>, Error> {
+    if host.check_journal(journal).await? != Condition::Whole {
+        return Ok(None);
+    }
+    let note = host.open_journal(journal).await?.1.pop();
+    Ok(note.and_then(|it| codec::decode(&it).ok()))
+}
+
+/// Notes that the cold store has a shard's records before this one. A crash leaves the earlier note.
+pub async fn write_horizon(host: &Host, Shard { window, index }: Shard) -> Result<(), Error> {
+    let name = horizon_journal(window.deployment, index);
+    match read_horizon(host, &name).await? {
+        Some(horizon) if horizon == window => return Ok(()),
+        Some(_) => {}
+        None => host.destroy_journal(&name).await?,
+    }
+    let (mut journal, _) = host.open_journal(&name).await?;
+    journal.append(codec::encode(&window));
+    Ok(journal.sync().await?)
+}
+
+/// Whether a journal stays where it is, for the successor that starts from this ledger after a disaster.
+pub fn outlasts_disaster(journal: &str, ledger: &Ledger) -> bool {
+    if let Some((deployment, _)) = horizon_named(journal) {
+        return ledger.deployment(deployment).is_some();
+    }
     let mut kinds = ["record", "voucher", "intake"].into_iter();
-    Some(kinds.find_map(|kind| shard_named(journal, kind))?.window)
+    let shard = kinds.find_map(|kind| shard_named(journal, kind));
+    shard.is_some_and(|it| ledger.roster().lineage().genesis_of(it.window).is_some())
 }
 
 /// Makes this the disk that answers for a shard, in the cluster that starts from this ledger. Its
@@ -97,6 +138,7 @@ pub async fn write_home(
     incarnation::begin_whole(host, deployment, index, latest).await
 }
 
+/// The journal must be new.
 pub async fn write_book(host: &Host, shard: Shard, book: Vec<SightedSheet>) -> Result<(), Error> {
     let (mut journal, _) = host.open_journal(&intake_journal(shard)).await?;
     for item in bulkhead_intake::journal_of_book(book) {
@@ -105,6 +147,7 @@ pub async fn write_book(host: &Host, shard: Shard, book: Vec<SightedSheet>) -> R
     Ok(journal.sync().await?)
 }
 
+/// The journal must be new.
 pub async fn write_record(host: &Host, record: &Record) -> Result<(), Error> {
     let (mut journal, _) = host.open_journal(&record_journal(record.shard())).await?;
     let encoded = codec::encode(record);

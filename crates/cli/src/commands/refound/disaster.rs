@@ -3,7 +3,6 @@
 use super::{Chosen, Place, Procedure, warn_of_report};
 use crate::{cold_store, files};
 use anyhow::{Result, ensure};
-use bulkhead_cold_store::Retention;
 use bulkhead_host::Runtime;
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::{genesis::Cluster, operator::Operator};
@@ -14,20 +13,15 @@ use bulkhead_refound::{
 
 pub struct Disaster<'a> {
     cluster: Cluster,
-    cold: Option<Retention>,
     site: Site<'a>,
 }
 
 impl<'a> Disaster<'a> {
     pub fn open(runtime: &'a Runtime, operator: &Operator, key: SecretKey) -> Result<Self> {
         let cluster = files::read_toml(&operator.cluster)?;
-        let site = Site::open(runtime, operator, &cluster, key)?;
         let cold = cold_store::retention(operator)?;
-        Ok(Self {
-            cluster,
-            cold,
-            site,
-        })
+        let site = Site::open(runtime, operator, &cluster, key, cold)?;
+        Ok(Self { cluster, site })
     }
 
     fn plan_of(&self, place: &Place) -> Result<Plan> {
@@ -84,7 +78,7 @@ impl Procedure for Disaster<'_> {
         let plan = self
             .past_plan(chosen)
             .or_else(|_| self.chosen_plan(chosen))?;
-        self.site.finish(&plan, consents, self.cold.as_ref())?;
+        self.site.finish(&plan, consents)?;
         Ok(format!(
             "operator {}'s nodes can start",
             self.site.operator().0

@@ -1,0 +1,27 @@
+# A report left out the worker from which a shard had moved
+
+**Found by** an independent test of storage, on real processes.
+
+**How it showed.** Four operators lost their disks. The three survivors stopped their serving workers 12 s before their control nodes, which gave the shards to the spares. The plan voided
+rounds that every survivor had on disk, and round 2 ran again with another winner. With secret state no plan could be made, and the folders were fenced by then.
+
+**Cause.** A report covered one folder for each shard: the one that the vault named. The spare had nobody to fetch records from, so it had none.
+
+**Mend.** A report is the union of all workers' folders (`disaster::inventory`). `finish` gives each shard to the worker with most of its records, and copies the other records and vouchers there.
+It merges the books of an unfinished round by the intake's own code for a handover.
+
+To choose the best folder would have passed the script. It fails if a shard has moved and the new worker has stored a round before it has fetched the old ones, or has acked a seal that the old one never saw.
+
+**The same mistake elsewhere.** Each of these also gave up, or could not report, what a survivor had:
+
+| case | now |
+| --- | --- |
+| A power cut left the bare name of a window's books, so its record did not count | The report first runs the check that a worker runs at its start |
+| A worker's disk was mounted only after the report | `plan` and `sign` compare the report with the folders |
+| One missing record voided all later rounds, although those were stored | That round is declared lost, and none before a stored round runs again |
+| A control node with a damaged snapshot and a cold store was fenced, and could not report | The report replays the cold blocks, as the node would |
+
+**Cost.** `finish` copies the records that the best folder lacks. `plan` and `sign` read the open rounds' books once more. Reports keep their format.
+
+**Tests.** The four of `disaster::survivors` in the command's cluster tests, which all fail with the binary of 8ac24a05. Also `nobody_signs_a_plan_that_lacks_a_disk_which_it_has_mounted_since_its_report` in `refound`,
+`one_journal_gets_the_sealed_books_that_were_spread_over_several` in `intake`, and the safeguard `ReportsEveryFolder` in the model.
