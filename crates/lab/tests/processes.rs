@@ -50,7 +50,10 @@ fn clears_rightly_with_logs(options: &str) -> anyhow::Result<(Json, String)> {
         .lines()
         .map(serde_json::from_str)
         .collect::<Result<_, _>>()?;
-    assert_eq!(compare(&evaluate(&program, &workload, 0), &lines), []);
+    assert_eq!(
+        compare(&evaluate(&program, &workload, 0).unwrap(), &lines),
+        []
+    );
     let report: Json = serde_json::from_slice(&fs::read(out.join("report.json"))?)?;
     assert_eq!(report["crashed"], json!([]));
     let mut logs = String::new();

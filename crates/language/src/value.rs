@@ -27,6 +27,14 @@ impl Value {
         }
     }
 
+    /// How many rows it and all lists inside it have.
+    pub(crate) fn cells(&self) -> usize {
+        match self.rows() {
+            rows @ [Self::List(_), ..] => rows.len() + rows.iter().map(Self::cells).sum::<usize>(),
+            rows => rows.len(),
+        }
+    }
+
     /// None for a scalar.
     pub fn rows(&self) -> &[Value] {
         match self {

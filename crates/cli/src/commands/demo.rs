@@ -198,7 +198,7 @@ fn clear_one_round(
 
     eprintln!("Checking the results against the central program, and auditing the record.");
     let central = bulkhead_language::lower(LANE.text).expect("it has just compiled");
-    let expected = evaluate(&central, &agreed, 0);
+    let expected = evaluate(&central, &agreed, 0)?;
     if let Some(first) = compare(&expected, &lines).first() {
         bail!("a result is wrong:\n{first}");
     }

@@ -27,7 +27,7 @@ pub fn run(
 ) -> Result<()> {
     let program = RuleFile::read(&file)?.central()?;
     let workload = tables::read_workload(&workload, &program.interface)?;
-    for line in evaluate(&program, &workload, seed) {
+    for line in evaluate(&program, &workload, seed)? {
         crate::print_line(line)?;
     }
     Ok(())

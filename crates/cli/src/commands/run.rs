@@ -182,6 +182,10 @@ impl Options {
             !self.posted || rule.interface().poster.is_some(),
             "`--posted` needs a rule that says who posts its auctions, with `posted by`"
         );
+        // No budget guards the workers against such a rule, so the interpreter tries the workload first.
+        if rule.engine.footprint(1).memory_bytes == u64::MAX {
+            bulkhead_workload::evaluate(&rule.engine.program().program, &workload, 0)?;
+        }
         let mut name = rule.interface().name.clone();
         let staff = self.staff(&workload);
         let (venue, workers) = match &self.cluster {

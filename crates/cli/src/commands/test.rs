@@ -66,7 +66,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let is_chosen = |case: &&Case| case.name.contains(only);
     let mut tally = Tally::default();
     for case in suite.cases.iter().filter(is_chosen) {
-        let differences = run_centrally(case, &program, arguments.seed);
+        let differences = run_centrally(case, &program, arguments.seed)?;
         tally.record(&format!("case: {}", case.name), &differences);
     }
     for property in &suite.properties {
@@ -91,16 +91,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Gives the differences from what the case expects.
-fn run_centrally(case: &Case, program: &Program, seed: u64) -> Vec<String> {
+fn run_centrally(case: &Case, program: &Program, seed: u64) -> Result<Vec<String>> {
     let draws = if program.is_random() { DRAWS } else { 1 };
     for draw in 0..draws {
-        let results = evaluate(program, &case.workload, seed.wrapping_add(draw));
+        let results = evaluate(program, &case.workload, seed.wrapping_add(draw))?;
         let differences = case.differences(&results);
         if !differences.is_empty() {
-            return differences;
+            return Ok(differences);
         }
     }
-    Vec::new()
+    Ok(Vec::new())
 }
 
 /// Each case has a new cluster, so that it starts without state and from round 0.

@@ -304,7 +304,7 @@ fn six_hundred_and_forty_bidders_each_in_a_process_of_its_own() {
             &[&home(*party)],
         )
     };
-    let (expected, mut private_outputs) = (evaluate(&program, &workload, 0), 0);
+    let (expected, mut private_outputs) = (evaluate(&program, &workload, 0).unwrap(), 0);
     for (party, printed) in parties.iter().zip(together(parties.iter().map(follow))) {
         let name = interface.party_name(*party);
         for got in lines::<ResultRow>(&printed) {

@@ -194,7 +194,7 @@ fn state_waits_through_rounds_that_do_not_list_its_key() {
 
     let lines = rehearse(&engine, &workload).expect("it clears").lines;
     assert_eq!(
-        compare(&evaluate(split.central(), &workload, 0), &lines),
+        compare(&evaluate(split.central(), &workload, 0).unwrap(), &lines),
         []
     );
     let runs: Vec<_> = lines

@@ -39,7 +39,10 @@ pub fn assert_split_equals_central(source: &str, title: &str) {
             .expect(title)
             .lines;
         if !split.central().is_random() {
-            let differences = compare(&evaluate(split.central(), &workload, 0), &got);
+            let differences = compare(
+                &evaluate(split.central(), &workload, 0).expect("its lists are short"),
+                &got,
+            );
             assert!(
                 differences.is_empty(),
                 "{title}, naive: {naive}: {differences:#?}"

@@ -224,7 +224,10 @@ impl Round {
                     });
                 }
             }
-            match auction.stage(&bids, &self.equivocators, &mut || self.random_word) {
+            match auction
+                .stage(&bids, &self.equivocators, &mut || self.random_word)
+                .expect("its lists are short")
+            {
                 Verdict::Abort { guilty } => {
                     outcome.abort.get_or_insert((stage, guilty));
                 }

@@ -193,7 +193,10 @@ impl Slice {
                 rows: rows[start(some[0].auction)..start(some[some.len() - 1].auction + 1)]
                     .to_vec(),
             };
-            sum(evaluate(&self.central, &part, 0).iter().map(hash_outputs))
+            sum(evaluate(&self.central, &part, 0)
+                .expect("the load board's rules have short lists")
+                .iter()
+                .map(hash_outputs))
         };
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let each = auctions.len().div_ceil(cores).max(1);

@@ -48,7 +48,7 @@ fn play(
             .filter(counts)
             .collect(),
     };
-    let results = evaluate(central, &market, 0);
+    let results = evaluate(central, &market, 0).unwrap();
 
     let report = |slice: &Slice| {
         let Round {

@@ -116,7 +116,7 @@ fn workload(engine: &Engine, rng: &mut StdRng) -> Workload {
 fn assert_agrees(source: &str, rng: &mut StdRng) {
     let engine = engine_for(source, FAR);
     let workload = workload(&engine, rng);
-    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), &workload, 0);
+    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), &workload, 0).unwrap();
     for stands_for_more in [false, true, true] {
         let bids = *SHARD_BIDS.choose(rng).unwrap();
         let auctions = bids / [5, 200, 10_000].choose(rng).unwrap();

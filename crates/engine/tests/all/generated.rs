@@ -21,7 +21,7 @@ fn random_programs_give_the_central_results() {
             ..Arbitrary::default()
         };
         let workload = plan.generate(compiled.interface());
-        let expected = evaluate(&compiled.program, &workload, 0);
+        let expected = evaluate(&compiled.program, &workload, 0).unwrap();
         let run = |engine: &Engine| {
             let rehearsal = rehearse_with(engine, &workload, Scattered::new, Scattered::unmask);
             let lines = rehearsal.unwrap().lines;

@@ -56,7 +56,7 @@ fn a_group_loses_nothing_when_its_first_auction_aborts() {
             ..Arbitrary::default()
         };
         let workload = plan.generate(&central.interface);
-        let lines = evaluate(&central, &workload, 0);
+        let lines = evaluate(&central, &workload, 0).unwrap();
         let outlives_its_first = |(index, listing)| {
             let index: usize = index;
             let first = workload.first_of_group(listing);

@@ -72,7 +72,7 @@ fn the_engine_gives_the_central_result_at_the_estimated_cost() {
         let engine = engine_for(&source, Network::default());
         let workload = even_workload(&engine, 1, 1_000);
         let rehearsed = rehearse(&engine, &workload).unwrap();
-        let expected = evaluate(&bulkhead_language::lower(&source).unwrap(), &workload, 0);
+        let expected = evaluate(&bulkhead_language::lower(&source).unwrap(), &workload, 0).unwrap();
         assert_eq!(compare(&expected, &rehearsed.lines), [], "{numbers}");
         let spent = rehearsed.joints[0].usage.products();
         let estimated = estimated_gates(&engine, 1_000);

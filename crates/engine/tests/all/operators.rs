@@ -241,7 +241,10 @@ fn five_operators_give_the_central_results() {
         let lines = Simulation::new(seed)
             .run(async |world| Operators::new(world.host()).play(&engine, &workload).await);
         assert_eq!(
-            compare(&evaluate(&engine.program().program, &workload, 0), &lines),
+            compare(
+                &evaluate(&engine.program().program, &workload, 0).unwrap(),
+                &lines
+            ),
             [],
             "seed {seed}"
         );
@@ -272,7 +275,10 @@ fn no_mask_of_a_search_covers_two_things() {
             .run(async |world| Operators::new(world.host()).play(&engine, &workload).await)
     });
     assert_eq!(
-        compare(&evaluate(&engine.program().program, &workload, 0), &lines),
+        compare(
+            &evaluate(&engine.program().program, &workload, 0).unwrap(),
+            &lines
+        ),
         []
     );
     assert!(
@@ -299,7 +305,10 @@ fn passes_put_no_mask_on_two_values() {
                 .run(async |world| Operators::new(world.host()).play(&engine, &workload).await)
         });
         let central = bulkhead_language::lower(&source).unwrap();
-        assert_eq!(compare(&evaluate(&central, &workload, 0), &lines), []);
+        assert_eq!(
+            compare(&evaluate(&central, &workload, 0).unwrap(), &lines),
+            []
+        );
         assert!(findings[&Purpose::GateInput].first > 0);
         assert!(findings.values().all(|uses| uses.conflicting == 0));
     }

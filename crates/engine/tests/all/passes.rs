@@ -103,7 +103,7 @@ fn exchanges(engine: &Engine, workload: &Workload) -> u64 {
 }
 
 fn assert_agrees(source: &str, engine: &Engine, workload: &Workload) {
-    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), workload, 0);
+    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), workload, 0).unwrap();
     let shapes = [
         CostModel::SMALL,
         CostModel::wide(20_000, 4),

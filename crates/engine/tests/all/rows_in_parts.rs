@@ -37,6 +37,6 @@ fn wide_rows_are_sorted_and_chosen_as_the_rule_says() {
         };
         let workload = plan.generate(engine.interface());
         let lines = rehearse(&engine, &workload).unwrap().lines;
-        assert_eq!(compare(&evaluate(&rule, &workload, 0), &lines), []);
+        assert_eq!(compare(&evaluate(&rule, &workload, 0).unwrap(), &lines), []);
     }
 }

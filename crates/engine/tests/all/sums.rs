@@ -45,7 +45,7 @@ fn agrees_in_every_shape(answer: &str) {
             ..Arbitrary::default()
         };
         let workload = plan.generate(engine.interface());
-        let expected = evaluate(&central, &workload, 0);
+        let expected = evaluate(&central, &workload, 0).unwrap();
         let by_hand = shapes()
             .into_iter()
             .map(|shape| engine.clone().with_shape(shape));

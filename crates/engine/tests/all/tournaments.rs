@@ -66,7 +66,7 @@ fn every_shape_chooses_the_same_rows() {
                 ..Arbitrary::default()
             };
             let workload = plan.generate(engine.interface());
-            let expected = evaluate(&central, &workload, 0);
+            let expected = evaluate(&central, &workload, 0).unwrap();
             let narrow = [0, 30, 100, 300, 1_000, u64::MAX].map(CostModel::narrow);
             let wide = [500, 5_000, 50_000, u64::MAX].map(|exchange| CostModel::wide(exchange, 2));
             let shapes = narrow.into_iter().chain(wide);

@@ -33,7 +33,7 @@ pub fn agrees_at_every_price(
     engine: &Engine,
     workload: &Workload,
 ) -> BTreeSet<Template> {
-    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), workload, 0);
+    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), workload, 0).unwrap();
     let rows = workload.rows.len() as u64;
     let wide = [100, 400, 1_600, 20_000].map(|price| CostModel::wide(price * rows, 24));
     let mut templates = BTreeSet::new();

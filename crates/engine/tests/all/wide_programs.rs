@@ -162,7 +162,7 @@ fn check(source: &str, engine: &Engine, plan: Arbitrary) {
     let lines = rehearse_with(engine, &workload, Scattered::new, Scattered::unmask)
         .unwrap()
         .lines;
-    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), &workload, 0);
+    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), &workload, 0).unwrap();
     if let Some(difference) = compare(&expected, &lines).first() {
         panic!("{difference}");
     }

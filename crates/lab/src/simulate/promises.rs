@@ -210,7 +210,7 @@ impl Aftermath<'_> {
         if self.exchange.central.is_random() {
             return Ok(());
         }
-        match compare(&evaluate(&self.exchange.central, agreed, 0), &got).first() {
+        match compare(&evaluate(&self.exchange.central, agreed, 0)?, &got).first() {
             Some(difference) => bail!("a result is wrong:\n{difference}"),
             None => Ok(()),
         }

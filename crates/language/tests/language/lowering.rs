@@ -12,7 +12,9 @@ use serde_json::json;
 /// included.
 fn released(program: &Program, parameters: &[u64]) -> Vec<Value> {
     let mut auction = Auction::new(program, 0, parameters, None);
-    auction.stage(&[], &[], &mut || 0);
+    auction
+        .stage(&[], &[], &mut || 0)
+        .expect("its lists are short");
     let releases = |statement: &&Statement| {
         let mut releases = false;
         statement.visit(&mut |inner| releases |= matches!(inner.op, Op::Declassify { .. }));

@@ -116,7 +116,10 @@ impl Game {
             self.luck.rotate_left(32)
         };
         for _ in &interface.stages {
-            match auction.stage(&bids, &[], &mut random) {
+            match auction
+                .stage(&bids, &[], &mut random)
+                .expect("its lists are short")
+            {
                 Verdict::Abort { guilty } => {
                     outputs = json!({ "abort": interface.party_name(guilty) })
                 }

@@ -127,7 +127,7 @@ impl Trial {
                     ..
                 } = outcome.unwrap();
                 let differences = compare(
-                    &evaluate(&bulkhead_language::lower(self.source).unwrap(), &agreed, 0),
+                    &evaluate(&bulkhead_language::lower(self.source).unwrap(), &agreed, 0).unwrap(),
                     &lines,
                 );
                 assert!(differences.is_empty(), "{differences:?}");
