@@ -51,7 +51,10 @@ fn clears_rightly_with_logs(options: &str) -> anyhow::Result<(Json, String)> {
         .map(serde_json::from_str)
         .collect::<Result<_, _>>()?;
     assert_eq!(
-        compare(&evaluate(&program, &workload, 0).unwrap(), &lines),
+        compare(
+            &evaluate(&program, &workload, 0).expect("its lists are short"),
+            &lines
+        ),
         []
     );
     let report: Json = serde_json::from_slice(&fs::read(out.join("report.json"))?)?;
