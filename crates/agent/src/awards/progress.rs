@@ -72,7 +72,11 @@ impl Progress {
             None
         });
         let (readings, written) = kept.unwrap_or_default();
-        Self { file, readings: Mutex::new(readings), written }
+        Self {
+            file,
+            readings: Mutex::new(readings),
+            written,
+        }
     }
 
     /// A copy of a running agent's folder may have this file from a later moment than the others.

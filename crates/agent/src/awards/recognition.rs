@@ -15,7 +15,7 @@ use serde_json::Value;
 /// - the auction is the party's own, and a public output is something.
 ///
 /// Outputs of a stage before that of a public `winner` do not count. If winners confirm, only `winner` does.
-/// If `winner` is none, only the first case holds: a serial number or a balance is no award.
+/// If `winner` is none in the party's own auction, only the first case holds: a serial number is no award.
 pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> bool {
     let is_own = result.is_of(interface, party);
     let final_stage = public_party(interface, WINNER).map_or(0, |it| it.stage);
@@ -34,7 +34,7 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
         let Some(value) = outputs.as_ref().and_then(|all| all.get(&output.name)) else {
             continue;
         };
-        let is_for_party = (is_own || !output.public) && !is_unsold;
+        let is_for_party = if is_own { !is_unsold } else { !output.public };
         if names(&output.shape, value, party) || (is_for_party && is_something(value)) {
             return true;
         }

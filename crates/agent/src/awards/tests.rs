@@ -153,9 +153,14 @@ fn a_time_is_not_taken_for_its_day() {
 #[test]
 fn an_auction_without_a_winner_is_no_award_whatever_else_it_tells() {
     let source = include_str!("../../../../examples/business/volume_share.bh");
-    let numbered = |winner: Value| awarded(source, Value::Null, json!({"number": 2, "winner": winner}), Value::Null);
+    let numbered = |winner: Value| {
+        awarded(
+            source,
+            Value::Null,
+            json!({"number": 2, "winner": winner}),
+            Value::Null,
+        )
+    };
     assert_eq!(numbered(Value::Null), [false; 3]);
     assert_eq!(numbered(json!("carrier-1")), [true, false, true]);
-    let source = include_str!("../../../../examples/budget.bh");
-    assert_eq!(awarded(source, Value::Null, json!({"winner": null}), json!({"left": 900})), [false; 3]);
 }

@@ -105,13 +105,23 @@ impl Events {
                 awards.note_void(window);
             }
         }
-        let events = Self { batches, awards, leftover: Default::default() };
-        events.awards.progress.discard_unless_backed_by(events.latest_ids());
+        let events = Self {
+            batches,
+            awards,
+            leftover: Default::default(),
+        };
+        events
+            .awards
+            .progress
+            .discard_unless_backed_by(events.latest_ids());
         Ok(events)
     }
 
     pub fn latest_ids(&self) -> LatestIds {
-        LatestIds { award: self.awards.latest(), event: self.latest() }
+        LatestIds {
+            award: self.awards.latest(),
+            event: self.latest(),
+        }
     }
 
     /// Zero if there is none.

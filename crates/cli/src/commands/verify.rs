@@ -74,10 +74,19 @@ fn check_against_record(proof: &Proof, folder: &Path) -> Result<()> {
         bail!("--record is for the proof of an award");
     };
     let record = PublicRecord::read_log(folder)?;
-    let of_record = record.genesis.statement.roster().context("the record has no committee")?;
-    let of_proof = proof.subject.genesis.roster_in_any_format().context("the proof has no committee")?;
+    let of_record = record
+        .genesis
+        .statement
+        .roster()
+        .context("the record has no committee")?;
+    let of_proof = proof
+        .subject
+        .genesis
+        .roster_in_any_format()
+        .context("the proof has no committee")?;
     // A proof names the cluster that gave it out. A refounding begins a new log, so the voucher may be in an ancestor's.
-    let may_have_voucher = of_record.genesis() == of_proof.genesis() || of_proof.lineage().contains(of_record.genesis());
+    let may_have_voucher = of_record.genesis() == of_proof.genesis()
+        || of_proof.lineage().contains(of_record.genesis());
     if may_have_voucher && record.has_voucher(&result.voucher.statement)? {
         return Ok(());
     }
@@ -91,7 +100,9 @@ fn check_against_record(proof: &Proof, folder: &Path) -> Result<()> {
         "a refounding has declared that round void"
     );
     ensure!(may_have_voucher, "the record is of another cluster");
-    bail!("the record's log does not have this voucher: the record is older than the award, or the proof is forged")
+    bail!(
+        "the record's log does not have this voucher: the record is older than the award, or the proof is forged"
+    )
 }
 
 fn show(name: &str, value: &Json) -> Result<()> {
