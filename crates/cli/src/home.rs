@@ -13,6 +13,7 @@ use bulkhead_protocol::{bidder::Welcome, genesis::Cluster};
 use serde::{Deserialize, Serialize};
 use std::{
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -51,11 +52,42 @@ pub fn within(cluster: &Path, interface: &Interface, party: Party) -> PathBuf {
     cluster.join("bidders").join(interface.party_name(party))
 }
 
-/// Makes the folder, for its owner's eyes only. A key that is there already is kept.
+/// Makes the folder, for its owner's eyes only. A key that it has already is kept, an account's too.
 pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<PublicKey> {
-    configure(folder, cluster, deployment)?;
-    let key = files::read_or_create_key(&folder.join(KEY))?;
-    Ok(key.public().clone())
+    let (top, role) = role_within(folder);
+    if role.is_some() {
+        let (_, first_deployment) = settings(&top)?;
+        configure(&top, cluster, &first_deployment)?;
+        configure_role(folder, deployment)?;
+    } else {
+        configure(folder, cluster, deployment)?;
+    }
+    if !Device::is_in(&top) {
+        let key = files::read_or_create_key(&folder.join(KEY))?;
+        return Ok(key.public().clone());
+    }
+    Ok(read_of_any_format(folder)?.key.public().clone())
+}
+
+/// Has the folder of an account's further role trade in this deployment. It has settings of its own
+/// only while that is not the first role's.
+pub fn configure_role(folder: &Path, deployment: &str) -> Result<()> {
+    let (top, _) = role_within(folder);
+    let (cluster, first_deployment) = settings(&top)?;
+    if deployment == first_deployment {
+        return remove_durably(folder, SETTINGS);
+    }
+    configure(folder, &cluster, deployment)
+}
+
+/// Whether a party has run on the folder, in any role, and so may have bids or results to come.
+pub fn is_in_use(folder: &Path) -> bool {
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let has_journal = |folder: &Path| {
+        entries(folder).any(|it| it.file_name().as_encoded_bytes().starts_with(b"journal-"))
+    };
+    folder.join(SETTINGS).exists()
+        && (has_journal(folder) || entries(folder).any(|it| has_journal(&it.path())))
 }
 
 /// The same without a key.
@@ -87,29 +119,43 @@ pub fn read(folder: &Path) -> Result<Config> {
 
 pub fn read_of_any_format(folder: &Path) -> Result<Config> {
     let (top, role) = role_within(folder);
-    let (cluster, deployment) = settings(&top)?;
+    let (cluster, mut deployment) = settings(&top)?;
     files::make_private(folder)?;
-    if Device::is_in(&top) {
-        let device = Device::read(&top)?;
-        // The bare key serves until the registrar has let the account take its party over.
-        let awaits_adoption =
-            device.record.keyring.adopted_seed.is_some() && folder.join(KEY).exists();
-        if !awaits_adoption {
-            return device.config(cluster, deployment, role.as_deref());
-        }
+    if !Device::is_in(&top) {
+        let key = files::read_key(&folder.join(KEY))?;
+        return Ok(Config::new(cluster, deployment, key));
     }
-    let key = files::read_key(&folder.join(KEY))?;
-    Ok(Config::new(cluster, deployment, key))
+    if role.is_some() && folder.join(SETTINGS).exists() {
+        (_, deployment) = settings(folder)?;
+    }
+    let config = Device::read(&top)?.config(cluster, deployment, role.as_deref())?;
+    // The bare key serves until the registrar has let the account take its party over. Any other
+    // key in the folder is nobody's.
+    let is_adopted = |key: &SecretKey| {
+        config
+            .former_keys
+            .iter()
+            .any(|it| it.public() == key.public())
+    };
+    match bare_key(folder)?.filter(is_adopted) {
+        Some(key) => Ok(Config::new(config.cluster, config.deployment, key)),
+        None => Ok(config),
+    }
 }
 
-/// The folder that has the settings, and the role if `folder` is a further one of an account's.
+/// The device's folder and the role, if `folder` is a further one of an account's. Otherwise `folder` itself.
 fn role_within(folder: &Path) -> (PathBuf, Option<String>) {
-    if !folder.join(SETTINGS).exists()
+    if !Device::is_in(folder)
         && let Ok(whole) = folder.canonicalize()
         && let Some((top, role)) = whole.parent().zip(whole.file_name())
         && Device::is_in(top)
     {
-        return (top.into(), Some(role.to_string_lossy().into()));
+        let role = role.to_string_lossy();
+        let has_role = |device: Device| device.record.keys.iter().any(|it| it.role == role);
+        // Another party's folder may lie within a device's.
+        if !folder.join(KEY).exists() || Device::read(top).is_ok_and(has_role) {
+            return (top.into(), Some(role.into()));
+        }
     }
     (folder.into(), None)
 }
@@ -120,14 +166,23 @@ pub fn bare_key(folder: &Path) -> Result<Option<SecretKey>> {
     file.exists().then(|| files::read_key(&file)).transpose()
 }
 
-/// Has the folder to itself, and runs a party on it. Whenever that ends with [`Error::KeyReplaced`], it fetches the
-/// account's new key, and begins again.
+/// Has the folder to itself, and runs a party on it [with its present key](with_present_key).
 pub fn run_as_party(
+    folder: &Path,
+    timeout: Duration,
+    party: impl FnMut(Config) -> Result<()>,
+) -> Result<()> {
+    let (_, _lock) = open(folder)?;
+    with_present_key(folder, timeout, party)
+}
+
+/// Whenever `party` ends with [`Error::KeyReplaced`], this fetches the account's new key, and begins again.
+pub fn with_present_key(
     folder: &Path,
     timeout: Duration,
     mut party: impl FnMut(Config) -> Result<()>,
 ) -> Result<()> {
-    let (mut config, _lock) = open(folder)?;
+    let mut config = read(folder)?;
     loop {
         match party(config.clone()) {
             Err(error) if matches!(error.downcast_ref(), Some(Error::KeyReplaced)) => {}
@@ -144,8 +199,9 @@ pub fn run_as_party(
         let view = runtime.block_on(host.timeout(timeout, device.refresh(&host, &config.cluster)));
         view.ok_or(Error::Unanswered)??.context(device::REMOVED)?;
         let bare_key = folder.join(KEY);
-        if bare_key.exists() {
-            fs::rename(&bare_key, bare_key.with_added_extension("replaced"))?;
+        match fs::rename(&bare_key, bare_key.with_added_extension("replaced")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            outcome => outcome?,
         }
         config = read(folder)?;
     }
@@ -196,7 +252,11 @@ fn check_unprinted(welcome: &Welcome, window: Window) -> String {
 
 /// From here on, no listing says which round a bid is for.
 pub fn forget_listed(folder: &Path) -> Result<()> {
-    let file = folder.join(LISTED);
+    remove_durably(folder, LISTED)
+}
+
+fn remove_durably(folder: &Path, name: &str) -> Result<()> {
+    let file = folder.join(name);
     if !file.exists() {
         return Ok(());
     }

@@ -13,7 +13,7 @@ use profile::ProfileOptions;
 use serde_json::json;
 use std::{
     io::{self, BufRead, IsTerminal, Read},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 use zeroize::Zeroizing;
@@ -32,7 +32,7 @@ pub struct Arguments {
     /// The cluster's cluster.toml, for a new folder
     #[arg(long, global = true, value_name = "FILE", requires = "deployment")]
     cluster: Option<PathBuf>,
-    /// The name under which the program is deployed, for a new folder
+    /// The name under which the program is deployed, for a new folder or an application. A folder that has traded keeps its own
     #[arg(long, global = true, value_name = "NAME", requires = "cluster")]
     deployment: Option<String>,
     /// How long to wait for the operators
@@ -100,11 +100,14 @@ struct Owner {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let home = arguments.home;
-    if let Some((cluster, deployment)) = arguments.cluster.zip(arguments.deployment) {
-        home::configure(&home, &files::read_toml(&cluster)?, &deployment)?;
-    }
-    let (cluster, deployment) =
-        home::settings(&home).context("a new folder takes --cluster and --deployment")?;
+    let (cluster, deployment) = match arguments.cluster.zip(arguments.deployment) {
+        Some((file, deployment)) => {
+            let cluster = files::read_toml(&file)?;
+            configure_if_unused(&home, &cluster, &deployment)?;
+            (cluster, deployment)
+        }
+        None => home::settings(&home).context("a new folder takes --cluster and --deployment")?,
+    };
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let owner = Owner {
         host: runtime.host_without_disk(),
@@ -114,6 +117,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
         timeout: arguments.timeout,
     };
     runtime.block_on(owner.act(arguments.action))
+}
+
+/// A folder that was moved would never fetch the results of what it has bid.
+fn configure_if_unused(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<()> {
+    if !home::is_in_use(folder) {
+        return home::configure(folder, cluster, deployment);
+    }
+    let (_, present) = home::settings(folder)?;
+    if present != deployment {
+        let shown = folder.display();
+        eprintln!(
+            "{shown} goes on trading in `{present}`. To trade in `{deployment}` too, use `add-device` in a new folder. \
+             To move this one, use `bulkhead bidder {shown} init` once its last results are in."
+        );
+    }
+    Ok(())
 }
 
 fn read_code() -> Result<RecoveryCode> {
@@ -238,12 +257,15 @@ impl Owner {
         roles.retain(|role| old.keys.iter().all(|it| it.role != *role));
         let amendment = Amendment {
             profile: Some(options.applied_to(old.profile.clone())?),
-            new_roles: roles,
+            new_roles: roles.clone(),
             apply_to: Some(self.deployment.clone()),
             ..Amendment::default()
         };
         let declaration = read_code()?.amend(old, amendment, &mut rand::rng())?;
         device.make_folders_for(&declaration.record)?;
+        for role in roles {
+            home::configure_role(&self.home.join(role), &self.deployment)?;
+        }
         self.hand_over(&declaration)
     }
 

@@ -40,32 +40,38 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, cluster: Option<&Path>, json: bool) -> Result<()> {
-    let config = arguments.config(cluster)?;
-    if let Some(out) = &arguments.out {
-        ensure!(!out.exists(), "{} exists already", out.display());
+    let identity = arguments
+        .live
+        .as_ref()
+        .context("name a record, or use --live")?;
+    let cluster = cluster.map(files::read_toml::<Cluster>).transpose()?;
+    let deployment = arguments.deployment.clone();
+    if identity.is_dir() {
+        return home::with_present_key(identity, arguments.timeout, |own| {
+            let config = Config {
+                cluster: cluster.clone().unwrap_or(own.cluster),
+                deployment: deployment.clone().unwrap_or(own.deployment),
+                ..own
+            };
+            arguments.run_as(config, json)
+        });
     }
-    // An audit signs nothing, so its client's journals are of no worth.
-    let scratch = tempfile::tempdir()?;
-    let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
-    let host = runtime.host(scratch.path());
-    runtime.block_on(arguments.audit(host, config, json))
+    let key = files::read_key(identity)?;
+    let cluster = cluster.context("with a key, name the cluster's file with --cluster")?;
+    let deployment = deployment.context("with a key, name the rule with --deployment")?;
+    arguments.run_as(Config::new(cluster, deployment, key), json)
 }
 
 impl Arguments {
-    fn config(&self, cluster: Option<&Path>) -> Result<Config> {
-        let identity = self.live.as_ref().context("name a record, or use --live")?;
-        let cluster = cluster.map(files::read_toml::<Cluster>).transpose()?;
-        let deployment = self.deployment.clone();
-        if identity.is_dir() {
-            let own = home::read(identity)?;
-            let cluster = cluster.unwrap_or(own.cluster);
-            let deployment = deployment.unwrap_or(own.deployment);
-            return Ok(Config::new(cluster, deployment, own.key));
+    fn run_as(&self, config: Config, json: bool) -> Result<()> {
+        if let Some(out) = &self.out {
+            ensure!(!out.exists(), "{} exists already", out.display());
         }
-        let key = files::read_key(identity)?;
-        let cluster = cluster.context("with a key, name the cluster's file with --cluster")?;
-        let deployment = deployment.context("with a key, name the rule with --deployment")?;
-        Ok(Config::new(cluster, deployment, key))
+        // An audit signs nothing, so its client's journals are of no worth.
+        let scratch = tempfile::tempdir()?;
+        let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
+        let host = runtime.host(scratch.path());
+        runtime.block_on(self.audit(host, config, json))
     }
 
     async fn audit(&self, host: Host, mut config: Config, json: bool) -> Result<()> {
