@@ -18,6 +18,31 @@ pub fn tokens(source: &str, version: Version) -> Result<Vec<String>> {
     Ok(tokens)
 }
 
+/// The tokens of all the functions and constants that have this name. `None` if there is none.
+pub fn item(tokens: &[String], name: &str) -> Option<Vec<String>> {
+    let mut found = Vec::new();
+    for (start, pair) in tokens.windows(2).enumerate() {
+        let last = match pair[0].as_str() {
+            "fn" if pair[1] == name => "}",
+            "const" if pair[1] == name => ";",
+            _ => continue,
+        };
+        let mut depth = 0;
+        for token in &tokens[start..] {
+            found.push(token.clone());
+            match token.as_str() {
+                "(" | "[" | "{" => depth += 1,
+                ")" | "]" | "}" => depth -= 1,
+                _ => {}
+            }
+            if depth == 0 && token == last {
+                break;
+            }
+        }
+    }
+    (!found.is_empty()).then_some(found)
+}
+
 fn flatten(mut rest: &[TokenTree], version: Version, tokens: &mut Vec<String>) -> Result<()> {
     use TokenTree::{Group, Ident, Punct};
     while let [first, after @ ..] = rest {

@@ -2,7 +2,7 @@
 //!
 //! Nobody declares two builds' circuits equal. Each build works its hashes out, from two things:
 //!
-//! - The tokens of the code that assigns masks (`build/main.rs`). They show every edit to that code.
+//! - The tokens of the code that assigns masks (`build/sources.rs`). They show every edit to that code.
 //! - [Transcripts](Engine::transcript) of some sample rules, which each process makes at its start.
 //!   They are there to show what another rustc, library or processor does to the same tokens.
 

@@ -2,6 +2,8 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+#[path = "../build/sources.rs"]
+mod sources;
 #[path = "../build/tokens.rs"]
 mod tokens;
 
@@ -68,6 +70,61 @@ fn a_marked_operand_is_refused_since_it_would_mean_something_else_unmarked() {
     ] {
         assert!(tokens(&RELEASED.replace("a + 1", operand), Version::Previous).is_err());
     }
+}
+
+/// Of the real sources, with one edit in one file.
+fn hash_with(edited: &str, old: &str, new: &str) -> [u8; 32] {
+    let read = |file: &std::path::Path| {
+        let source = std::fs::read_to_string(file)?;
+        Ok(if file.ends_with(edited) {
+            source.replace(old, new)
+        } else {
+            source
+        })
+    };
+    let sources = sources::Sources {
+        crates: &std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(".."),
+        read: &read,
+        version: Version::Newest,
+    };
+    sources.hash().unwrap()
+}
+
+#[test]
+fn an_edit_to_how_the_clearing_reads_the_ledger_changes_the_hash() {
+    let stock = hash_with("nothing.rs", "", "");
+    for (file, old, new) in [
+        (
+            "ledger/quotas.rs",
+            "count > quota.bids",
+            "count >= quota.bids",
+        ),
+        (
+            "ledger/party_keys.rs",
+            "until_round <= round",
+            "until_round < round",
+        ),
+        ("ledger/deployment.rs", "confirmed.serial == serial", "true"),
+        (
+            "terms.rs",
+            "TERMS_VERSION: u64 = 0",
+            "TERMS_VERSION: u64 = 1",
+        ),
+        ("shard/mod.rs", "auctions_of(self.index)", "auctions_of(0)"),
+    ] {
+        assert_ne!(hash_with(file, old, new), stock, "{new}");
+    }
+    assert_eq!(
+        hash_with("ledger/quotas.rs", "is admitted already", "is here"),
+        stock
+    );
+}
+
+/// Without them, results would wait in mid-upgrade. Each release puts its own first hash here.
+#[test]
+fn this_release_runs_the_circuits_of_the_last() {
+    let title = bulkhead_deployment::release();
+    assert!(title.contains("4e1650eaa38452c5"), "{title}");
 }
 
 /// The hash leaves out rustc, whose next version may put equal items in another order.
