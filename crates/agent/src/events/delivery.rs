@@ -3,6 +3,8 @@
 //! An event is sent until the receiver takes it, and that is on disk before the next is sent. So only
 //! the last one can come again, and none comes after a later one. No redirect or proxy is followed.
 
+pub(super) mod loopback;
+
 use super::{Event, Events, Webhook, webhook::Endpoint};
 use crate::digits;
 use anyhow::{Context, Result, ensure};
@@ -39,15 +41,16 @@ pub(super) fn signature(secret: &[u8], key: &str, seconds: u64, body: &str) -> S
 }
 
 struct Sender {
-    plain: Client<HttpConnector, String>,
+    plain: Client<loopback::Connector, String>,
     /// Made when it is first needed, since a machine may have no root certificates.
     secure: Option<Client<HttpsConnector<HttpConnector>, String>>,
 }
 
 impl Sender {
-    fn new() -> Self {
+    fn new(endpoint: &Endpoint) -> Self {
+        let chosen_user = endpoint.user;
         Self {
-            plain: Client::builder(TokioExecutor::new()).build_http(),
+            plain: Client::builder(TokioExecutor::new()).build(loopback::Connector { chosen_user }),
             secure: None,
         }
     }
@@ -106,7 +109,7 @@ impl Webhook {
         let Some(mut endpoint) = self.endpoint().await else {
             return std::future::pending().await;
         };
-        let mut sender = Sender::new();
+        let mut sender = Sender::new(&endpoint);
         let mut pause = PAUSE_MIN;
         loop {
             let due = match events.after(endpoint.delivered).await {
@@ -134,5 +137,71 @@ impl Webhook {
         }
         sleep(*pause).await;
         *pause = PAUSE_MAX.min(*pause * 2);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use std::{
+        io::{BufRead, BufReader},
+        os::unix::process::CommandExt,
+        process::{Command, Stdio},
+    };
+
+    const NOBODY: u32 = 65534;
+    /// It prints its port, and then what each of two connections has sent.
+    const RECEIVER: &str = r"
+import socket
+socket.setdefaulttimeout(300)
+server = socket.create_server(('127.0.0.1', 0))
+print(server.getsockname()[1], flush=True)
+for _ in range(2):
+    with server.accept()[0] as link:
+        heard = link.recv(9999)
+        print(heard, flush=True)
+        if heard: link.sendall(b'HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n')
+";
+
+    #[tokio::test]
+    async fn another_user_gets_no_event_unless_it_had_the_port_when_the_owner_chose_that() {
+        if !rustix::process::geteuid().is_root() {
+            return eprintln!("only root can start another user's process");
+        }
+        let mut python = Command::new("python3");
+        python
+            .args(["-c", RECEIVER])
+            .env_clear()
+            .current_dir("/")
+            .uid(NOBODY);
+        let mut receiver = python.stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(receiver.stdout.take().unwrap()).lines();
+        let mut next_line = || lines.next().unwrap().unwrap();
+        let url = format!("http://127.0.0.1:{}/price", next_line());
+        let home = tempfile::tempdir().unwrap();
+        Webhook::open(home.path())
+            .unwrap()
+            .set(url.clone(), None, 0)
+            .await
+            .unwrap();
+        let chosen = Webhook::open(home.path())
+            .unwrap()
+            .endpoint()
+            .await
+            .unwrap();
+        let send = async |endpoint: &Endpoint| {
+            let request = Request::post(&url).body(String::new()).unwrap();
+            Sender::new(endpoint).begin(request).unwrap().await.is_ok()
+        };
+
+        let set_before_it_came = Endpoint {
+            user: None,
+            ..chosen.clone()
+        };
+        let outcomes = [send(&set_before_it_came).await, send(&chosen).await];
+        assert_eq!(outcomes, [false, true]);
+        assert_eq!(next_line(), "b''");
+        assert!(next_line().contains("/price"));
+        receiver.wait().unwrap();
     }
 }

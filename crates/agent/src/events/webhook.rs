@@ -19,6 +19,9 @@ pub(super) struct Endpoint {
     pub secret: [u8; 32],
     /// The id of the last event that the receiver has taken.
     pub delivered: u64,
+    /// For plain http, the local user who had the port when the owner set it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<u32>,
 }
 
 struct Store {
@@ -117,6 +120,10 @@ impl Webhook {
 
     /// Without `after` it goes on where the last address was, or else after `latest`.
     pub(super) async fn set(&self, url: String, after: Option<u64>, latest: u64) -> Result<()> {
+        #[cfg(not(target_family = "wasm"))]
+        let user = super::delivery::loopback::listening_user(&url).await;
+        #[cfg(target_family = "wasm")]
+        let user: Option<u32> = None;
         self.change(|old| {
             let delivered = after.or(old.map(|it| it.delivered)).unwrap_or(latest);
             // An earlier receiver must not be able to sign for a later one.
@@ -126,6 +133,7 @@ impl Webhook {
                 url,
                 secret,
                 delivered,
+                user: user.or(same.and_then(|it| it.user)),
             })
         })
         .await
