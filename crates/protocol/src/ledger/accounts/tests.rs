@@ -313,6 +313,17 @@ fn open_rounds_keep_the_old_key_and_its_pads_but_their_outputs_are_for_the_new()
 }
 
 #[test]
+#[should_panic(expected = "the owner can send nothing in a round that was open")]
+fn after_a_removal_the_owner_can_take_back_what_the_thief_has_saved() {
+    let (ledger, _) = with_adopted_party();
+    let admission = ledger.deployments()[0].admission(party(0)).unwrap();
+    assert!(
+        !admission.is_barred(2),
+        "the owner can send nothing in a round that was open"
+    );
+}
+
+#[test]
 fn a_former_key_reserves_none_of_the_new_keys_versions() {
     let (ledger, [old, new]) = with_adopted_party();
     let shard = window(3).shard(0);

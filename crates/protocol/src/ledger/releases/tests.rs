@@ -50,6 +50,31 @@ fn enact(ledger: &mut Ledger, change: Change) -> Result<(), Rejection> {
     ledger.apply(&motion(ledger, change))
 }
 
+#[test]
+#[should_panic(expected = "other code may put another output under the same pad")]
+fn a_window_that_may_have_opened_an_output_keeps_its_code_or_gets_new_pads() {
+    let mut ledger = ledger(1);
+    let shard = deployment(&ledger).first_open().shard(0);
+    for signer in (0..5).map(OperatorId) {
+        ledger
+            .apply(&Entry::Seal(held_seal(&ledger, shard, signer)))
+            .unwrap();
+    }
+    let before = deployment(&ledger).clone();
+    let latest = before.circuits();
+    let change = Change::MoveCircuits {
+        deployment: 0,
+        circuits: latest.next(NEW_CIRCUITS, latest.network),
+        auction_bids_max: None,
+    };
+    enact(&mut ledger, change).unwrap();
+    let after = deployment(&ledger);
+    assert!(
+        after.circuits_of(0).hash == latest.hash || after.epoch_of(0) != before.epoch_of(0),
+        "other code may put another output under the same pad"
+    );
+}
+
 fn switch(ledger: &mut Ledger, hash: Digest) -> Result<(), Rejection> {
     let latest = deployment(ledger).circuits();
     let change = Change::SwitchCircuits {

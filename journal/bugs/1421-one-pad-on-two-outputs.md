@@ -1,0 +1,16 @@
+# A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open)
+
+**How it showed.** The threat model admitted it. If five administrators move a half-computed window to a release that computes a private output differently, cheaters learn the XOR of its two values.
+No two releases of format 12 can do that, since they have the same circuits.
+
+**Cause.** A move gives every gate a new mask. The pad on an output is named by its recipient, epoch, window and auction alone.
+
+**What we looked at.** All of this is argued, and none was built.
+
+| idea | why not |
+| --- | --- |
+| Name the circuits' serial in the pad | This is the right mend. But bidders derive that pad, and those of the previous release must still read their results. Carries need the same, and the code is hashed, so it takes new circuits and a new form of record |
+| Move no window that is agreed | The move exists for a window that its own circuits cannot compute. Its saved bids would never be cleared |
+| Have the ledger compare the two releases' results on the sample rules | A `Release` may never change its bytes, and samples miss just the paths that tests miss |
+
+**Test.** `a_window_that_may_have_opened_an_output_keeps_its_code_or_gets_new_pads` (protocol) is expected to fail.

@@ -1,0 +1,18 @@
+# After a theft the owner cannot act in the open rounds, or replace its recovery code (finding 1430, open)
+
+**How it showed.** The manual admitted it. What a thief has saved in the two open rounds stands, and the owner can neither withdraw it nor confirm an offer there.
+
+**Cause.** A round has one key and one set of pads for each party, which workers use before the close. The thief is shut out by sealing the whole party in those rounds (AC4), since workers learn of the removal at different times.
+An account is named by its recovery key, from which its working keys are derived too.
+
+**What we looked at.** All of this is argued, and none was built.
+
+| idea | why not |
+| --- | --- |
+| Strike all of the party's sheets in the open rounds | It drops the owner's own saved bids, against P2 and P127 |
+| Let the new key sign there under the old pads | The thief has those pads, and reads the bids with one cheater's help |
+| Let it sign only withdrawals, and seal by key | This is the most promising, since a withdrawal has no secret. It changes which sheets count, and the thief may have used up the quota and the versions that the owner needs (AC7). So it needs a model first. It still confirms no offer |
+| Name the pads in each sheet | That changes the hashed code that turns sheets into shares, and so takes new circuits |
+| A record that names its next recovery key | It needs a new form of record, which the previous release's devices cannot read. It helps only an owner who is quicker than the thief. A *lost* code cannot be replaced at all while P125 holds, since a stolen device could then do the same |
+
+**Test.** `after_a_removal_the_owner_can_take_back_what_the_thief_has_saved` (protocol) is expected to fail. There is no request for a new code that a test could make.
