@@ -121,7 +121,7 @@ impl Webhook {
     /// Without `after` it goes on where the last address was, or else after `latest`.
     pub(super) async fn set(&self, url: String, after: Option<u64>, latest: u64) -> Result<()> {
         #[cfg(not(target_family = "wasm"))]
-        let user = super::delivery::loopback::listening_user(&url).await;
+        let user = super::delivery::loopback::listening_user(&url);
         #[cfg(target_family = "wasm")]
         let user: Option<u32> = None;
         self.change(|old| {
