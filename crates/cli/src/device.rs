@@ -4,7 +4,10 @@
 
 use crate::files;
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::{Config, account::Registry};
+use bulkhead_client::{
+    Config,
+    account::{AccountKeys, REMOVAL_LOST, Registry},
+};
 use bulkhead_host::Host;
 use bulkhead_primitives::{SecretKey, codec};
 use bulkhead_protocol::{account::AccountRecord, genesis::Cluster, registry::AccountView};
@@ -85,10 +88,24 @@ impl Device {
         let registry = Registry::connect(host, cluster, self.key.clone())?;
         let view = registry.own_account(&self.record).await;
         if let Some(view) = &view {
-            self.record = view.record.clone();
-            self.save()?;
+            self.keep(&view.record)?;
         }
         Ok(view)
+    }
+
+    fn has_replaced(&self, record: &AccountRecord) -> bool {
+        AccountKeys::open(&self.record, &self.key).is_some_and(|keys| keys.has_replaced(record))
+    }
+
+    /// Saves the operators' record in the place of ours.
+    pub fn keep(&mut self, record: &AccountRecord) -> Result<()> {
+        // A removed device could read whatever we bid under those keys.
+        if self.has_replaced(record) {
+            eprintln!("warning: {REMOVAL_LOST}");
+            return Ok(());
+        }
+        self.record = record.clone();
+        self.save()
     }
 }
 

@@ -202,10 +202,13 @@ pub fn with_present_key(
 ) -> Result<()> {
     let mut config = read(folder)?;
     loop {
-        match party(config.clone()) {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::KeyReplaced)) => {}
-            outcome => return outcome,
-        }
+        let outcome = party(config.clone());
+        let is_unknown = match outcome.as_ref().err().and_then(|it| it.downcast_ref()) {
+            Some(Error::KeyReplaced) => false,
+            // A refounding may have lost the change that gave us this key.
+            Some(Error::Unknown) if !config.former_keys.is_empty() => true,
+            _ => return outcome,
+        };
         let (top, _) = role_within(folder);
         ensure!(
             Device::is_in(&top),
@@ -221,7 +224,10 @@ pub fn with_present_key(
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             outcome => outcome?,
         }
-        config = read(folder)?;
+        let tried = std::mem::replace(&mut config, read(folder)?);
+        if is_unknown && tried.key.public() == config.key.public() {
+            return outcome;
+        }
     }
 }
 

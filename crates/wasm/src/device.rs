@@ -3,7 +3,7 @@
 use crate::Agent;
 use bulkhead_client::{
     Config,
-    account::{Amendment, RecoveryCode, Registry, application},
+    account::{AccountKeys, Amendment, RecoveryCode, Registry, application},
 };
 use bulkhead_host::{
     Host,
@@ -150,7 +150,11 @@ impl Device {
         let Some(view) = self.patiently(registry.own_account(&known)).await? else {
             return Ok(false);
         };
-        self.keep_accepted(view.record).await?;
+        // A refounding may have undone a removal, and that device could read our bids. The agent says so.
+        let ours = AccountKeys::open(&known, &self.key);
+        if !ours.is_some_and(|keys| keys.has_replaced(&view.record)) {
+            self.keep_accepted(view.record).await?;
+        }
         Ok(true)
     }
 

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_client::account::{AccountKeys, Amendment, RecoveryCode, Registry, application};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_protocol::{
-    account::{Declaration, Profile},
+    account::{AccountRecord, Declaration, Profile},
     genesis::Cluster,
     registry::{AccountView, Membership},
 };
@@ -168,20 +168,23 @@ impl Owner {
             }
             Action::Show => self.refreshed().await?.1,
             Action::Edit(options) => {
-                let (device, _) = self.refreshed().await?;
+                // The account may change while the owner looks for the code.
+                let code = read_code()?;
+                let (device, view) = self.refreshed().await?;
                 let amendment = Amendment {
-                    profile: Some(options.applied_to(device.record.profile.clone())?),
+                    profile: Some(options.applied_to(view.record.profile.clone())?),
                     ..Amendment::default()
                 };
-                self.amend(device, &read_code()?, amendment).await?
+                self.amend(device, &view.record, &code, amendment).await?
             }
             Action::RemoveDevice { names } => {
-                let (device, _) = self.refreshed().await?;
+                let code = read_code()?;
+                let (device, view) = self.refreshed().await?;
                 let amendment = Amendment {
                     removed_devices: names,
                     ..Amendment::default()
                 };
-                self.amend(device, &read_code()?, amendment).await?
+                self.amend(device, &view.record, &code, amendment).await?
             }
             Action::AddDevice { name } => self.enrol(name, false).await?,
             Action::Recover { name } => self.enrol(name, true).await?,
@@ -209,7 +212,7 @@ impl Owner {
             .await??;
         let view = view.context(
             "the operators do not know this device: the registrar has not accepted its application, or it has been \
-             removed from the account. To correct an application, make it anew in another folder",
+             removed from the account, or a refounding has lost it. To correct an application, make it anew in another folder",
         )?;
         Ok((device, view))
     }
@@ -252,8 +255,9 @@ impl Owner {
     }
 
     async fn apply_again(&self, mut roles: Vec<String>, options: ProfileOptions) -> Result<()> {
-        let (device, _) = self.refreshed().await?;
-        let old = &device.record;
+        let code = read_code()?;
+        let (device, view) = self.refreshed().await?;
+        let old = &view.record;
         roles.retain(|role| old.keys.iter().all(|it| it.role != *role));
         let amendment = Amendment {
             profile: Some(options.applied_to(old.profile.clone())?),
@@ -261,7 +265,7 @@ impl Owner {
             apply_to: Some(self.deployment.clone()),
             ..Amendment::default()
         };
-        let declaration = read_code()?.amend(old, amendment, &mut rand::rng())?;
+        let declaration = code.amend(old, amendment, &mut rand::rng())?;
         device.make_folders_for(&declaration.record)?;
         for role in roles {
             home::configure_role(&self.home.join(role), &self.deployment)?;
@@ -296,25 +300,25 @@ impl Owner {
         let device = Device {
             folder: self.home.clone(),
             key,
-            record: view.record,
+            record: view.record.clone(),
         };
-        self.amend(device, &code, amendment).await
+        self.amend(device, &view.record, &code, amendment).await
     }
 
     async fn amend(
         &self,
         mut device: Device,
+        old: &AccountRecord,
         code: &RecoveryCode,
         amendment: Amendment,
     ) -> Result<AccountView> {
         let registry = Registry::connect(&self.host, &self.cluster, code.key())?;
         let view = self
-            .patiently(registry.amend(code, &device.record, amendment))
+            .patiently(registry.amend(code, old, amendment))
             .await??;
         // A device may remove itself.
         if AccountKeys::open(&view.record, &device.key).is_some() {
-            device.record = view.record.clone();
-            device.save()?;
+            device.keep(&view.record)?;
         }
         Ok(view)
     }

@@ -2,7 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use crate::{Expect, accounts::Market, lines::at};
-use std::fs;
+use std::{fs, io::Write, process::Stdio};
 
 #[test]
 fn init_keeps_the_key_of_an_adopted_party_and_of_a_further_role() {
@@ -59,6 +59,40 @@ fn a_folder_that_applies_elsewhere_goes_on_where_it_trades() {
     assert!(listed.contains("777"), "{listed}");
     // Only `other` has admitted the new role.
     run("bidder acme/carrier auctions");
+}
+
+#[test]
+fn a_removal_is_made_although_the_account_changes_while_it_waits_for_the_code() {
+    let market = Market::open();
+    market.admin(&market.desk("lane", "carrier=1")).succeeds();
+    let code = market.join("office", "lane", "carrier");
+    let add = |name: &str| {
+        market
+            .with_code(
+                &code,
+                &format!("account {name} add-device {name} {}", at("lane")),
+            )
+            .succeeds()
+    };
+    add("stolen");
+    let mut removal = market.run("account office remove-device stolen");
+    let mut removal = removal.stdin(Stdio::piped()).spawn().unwrap();
+    for name in ["laptop", "tablet", "phone"] {
+        add(name);
+    }
+    removal
+        .stdin
+        .take()
+        .unwrap()
+        .write_all(code.as_bytes())
+        .unwrap();
+    assert!(removal.wait().unwrap().success());
+    assert!(
+        !market
+            .run("account office show")
+            .succeeds()
+            .contains("stolen")
+    );
 }
 
 #[test]

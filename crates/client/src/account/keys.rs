@@ -19,6 +19,10 @@ type Secret = [u8; 16];
 const CODE_BYTES: usize = 18;
 const CHECK_BYTES: usize = 2;
 
+/// What to tell an owner whose operators show a record with [replaced](AccountKeys::has_replaced) keys.
+pub const REMOVAL_LOST: &str = "the operators have lost the removal of a device, as they may in a refounding, so it can bid and read again; \
+    remove it once more. This device sends nothing until then";
+
 /// What an account's owner keeps on paper: ten groups of four hexadecimal digits, of which the last is a check.
 #[derive(Clone)]
 pub struct RecoveryCode([u8; CODE_BYTES]);
@@ -177,6 +181,16 @@ impl AccountKeys {
     /// For [`Config::key`].
     pub fn working_key(&self, role: &str) -> SecretKey {
         working_key(&self.recovery_key, &self.secret, role)
+    }
+
+    /// Whether a record has keys that these have replaced. A device that was removed knows those.
+    pub fn has_replaced(&self, record: &AccountRecord) -> bool {
+        record.keys.iter().any(|working| {
+            let former = self.former_keys(&working.role);
+            former
+                .iter()
+                .any(|it| it.public().to_bytes() == working.key)
+        })
     }
 
     /// For [`Config::former_keys`].

@@ -11,6 +11,7 @@ use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, SecretKey
 use bulkhead_protocol::{
     account::{Acceptance, AccountEntry, AccountRecord, Declaration, KeyBytes},
     genesis::{Cluster, Contact},
+    ledger::Rejection,
     registry::{AccountView, DirectoryPage, Lookup, RegistrarView, Reply, Request},
     timing,
 };
@@ -72,13 +73,19 @@ impl Registry {
         self.agreed(&request, read).await
     }
 
-    /// For a device: its account, with a record at least as new as `known`. `None` if the operators do not
-    /// have the device in it.
+    /// For a device: its account. `None` if the operators do not have the device in it.
+    ///
+    /// The record is older than `known` only if they keep showing that, as after a refounding that has lost
+    /// changes. So never act with its keys without asking [`AccountKeys::has_replaced`].
     pub async fn own_account(&self, known: &AccountRecord) -> Option<AccountView> {
+        let mut give_up = None;
         loop {
             let view = self.account(known.recovery_key).await?;
             AccountKeys::open(&view.record, &self.key)?;
-            if view.record.revision >= known.revision {
+            let now = self.host.now();
+            if view.record.revision >= known.revision
+                || now > *give_up.get_or_insert(now + timing::SUSPECT_AFTER)
+            {
                 return Some(view);
             }
             // Those who have answered are behind in the log.
@@ -121,8 +128,14 @@ impl Registry {
     ) -> Result<AccountView, AccountError> {
         let declaration = code.amend(old, amendment, &mut self.host.rng())?;
         let revision = declaration.record.revision;
-        self.submit(AccountEntry::Declared(declaration.into()))
-            .await?;
+        let outcome = self
+            .submit(AccountEntry::Declared(declaration.into()))
+            .await;
+        if outcome == Err(AccountError::Refused(Rejection::Repeated.to_string())) {
+            let reason = "the account has had another change meanwhile; look at it, and ask again if yours is missing";
+            return Err(AccountError::Refused(reason.into()));
+        }
+        outcome?;
         loop {
             if let Some(view) = self.account(old.recovery_key).await
                 && view.record.revision >= revision
