@@ -11,6 +11,8 @@
 //!   random time. A move that only evens out the load also waits until the shard is served where it
 //!   is: after two moves in a row, no disk has all of it.
 //! - A spare gets the shard of a lost or draining worker, and no other for which a sibling has room.
+//!   If too few spares are left although all workers are there, one with a single shard gives it up.
+//! - An ended shard leaves a worker that has another of its deployment, since it may come back.
 //! - No shard moves to a worker that has not the memory and the disk for it beside its own.
 //!
 //! No one disk is believed about where a shard is, since any may be a backup. Every worker keeps a
@@ -119,6 +121,26 @@ impl Layout {
         idle.take(count).map(|(worker, _)| *worker).collect()
     }
 
+    /// One that is to become a spare, since shards that moved apart have used one up.
+    fn worker_to_free<'a>(&self, survey: &Survey<'a>) -> Option<&'a str> {
+        let is_there = |(worker, health): &(&str, Health)| {
+            *health == Health::Alive && !self.draining.contains(*worker)
+        };
+        let has_enough = self.spares(survey.workers, survey.spares).len() == survey.spares;
+        // A worker that is away comes back as the spare.
+        if has_enough || !survey.workers.iter().all(is_there) {
+            return None;
+        }
+        let mut workers = survey.workers.iter().map(|(worker, _)| *worker);
+        workers.rfind(|worker| self.load(worker) == 1)
+    }
+
+    /// How many of a deployment's shards the worker has, ended or not.
+    fn count_shards(&self, worker: &str, deployment: DeploymentId) -> usize {
+        let homes = self.homes.range((deployment, 0)..=(deployment, u16::MAX));
+        homes.filter(|(_, home)| *home == worker).count()
+    }
+
     /// A worker that has nothing else to do is as good a home as the shard can have.
     pub fn has_room(&self, worker: &str, shard: ShardKey, survey: &Survey) -> bool {
         let mut taken = Demand::default();
@@ -219,19 +241,32 @@ impl Layout {
         let home = self.homes.get(&shard)?;
         let fit = |worker: &str, health| health == Health::Alive && is_wanted(worker);
         let target = || self.least_loaded(survey, fit);
+        let no_spare = |suits: &dyn Fn(&str) -> bool| {
+            let spares = self.spares(survey.workers, survey.spares);
+            self.least_loaded(survey, |worker, health| {
+                fit(worker, health) && !spares.contains(&worker) && suits(worker)
+            })
+        };
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target()?, true)),
             Health::Awaited => None,
             // It may never catch up. Its disk is still there to hand over what it has.
             Health::Alive if self.draining.contains(home) => Some((target()?, false)),
-            Health::Alive if !(survey.is_at_home)(shard) || self.ended.contains(&shard) => None,
+            Health::Alive if !(survey.is_at_home)(shard) => None,
+            Health::Alive if self.ended.contains(&shard) => {
+                if self.count_shards(home, shard.0) == 1 {
+                    return None;
+                }
+                let is_apart = |worker: &str| self.count_shards(worker, shard.0) == 0;
+                Some((no_spare(&is_apart)?, false))
+            }
+            Health::Alive if self.worker_to_free(survey) == Some(home) => {
+                Some((no_spare(&|worker| worker != home)?, false))
+            }
             // The usual case. It is asked of every shard at every tick, so it must not search the workers.
             Health::Alive if self.load(home) <= 1 => None,
             Health::Alive => {
-                let spares = self.spares(survey.workers, survey.spares);
-                let target = self.least_loaded(survey, |worker, health| {
-                    fit(worker, health) && !spares.contains(&worker)
-                })?;
+                let target = no_spare(&|_| true)?;
                 let is_overloaded = self.load(home) > self.load(target) + 1;
                 is_overloaded.then_some((target, false))
             }
@@ -486,5 +521,21 @@ mod tests {
             loads_after(&[("a", Lost), ("b", Alive)], &[], false),
             [3, 3]
         );
+    }
+
+    #[test]
+    fn an_ended_shard_goes_back_to_an_idle_worker_that_is_no_spare() {
+        for (spares, home) in [(0, "b"), (1, "a")] {
+            let mut layout = Layout::default();
+            layout.homes.extend([0, 1].map(|it| ((0, it), "a".into())));
+            layout.ended.insert((0, 1));
+            let survey = Survey {
+                spares,
+                ..survey_of_sizes()
+            };
+            rearrange(&mut layout, &survey, |_, _| true);
+            assert_eq!(Vec::from_iter(layout.homes.values()), ["a", home]);
+            assert_eq!(rearrange(&mut layout, &survey, |_, _| true), []);
+        }
     }
 }

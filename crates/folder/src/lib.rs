@@ -21,8 +21,10 @@ mod golden;
 mod homes;
 #[cfg(test)]
 mod tests;
+mod watched_shards;
 
 pub use homes::HomesCopy;
+pub use watched_shards::WatchedShards;
 
 use bulkhead_host::{Condition, DiskError, Host};
 use bulkhead_primitives::{Digest, PublicKey, codec};

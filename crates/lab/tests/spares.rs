@@ -256,3 +256,22 @@ fn a_worker_that_is_cut_off_from_its_spare_and_the_log_gives_no_receipts() {
         boot(cluster, &last_two_operators(cluster));
     });
 }
+
+#[test]
+fn a_spare_takes_over_from_a_worker_whose_disk_hangs() {
+    let staged = staged(async |cluster, close| {
+        until(cluster, close - 20 * SECOND).await;
+        crash(cluster, &last_two_operators(cluster));
+        until(cluster, close - 5 * SECOND).await;
+        let victim = cluster.machine(&worker(0, 0));
+        victim.set_disk_hanging(true);
+        tokio::select! {
+            biased;
+            () = until_all_have_read(cluster, 1) => {}
+            () = until(cluster, close + PERIOD) => panic!("no spare has taken over"),
+        }
+        victim.set_disk_hanging(false);
+        boot(cluster, &last_two_operators(cluster));
+    });
+    assert_eq!(staged.took("mirror-inherited"), 1);
+}

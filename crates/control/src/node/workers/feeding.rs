@@ -130,8 +130,8 @@ impl ControlNode {
             return;
         }
         tracing::info!(address = link.address, "a worker has connected");
+        worker.presence.note_call(link.process, now);
         worker.link = Some(link);
-        worker.heard = now;
         worker.has_been_fed = true;
         worker.serving.clear();
         worker.holding.clear();

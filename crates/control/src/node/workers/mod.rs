@@ -4,6 +4,7 @@
 
 mod feeding;
 mod placing;
+mod presence;
 mod reports;
 mod spares;
 
@@ -28,6 +29,7 @@ use bulkhead_protocol::{
     release::Release,
     timing,
 };
+use presence::Presence;
 use std::{collections::BTreeSet, time::Duration};
 
 pub(super) struct Workers {
@@ -49,7 +51,7 @@ pub(super) struct Workers {
 struct Worker {
     address: String,
     link: Option<Caller>,
-    heard: Instant,
+    presence: Presence,
     serving: BTreeSet<ShardKey>,
     /// Those, and the shards that it would serve if its counterparts answered.
     holding: BTreeSet<ShardKey>,
@@ -65,7 +67,7 @@ struct Worker {
 
 impl Worker {
     fn is_alive(&self, now: Instant) -> bool {
-        self.link.is_some() && now.since(self.heard) < timing::SUSPECT_AFTER
+        self.link.is_some() && now.since(self.presence.heard) < timing::SUSPECT_AFTER
     }
 
     fn fed(&mut self) -> Option<&mut Caller> {
@@ -111,7 +113,7 @@ impl Workers {
         self.all.push(Worker {
             address: address.into(),
             link: None,
-            heard: now,
+            presence: Presence::new(now),
             serving: BTreeSet::new(),
             holding: BTreeSet::new(),
             mirrors: Vec::new(),
@@ -153,7 +155,7 @@ impl Workers {
         let health = |worker: &Worker| {
             if worker.is_alive(now) {
                 Health::Alive
-            } else if is_waiting(worker) || now.since(worker.heard) < lost_after {
+            } else if is_waiting(worker) || now.since(worker.presence.heard) < lost_after {
                 Health::Awaited
             } else {
                 Health::Lost
@@ -227,7 +229,7 @@ impl ControlNode {
         let last = std::mem::replace(&mut self.workers.tended, now);
         if now.since(last) > timing::SUSPECT_AFTER + self.context.heartbeat() {
             for worker in &mut self.workers.all {
-                worker.heard = now;
+                worker.presence.heard = now;
             }
         }
         let now = self.context.host.now();

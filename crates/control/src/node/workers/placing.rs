@@ -5,11 +5,12 @@ use super::shard_keys;
 use crate::{
     Error, NodeContext,
     message::DeploymentProgress,
-    node::{ControlNode, rejoining::placements_known_from},
+    node::ControlNode,
     placement::{Mover, ShardKey, Survey},
     vault::Contents,
 };
 use bulkhead_deployment::demand::Demand;
+use bulkhead_folder::WatchedShards;
 use bulkhead_primitives::{DeploymentId, Digest, Instant};
 use bulkhead_protocol::{
     feed::{Feed, Homes, Served},
@@ -138,7 +139,7 @@ impl ControlNode {
             Served::Never
         } else if vault.rebuilding || vault.served.contains(&shard) {
             Served::Perhaps
-        } else if placements_known_from(&self.context.host) <= u64::from(deployment) {
+        } else if WatchedShards::OF_CONTROL_NODE.has(&self.context.host, deployment, index) {
             Served::NotElsewhere
         } else {
             Served::NotThatWeKnow
@@ -173,9 +174,10 @@ impl ControlNode {
                 .unpublished(deployment)
                 .round
                 .max(deployment.first_in_backlog().round);
+            let is_finished = self.is_finished(deployment);
             ended.extend(
                 shard_keys(deployment)
-                    .filter(|(_, index)| deployment.has_shard_ended(*index, round)),
+                    .filter(|(_, index)| is_finished || deployment.has_shard_ended(*index, round)),
             );
         }
         ended
@@ -393,8 +395,10 @@ impl ControlNode {
         };
         let mut moved = Vec::new();
         if survey.spares > 0 {
+            // One that takes a shard stays on this list, so that the rest of that worker's follow it.
+            let spares = self.spares();
             for shard in Vec::from_iter(homes.keys().copied()) {
-                if let Some(spare) = self.spare_for(shard, &survey) {
+                if let Some(spare) = self.spare_for(shard, &spares, &survey) {
                     self.vault.contents.layout.homes.insert(shard, spare);
                     moved.push(shard);
                 }

@@ -21,7 +21,7 @@ impl ControlNode {
             return self.hear_waiting(number, report).await;
         };
         let worker = &mut self.workers.all[index];
-        worker.heard = self.context.host.now();
+        worker.presence.note_report(self.context.host.now());
         match report {
             None => worker.link = None,
             Some(Report::Hello { .. } | Report::Claim(_)) => {}
@@ -97,6 +97,9 @@ impl ControlNode {
             }
         }
         link.has_reported = true;
+        if !holding.is_empty() {
+            worker.presence.note_shard_held(self.context.host.now());
+        }
         worker.holding = holding;
         worker.serving = shards.into_iter().collect();
         if !worker.holding.is_subset(&self.vault.contents.served) {

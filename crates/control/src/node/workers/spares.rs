@@ -11,41 +11,46 @@ use bulkhead_protocol::{feed::Feed, timing};
 use std::time::Duration;
 
 impl ControlNode {
-    pub(super) fn feed_spares(&mut self) {
+    pub(super) fn spares(&self) -> Vec<String> {
         let count = self.context.config.policy.spares;
-        if count == 0 {
-            return;
-        }
         let health = self.workers.health(self.context.host.now(), Duration::ZERO);
         let spares = self.vault.contents.layout.spares(&health, count);
-        let spares = spares.into_iter().map(String::from).collect();
-        self.workers.feed(&Feed::Spares(spares));
+        spares.into_iter().map(String::from).collect()
+    }
+
+    pub(super) fn feed_spares(&mut self) {
+        if self.context.config.policy.spares > 0 {
+            self.workers.feed(&Feed::Spares(self.spares()));
+        }
     }
 
     /// Where the shard is to go at once, if its worker is silent.
-    pub(super) fn spare_for(&self, shard: ShardKey, survey: &Survey) -> Option<String> {
+    pub(super) fn spare_for(
+        &self,
+        shard: ShardKey,
+        spares: &[String],
+        survey: &Survey,
+    ) -> Option<String> {
         let layout = &self.vault.contents.layout;
         let health = self.workers.health(survey.now, Duration::ZERO);
         let home = layout.homes.get(&shard)?;
         let owner = self.workers.all.iter().find(|it| it.address == *home)?;
         let is_calling = self.workers.waiting.iter().any(|it| it.address == *home);
-        if is_calling || survey.now.since(owner.heard) < timing::SUSPECT_AFTER {
+        if is_calling || survey.now.since(owner.presence.heard) < timing::SUSPECT_AFTER {
             return None;
         }
-        let mut alive = self.workers.all.iter().filter(|it| it.is_alive(survey.now));
+        let alive = self.workers.all.iter().filter(|it| it.is_alive(survey.now));
+        let mut fit = alive.filter(|it| layout.has_room(&it.address, shard, survey));
         let chosen = if (survey.may_move)(shard) {
             // Rounds go on meanwhile, so its worker has some more time to restart.
             if !health.contains(&(home, Health::Lost)) {
                 return None;
             }
-            let spares = layout.spares(&health, survey.spares);
-            let idle = alive.filter(|it| spares.contains(&it.address.as_str()));
+            let idle = fit.filter(|it| spares.contains(&it.address));
             idle.max_by_key(|it| it.mirrors.contains(&shard))
         } else {
             // Nobody else can bring the shard back, so this one does even if it has taken another.
-            alive.find(|it| {
-                it.mirrors.contains(&shard) && layout.has_room(&it.address, shard, survey)
-            })
+            fit.find(|it| it.mirrors.contains(&shard))
         };
         Some(chosen?.address.clone())
     }

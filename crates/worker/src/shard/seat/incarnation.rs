@@ -14,6 +14,7 @@
 //! That a disk is no old copy, only the host's witness can show ([`DiskEvidence`]).
 
 use crate::{Error, worker::Worker};
+use bulkhead_folder::WatchedShards;
 use bulkhead_host::{Host, Journal};
 use bulkhead_primitives::{DeploymentId, codec};
 use bulkhead_protocol::{
@@ -104,13 +105,6 @@ impl DiskHistory {
             Note::Announced(nonce) => self.0[latest].nonces.push(nonce),
         }
     }
-}
-
-const DEPLOYMENTS: &str = "deployments";
-
-/// No worker at this address can have served a deployment from this number on, so far.
-pub fn attest_deployments(host: &Host, from: usize) {
-    host.attest(DEPLOYMENTS, from as u64);
 }
 
 /// What the host's witness says of one shard on this disk. It speaks only for journals that this
@@ -272,8 +266,7 @@ pub async fn begin(
     let evidence = DiskEvidence::of(worker, deployment, index);
     if served != Served::Perhaps && is_new && latest().is_none() {
         // A disk with nothing of the shard may be a copy from before its first incarnation.
-        let watched_from = worker.host.attested(DEPLOYMENTS);
-        let was_watched = watched_from.is_some_and(|from| from <= u64::from(deployment));
+        let was_watched = WatchedShards::OF_WORKER.has(&worker.host, deployment, index);
         if served == Served::Never || (served == Served::NotElsewhere && was_watched) {
             evidence.attest_complete();
         }

@@ -1,0 +1,51 @@
+//! When a worker last gave a sign of life that counts.
+//!
+//! A service manager restarts a worker that dies at its first write, as on a full disk, and each of
+//! those processes calls us. If that counted, its shards would stay with it for ever.
+
+use bulkhead_primitives::{Digest, Instant};
+use bulkhead_protocol::timing;
+
+/// After so many starts in a row that came to nothing, a call alone no longer counts.
+const FAILED_STARTS_MAX: u32 = 2;
+
+pub(super) struct Presence {
+    pub heard: Instant,
+    /// The latest process, and when it first called.
+    process: Option<(Digest, Instant)>,
+    /// How many processes have called since one last held a shard or stayed up.
+    unproven_starts: u32,
+}
+
+impl Presence {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            heard: now,
+            process: None,
+            unproven_starts: 0,
+        }
+    }
+
+    pub fn note_call(&mut self, process: Digest, now: Instant) {
+        if self.process.is_none_or(|(known, _)| known != process) {
+            self.process = Some((process, now));
+            self.unproven_starts = self.unproven_starts.saturating_add(1);
+        }
+        self.note_report(now);
+    }
+
+    pub fn note_report(&mut self, now: Instant) {
+        if (self.process).is_some_and(|(_, since)| now.since(since) >= timing::GIVE_UP_AFTER) {
+            self.unproven_starts = 0;
+        }
+        if self.unproven_starts <= FAILED_STARTS_MAX {
+            self.heard = now;
+        }
+    }
+
+    /// To hold a shard it must have written to its disk.
+    pub fn note_shard_held(&mut self, now: Instant) {
+        self.unproven_starts = 0;
+        self.heard = now;
+    }
+}
