@@ -118,6 +118,11 @@ impl Arrivals {
 }
 
 impl Arrival {
+    /// Whether a person has made it, who was looking at the party's bids.
+    pub fn is_click(&self) -> bool {
+        self.position.click.is_some()
+    }
+
     /// From now on it holds up only the requests that share one of these slots.
     pub fn set_slots(&self, slots: BTreeSet<SlotId>) {
         self.requests.send_modify(|requests| {

@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Result, anyhow};
 use axum::http::StatusCode;
-use bulkhead_client::{Error, Fate, Order, Origin, Progress, RequestName, Ticket};
+use bulkhead_client::{Error, Fate, Order, Origin, Progress, RequestName, SheetWithValues, Ticket};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
@@ -20,11 +20,17 @@ use bulkhead_protocol::{
 use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::sync::oneshot;
 use utoipa::ToSchema;
 
 const CONTESTED: &str = "another process of this party has taken higher versions, so any bid of its own in the same slot stands instead; send this again";
+
+type Sheets = BTreeMap<SheetId, Arc<SheetWithValues>>;
 
 /// The last thing that this party has said in one slot.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -42,6 +48,9 @@ pub struct Bid {
     receipts: usize,
     /// What the operators hold against it.
     reason: Option<String>,
+    /// Set if it is pending, and waiting will not save it: the quota is full, or the key gets no more receipts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_objected_to: bool,
     /// While it is neither saved nor contested: the last bid in this slot that is. That one stands,
     /// as its own status says, unless this one or an undecided one counts.
     earlier: Option<EarlierBid>,
@@ -54,9 +63,6 @@ pub struct Bid {
     pub sheet: Option<SheetId>,
     #[serde(skip)]
     pub author: Author,
-    /// Whether the operators will not take it, although it may count all the same.
-    #[serde(skip)]
-    is_objected_to: bool,
 }
 
 /// Who has signed a bid.
@@ -332,8 +338,15 @@ impl Bidder {
         let orders = if self.is_repeat(window, name).await? {
             orders::unchecked(rows, input)?
         } else {
+            let mut seen = None;
+            if arrival.is_click() {
+                seen = Some(self.sheets_of_other_folders(round).await?);
+            }
             let orders = self.check_bids(round, input, rows).await?;
             self.prepare_to_sign(window).await?;
+            if let Some(seen) = seen {
+                self.check_not_overtaken(round, &orders, &seen).await?;
+            }
             arrival.turn(Some(window)).await?;
             orders
         };
@@ -346,6 +359,29 @@ impl Bidder {
                 .await_saved(window, submitted, "bid", &numbers, wait)
                 .await?
         })
+    }
+
+    async fn sheets_of_other_folders(&self, round: u64) -> Result<Sheets> {
+        let sheets = self.client.sheets(round).await?.into_iter();
+        let others = sheets.filter(|it| it.sheet.origin == Origin::TakenBack);
+        Ok(others.map(|it| (it.sheet.id, it.sheet)).collect())
+    }
+
+    /// A click may wait for the network, and would then outrank what another device has saved meanwhile.
+    async fn check_not_overtaken(
+        &self,
+        round: u64,
+        orders: &[Order],
+        seen: &Sheets,
+    ) -> Result<(), Problem> {
+        let slots = BTreeSet::from_iter(orders.iter().map(|it| (it.auction, it.input, it.slot)));
+        let mut unseen = self.sheets_of_other_folders(round).await?;
+        unseen.retain(|id, _| !seen.contains_key(id));
+        let mut bids = unseen.values().flat_map(|it| &it.sheet.header.bids);
+        if bids.any(|it| slots.contains(&(it.auction, it.input, it.slot))) {
+            return Err(Problem::overtaken());
+        }
+        Ok(())
     }
 
     /// Every bid is signed here. It fails with [`Error::Unanswered`] if it needs the operators and too few answer.

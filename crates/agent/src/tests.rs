@@ -3,6 +3,7 @@
 #[expect(dead_code, reason = "the client's tests use the rest")]
 #[path = "../../client/tests/bidder/exchange.rs"]
 mod exchange;
+mod signing;
 mod standing;
 
 use crate::{

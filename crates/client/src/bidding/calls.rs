@@ -344,7 +344,7 @@ fn sign(
         ..
     } = parts;
     // The first of its name may have been on its way here all this while.
-    if let Some(result) = submission.earlier_outcome(&register.names).transpose() {
+    if let Some(result) = submission.earlier_outcome(register, context).transpose() {
         return Step::Returns(result);
     }
     let after = |need| Step::Becomes(vec![need, Need::Signing(submission.clone())]);

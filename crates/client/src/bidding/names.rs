@@ -4,10 +4,11 @@
 //! use quota, and to compare it with earlier sheets would show everybody which values have not changed.
 //! So the caller names the request, and the name is synced with its sheets. A repeat signs nothing.
 //!
-//! A name never leaves the folder. If that is lost, a repeat is one more amendment.
+//! A folder can be lost, so the sheets' salt also has a [`NameMark`]. By that, any other folder of the party knows
+//! them once it has taken them back.
 
 use crate::sheet::{Origin, Subject};
-use bulkhead_primitives::{Digest, Window};
+use bulkhead_primitives::{Digest, SecretKey, Window};
 use bulkhead_protocol::{posting::Posting, sheet::SheetId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -50,6 +51,27 @@ impl Naming {
     pub fn can_repeat(&self, first: &NamedRequest) -> bool {
         // Otherwise the first one's tickets would tell of bids that this one has not made.
         self.subjects == first.naming.subjects
+    }
+}
+
+/// A key by which the second half of a salt follows from the first, which stays random. Only the party can work it
+/// out, so nobody else can tell whether a sheet has a name, or test a guess of it.
+#[derive(Clone, Copy)]
+pub(crate) struct NameMark(Digest);
+
+impl NameMark {
+    pub fn new(naming: Naming, key: &SecretKey) -> Self {
+        Self(Digest::of("mark of a name", &(key.expose_seed(), naming)))
+    }
+
+    pub fn put_on(self, mut salt: [u8; 16]) -> [u8; 16] {
+        let (random, tag) = salt.split_at_mut(8);
+        tag.copy_from_slice(&Digest::of("marked salt", &(self.0, &*random)).0[..8]);
+        salt
+    }
+
+    pub fn is_on(self, salt: [u8; 16]) -> bool {
+        self.put_on(salt) == salt
     }
 }
 

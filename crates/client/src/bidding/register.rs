@@ -4,7 +4,7 @@ use super::{
     names::{Names, Versioned},
     records::JournalRecord,
 };
-use crate::sheet::SheetWithValues;
+use crate::sheet::{Origin, SheetWithValues};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
     draws::Rows,
@@ -34,6 +34,8 @@ pub(super) struct Register {
 #[derive(Default, Clone)]
 pub(super) struct Signed {
     pub sheets: BTreeSet<SheetId>,
+    /// Those of other folders.
+    pub taken_back: Vec<Arc<SheetWithValues>>,
     /// What counts against a strict quota.
     pub spent: Rows,
     bids: BTreeMap<SlotId, Vec<InSheet>>,
@@ -79,6 +81,9 @@ impl Register {
         let signed = self.windows.entry(sheet.window()).or_default();
         if !signed.sheets.insert(sheet.id) {
             return false;
+        }
+        if sheet.origin == Origin::TakenBack {
+            signed.taken_back.push(sheet.clone());
         }
         let header = &sheet.sheet.header;
         signed.spent = signed.spent.saturating_add(signed.rows_of(header));

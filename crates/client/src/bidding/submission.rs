@@ -3,7 +3,7 @@
 
 use super::{
     context::{Context, Outcome, Rejection},
-    names::{NamedRequest, Names, Naming, SentTerms, Versioned},
+    names::{NameMark, NamedRequest, Names, Naming, OrdersBySheet, SentTerms, Versioned},
     outgoing::Outgoing,
     ranges::Ranges,
     records::{JournalRecord, Rivalry},
@@ -16,10 +16,13 @@ use super::{
     },
     spending::Expense,
 };
-use crate::sheet::Origin;
+use crate::sheet::{Origin, Subject};
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{limits::Quota, versions};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// To draft or sign more orders than this is heavy work.
 pub(crate) const LIGHT_ORDERS: usize = 256;
@@ -79,7 +82,12 @@ impl Submission {
     }
 
     /// That of the first request of its name, if this is a repeat.
-    pub(super) fn earlier_outcome(&self, names: &Names) -> Result<Option<Outcome>, Rejection> {
+    pub(super) fn earlier_outcome(
+        &self,
+        register: &mut Register,
+        context: &mut Context,
+    ) -> Result<Option<Outcome>, Rejection> {
+        let names = &register.names;
         let Some(naming) = self.naming else {
             return Ok(None);
         };
@@ -96,6 +104,22 @@ impl Submission {
         if matches!(self.content, Content::AfterTerms(..)) {
             return Ok(None);
         }
+        if let Some(orders_by_sheet) =
+            self.signed_elsewhere(register, NameMark::new(naming, &context.me.key))
+        {
+            let signing = Signing {
+                fresh: Vec::new(),
+                orders_by_sheet: orders_by_sheet.clone(),
+            };
+            if let Some(record) = self.keep_name(&signing, None, &mut register.names) {
+                context.append(self.window.round, record);
+            }
+            return Ok(Some(Outcome {
+                orders_by_sheet,
+                is_repeat: true,
+                sent_terms: None,
+            }));
+        }
         // A caller may give up while it waits for its terms. If each of its repeats signed them again, one
         // outage could use up the quota.
         let begun = names.begun(self.window.round, naming);
@@ -104,6 +128,39 @@ impl Submission {
             is_repeat: true,
             sent_terms: Some(sent.clone()),
         }))
+    }
+
+    /// The sheets in which another folder has signed this request, if the operators have shown them all.
+    fn signed_elsewhere(&self, register: &Register, mark: NameMark) -> Option<OrdersBySheet> {
+        let mut sheet_of = BTreeMap::new();
+        for sheet in &register.of(self.window).taken_back {
+            if mark.is_on(sheet.sheet.header.salt) {
+                sheet_of.extend(sheet.versions().map(|(subject, _)| (subject, sheet.id)));
+            }
+        }
+        if sheet_of.is_empty() {
+            return None;
+        }
+        let subjects: Vec<_> = match &self.content {
+            Content::Bids(_, drafts) => {
+                let bids = drafts.iter().map(|it| it.bid);
+                bids.map(|it| Subject::Slot(it.auction, it.input, it.slot))
+                    .collect()
+            }
+            Content::Postings(_, posts) | Content::Terms { posts, .. } => posts
+                .iter()
+                .map(|it| Subject::Posting(it.reference))
+                .collect(),
+            Content::AfterTerms(..) => return None,
+        };
+        let mut orders_by_sheet = OrdersBySheet::new();
+        for (order, subject) in subjects.iter().enumerate() {
+            orders_by_sheet
+                .entry(*sheet_of.get(subject)?)
+                .or_default()
+                .push(order);
+        }
+        Some(orders_by_sheet)
     }
 
     /// Signs, and puts the sheets on their way. If it fails, it has changed nothing. `unread` are the windows
@@ -186,6 +243,7 @@ impl Submission {
             register,
             random: &mut context.random,
             floor: range.floor,
+            mark: self.naming.map(|it| NameMark::new(it, &context.me.key)),
             signing: Signing::default(),
         };
         let mut awaiting_terms = None;

@@ -325,3 +325,32 @@ fn a_backup_and_its_original_that_both_go_on_from_the_same_terms_sign_one_sheet(
         assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
     });
 }
+
+#[test]
+fn a_repeat_after_a_lost_disk_undoes_no_later_amendment() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        send_named(&carrier, "first", vec![offer(0, 400)]).await;
+        assert_eq!(send(&carrier, withdrawal(0)).await, Fate::Saved);
+        exchange.machine(CARRIER).wipe();
+        let carrier = exchange.client(CARRIER).await;
+        let repeat = send_named(&carrier, "first", vec![offer(0, 400)]).await;
+        assert_eq!(repeat, [(Fate::Saved, true)]);
+        let other = send_named(&carrier, "second", vec![offer(0, 400)]).await;
+        assert_eq!(other, [(Fate::Saved, false)]);
+        assert_eq!(sheets_at_operators(&exchange, CARRIER).await, 3);
+    });
+}
+
+#[test]
+fn nor_does_it_post_again() {
+    test(async |exchange| {
+        for is_repeat in [false, true] {
+            exchange.machine(SHIPPER).wipe();
+            let shipper = exchange.client(SHIPPER).await;
+            let outcome = post_load(&exchange, &shipper, 500).await;
+            assert_eq!(outcome, Some((Fate::Saved, is_repeat)));
+        }
+        assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
+    });
+}

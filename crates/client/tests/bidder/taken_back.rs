@@ -195,3 +195,31 @@ fn no_version_that_a_caller_gives_outranks_a_later_process() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the saved amendment does not stand")]
+fn nor_does_a_version_of_a_workload_that_is_replayed_for_a_real_party() {
+    test(move |exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let older = exchange.client(CARRIER).await;
+        older.get_ready(0, &[0]).await;
+        older.take_stock(WINDOW).await;
+        let carrier = exchange.machine(CARRIER);
+        carrier.set_disk_hanging(true);
+        let given = Order {
+            version: Some(1 << 60),
+            ..offer(0, 900)
+        };
+        let ticket = older.replay(WINDOW, vec![given]).await.unwrap().remove(0);
+
+        let later = on_another_folder(&exchange).await;
+        assert_eq!(send(&later, offer(0, 400)).await, Fate::Saved);
+        carrier.set_disk_hanging(false);
+        ticket.verdict().await.unwrap();
+        assert_eq!(
+            exchange.results(&later).await,
+            [(0, won(500))],
+            "the saved amendment does not stand"
+        );
+    });
+}

@@ -333,6 +333,27 @@ fn cheaters_cannot_put_in_a_sheet_that_a_revoked_key_signs_afterwards() {
     }
 }
 
+/// The party's next device has none of the receipts, and asks again.
+#[test]
+fn a_revoked_party_gets_receipts_again_for_a_sheet_that_the_party_seals_have() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    bench.send(&sheet, 0..7);
+    bench.deliver();
+    let change = Change::Revoke {
+        deployment: 0,
+        party: party(0),
+    };
+    bench.log(&fixtures::motion(&bench.ledger, change));
+    bench.wait(100);
+    bench.tallies.clear();
+    bench.send(&sheet, 0..7);
+    bench.deliver();
+    assert!(bench.is_saved(&sheet));
+    bench.close(0..7);
+    assert!(bench.agreed().contains(&bench.id(&sheet)));
+}
+
 /// Operators 3 to 6 never saw the sheet, and cannot tell whether the books that have it are honest.
 #[test]
 fn a_sheet_that_one_honest_operator_took_in_time_can_count_through_any_book() {

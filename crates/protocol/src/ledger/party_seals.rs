@@ -20,6 +20,12 @@ impl Ledger {
         self.is_quorum(logged) && !logged.sheets.contains(sheet)
     }
 
+    /// Whether a party seal in the log has the sheet, which can then never be struck.
+    pub fn is_in_party_seal(&self, shard: Shard, party: Party, sheet: &SheetId) -> bool {
+        self.party_seals(shard, party)
+            .is_some_and(|logged| logged.sheets.contains(sheet))
+    }
+
     /// Covers all that decides which sheets of a window count: every shard's seals and party seals.
     /// `None` unless the window is agreed and remembered.
     pub fn agreement_digest(&self, window: Window) -> Option<Digest> {

@@ -8,7 +8,6 @@ use crate::{
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{posting::Posting, sheet::SHEET_BYTES_MAX};
 use bytes::Bytes;
-use rand::RngExt;
 use std::collections::BTreeMap;
 
 /// A post that has been checked. Its version may be still to choose.
@@ -68,7 +67,7 @@ pub(in crate::bidding) fn give_versions(
         window,
         postings,
         origin,
-        salt: signer.random.random(),
+        salt: signer.salt(),
     })
 }
 

@@ -1,7 +1,11 @@
 //! What bids, postings and terms have in common: the next version, the pad and the signature.
 
 use crate::{
-    bidding::{context::Identity, names::OrdersBySheet, register::Register},
+    bidding::{
+        context::Identity,
+        names::{NameMark, OrdersBySheet},
+        register::Register,
+    },
     sheet::{Origin, SheetWithValues},
 };
 use bulkhead_engine::PreparedBid;
@@ -47,6 +51,7 @@ pub(in crate::bidding) struct Signer<'a> {
     pub random: &'a mut Rng,
     /// The version after which our range begins.
     pub floor: u64,
+    pub mark: Option<NameMark>,
     pub signing: Signing,
 }
 
@@ -76,6 +81,11 @@ impl Signer<'_> {
         (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Entry>())).max(1)
     }
 
+    pub(super) fn salt(&mut self) -> [u8; 16] {
+        let salt = self.random.random();
+        self.mark.map_or(salt, |mark| mark.put_on(salt))
+    }
+
     /// One without rows.
     pub(super) fn header(&mut self, window: Window, epoch: SeedEpoch) -> Header {
         Header {
@@ -83,7 +93,7 @@ impl Signer<'_> {
             epoch,
             shard: self.me.shard(window),
             party: self.me.party,
-            salt: self.random.random(),
+            salt: self.salt(),
             bids: Vec::new(),
             clear: Bytes::new(),
             postings: Vec::new(),
