@@ -37,7 +37,7 @@ type Sheets = BTreeMap<SheetId, Arc<SheetWithValues>>;
 pub struct Bid {
     pub auction: u32,
     pub input: String,
-    slot: u8,
+    pub slot: u8,
     /// If this party has posted the auction: under what reference.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     reference: Option<u64>,

@@ -12,11 +12,16 @@ use crate::{
 use bulkhead_engine::Participant;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
-use bulkhead_protocol::{bidder::Interest, shards::Sharding, sheet::Bid, versions};
+use bulkhead_protocol::{
+    bidder::Interest,
+    shards::Sharding,
+    sheet::{Bid, Sheet},
+    versions,
+};
 use futures::{FutureExt, future::join};
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 /// So many orders go through the sender's program in one heavy task.
 const ORDERS_A_TASK: usize = 2048;
@@ -178,6 +183,51 @@ impl Client {
     /// can outrank a later one that is saved.
     pub async fn replay(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
         self.sign_orders(window, None, orders).await
+    }
+
+    /// Which of a sheet's bids are just what these orders would make, in the order of the orders. So a folder can test a
+    /// guess at the values that another has signed. Under a rule in which a sender draws lots, no guess holds.
+    pub async fn has_signed(&self, sheet: &Sheet, orders: Vec<Order>) -> Result<Vec<bool>, Error> {
+        let header = &sheet.header;
+        let window = header.shard.window;
+        let (epoch, listing) = self.listing_for(window.round, &orders).await;
+        let keys = self.window_keys(window, epoch, false).await?;
+        let mut secret = sheet.sealed.to_vec();
+        // A pad comes off as it goes on.
+        let digest = header.digest(self.roster().genesis_of(window));
+        keys.pad_keys.encrypt(&digest, &mut secret);
+
+        let mut clear = &header.clear[..];
+        let mut secret = &secret[..];
+        let mut signed = BTreeMap::new();
+        for bid in header.bids.iter().filter(|bid| !bid.withdrawn) {
+            let Some(form) = self.program().form.inputs.get(usize::from(bid.input)) else {
+                break;
+            };
+            let parts = (
+                clear.split_off(..form.plaintext_bytes),
+                secret.split_off(..form.ciphertext_bytes),
+            );
+            signed.insert((bid.auction, bid.input, bid.slot), parts);
+        }
+        let client = self.clone();
+        let setting = Arc::new(Setting {
+            client,
+            window,
+            listing,
+        });
+        let is_signed = |BidDraft { bid, value, .. }: &BidDraft| {
+            value.as_ref().is_some_and(|Value { prepared, .. }| {
+                let parts = (Some(&prepared.clear[..]), Some(&prepared.sealed[..]));
+                signed.get(&(bid.auction, bid.input, bid.slot)) == Some(&parts)
+            })
+        };
+        Ok(setting
+            .draft_all(orders)
+            .await?
+            .iter()
+            .map(is_signed)
+            .collect())
     }
 
     async fn sign_orders(

@@ -63,14 +63,18 @@ impl<'a> Room<'a> {
 }
 
 impl Market {
-    /// The bids to place. Those that limit others come first, so that a short quota cuts them last.
-    pub fn to_place(&self, held: &[Bid]) -> Vec<Order> {
+    /// The bids to place. Those that limit others come first, so that a short quota cuts them last. `ahead` is what
+    /// each standing bid has at stake in the next round.
+    pub fn to_place(&self, held: &[Bid], ahead: &[i64]) -> Vec<Order> {
         // An earlier round may yet bring wins.
         let mut standing = self.standing.iter();
         if standing.any(|it| it.uncounted_round != self.window.round) {
             return Vec::new();
         }
         let mut room = Room::beside(self, held);
+        for (left, ahead) in room.left.iter_mut().zip(ahead) {
+            *left -= ahead;
+        }
         // What the party has said by hand stands, even if it was a withdrawal.
         let is_taken = |bid: &&Bid| bid.author != Author::StandingBid || bid.is_on_its_way();
         let taken = held.iter().filter(is_taken);

@@ -6,15 +6,34 @@
 use super::{StandingBid, placing::Signed};
 use crate::{
     bidder::{Bidder, TIMEOUT},
-    bids::Bid,
+    bids::{Author, Bid},
     confirming::{CONFIRM, Confirming, OFFERED},
     problem::Problem,
     results::AuctionResult,
 };
-use bulkhead_client::Order;
+use bulkhead_client::{Fate, Order};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::Window;
-use std::{collections::BTreeMap, sync::Arc};
+use bulkhead_primitives::{AuctionId, Window};
+use serde_json::Value;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// The auction, input and slot of each bid of another folder that is just what the standing bids would bid.
+pub(super) type Recognized = BTreeSet<(AuctionId, String, u8)>;
+
+/// What the oldest of those that cover the auction would bid.
+fn value_for(
+    live: &[&StandingBid],
+    interface: &Interface,
+    offer: &AuctionResult,
+    input: &str,
+) -> Option<Value> {
+    let mut terms = live.iter().map(|it| &it.terms);
+    let oldest = terms.find(|it| it.input == input && it.covers(interface, &offer.parameters))?;
+    oldest.value_for(interface, &offer.parameters)
+}
 
 /// The answers to give. `live` are the standing bids that could bid in the round of these offers.
 pub(super) fn choose(
@@ -23,6 +42,7 @@ pub(super) fn choose(
     party: &str,
     offers: &[AuctionResult],
     held: &[Bid],
+    recognized: &Recognized,
 ) -> Vec<Order> {
     let Some(rule) = Confirming::of(interface) else {
         return Vec::new();
@@ -52,9 +72,10 @@ pub(super) fn choose(
         let covers = |index: &usize| live[*index].terms.covers(interface, &offer.parameters);
         let covering = Vec::from_iter((0..live.len()).filter(covers));
         let is_standing = |bid: &&Bid| {
-            let mut terms = covering.iter().map(|&index| &live[index].terms);
-            let oldest = terms.find(|it| it.input == bid.input);
-            let value = oldest.and_then(|it| it.value_for(interface, &offer.parameters));
+            if recognized.contains(&(bid.auction, bid.input.clone(), bid.slot)) {
+                return true;
+            }
+            let value = value_for(live, interface, offer, &bid.input);
             value.is_some_and(|value| bid.has_counted_as(&value))
         };
         match answers.get(&offer.auction) {
@@ -104,10 +125,67 @@ impl Bidder {
         }
         let offers = self.host.timeout(TIMEOUT, self.results(offering)).await;
         let offers = Arc::new(offers.ok_or_else(Problem::unreachable)??.auctions);
+        let recognizing = self.recognize(window.round, &live, &offers);
+        let recognized = self.host.timeout(TIMEOUT, recognizing).await;
+        let recognized = recognized.ok_or_else(Problem::unreachable)??;
         let party = self.description.party.clone();
         let interface = self.interface().clone();
-        let answers =
-            move |held: &[Bid]| choose(&Vec::from_iter(&live), &interface, &party, &offers, held);
+        let answers = move |held: &[Bid]| {
+            choose(
+                &Vec::from_iter(&live),
+                &interface,
+                &party,
+                &offers,
+                held,
+                &recognized,
+            )
+        };
         self.sign_chosen(window, all, answers).await
+    }
+
+    /// A sheet that was taken back has no values, so each of its bids is compared with the one that we would make.
+    async fn recognize(
+        &self,
+        round: u64,
+        live: &[StandingBid],
+        offers: &[AuctionResult],
+    ) -> anyhow::Result<Recognized> {
+        self.catch_up(round).await?;
+        let interface = self.interface();
+        let live = Vec::from_iter(live);
+        let offers = BTreeMap::from_iter(offers.iter().map(|it| (it.auction, it)));
+        let mut guesses = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for bid in self.bids_in_folder(round).await? {
+            if bid.author == Author::OtherFolder
+                && bid.competes(interface)
+                && let Some(offer) = offers.get(&bid.auction)
+                && let Some(value) = value_for(&live, interface, offer, &bid.input)
+                && let Ok(input) = interface.input_named(&bid.input)
+            {
+                let (places, orders) = guesses.entry(bid.sheet).or_default();
+                orders.push(Order {
+                    auction: bid.auction,
+                    input,
+                    slot: bid.slot,
+                    version: None,
+                    value: Some(value),
+                });
+                places.push((bid.auction, bid.input, bid.slot));
+            }
+        }
+        let mut recognized = Recognized::new();
+        for progress in self.client.sheets(round).await? {
+            if progress.fate == Some(Fate::Saved)
+                && let Some((places, orders)) = guesses.remove(&Some(progress.sheet.id))
+            {
+                let hold = self
+                    .client
+                    .has_signed(&progress.sheet.sheet, orders)
+                    .await?;
+                let places = places.into_iter().zip(hold);
+                recognized.extend(places.filter_map(|(place, holds)| holds.then_some(place)));
+            }
+        }
+        Ok(recognized)
     }
 }

@@ -4,11 +4,12 @@
 
 use super::{
     Hindrances, StandingBid,
+    choosing::Room,
     market::{self, Market, Reach},
     quota,
 };
 use crate::{
-    bidder::{Bidder, ListSource},
+    bidder::{Bidder, ListSource, TIMEOUT},
     bids::{Author, Bid},
     problem::Problem,
 };
@@ -138,15 +139,36 @@ impl Bidder {
         if !matches!(withdrawn, Signed::Nothing(_)) {
             return Ok(withdrawn);
         }
+        let ahead = self.at_stake_ahead(&market).await?;
         let from = market.clone();
-        let placed = self.sign_chosen(window, all, move |held| from.to_place(held));
+        let beside = ahead.clone();
+        let placed = self.sign_chosen(window, all, move |held| from.to_place(held, &beside));
         let placed = placed.await?;
         if let Signed::Nothing(over_quota) = placed {
             let held = self.held(window).await?.0;
-            let finding = move || market.hindrances(&held, over_quota);
+            let finding = move || market.hindrances(&held, &ahead, over_quota);
             hindrances.extend(self.host.compute(finding).await);
         }
         Ok(placed)
+    }
+
+    /// For each of the market's standing bids, how many auctions within its limits the party may win by what it has
+    /// bid in the next round, which is open too. It is empty if there are no such bids.
+    async fn at_stake_ahead(&self, market: &Market) -> Result<Vec<i64>, Problem> {
+        let next = self.window(market.window.round + 1, 0);
+        let caught_up = self.host.timeout(TIMEOUT, self.catch_up(next.round)).await;
+        caught_up.ok_or_else(Problem::unreachable)??;
+        let held = self.bids_in_folder(next.round).await?;
+        if held.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ahead = self.market_of(next, market.standing.clone(), ListSource::Operators);
+        let ahead = ahead.await?;
+        let counting = move || {
+            let left = ahead.standing.iter().zip(Room::beside(&ahead, &held).left);
+            Vec::from_iter(left.map(|(it, left)| i64::from(it.wins_left()) - left))
+        };
+        Ok(self.host.compute(counting).await)
     }
 
     /// Those that have not expired by the window's close.
@@ -279,7 +301,12 @@ impl Bidder {
 
 impl Market {
     /// Once all has been placed that can be.
-    pub(super) fn hindrances(&self, held: &[Bid], over_quota: Option<Refusal>) -> Hindrances {
+    pub(super) fn hindrances(
+        &self,
+        held: &[Bid],
+        ahead: &[i64],
+        over_quota: Option<Refusal>,
+    ) -> Hindrances {
         let mut hindrances = Hindrances::new();
         let mut hinder = |standing: Option<&StandingBid>, reason: &dyn ToString| {
             if let Some(standing) = standing {
@@ -288,7 +315,7 @@ impl Market {
             }
         };
         if let Some(reason) = over_quota {
-            for order in self.to_place(held) {
+            for order in self.to_place(held, ahead) {
                 let input = &self.interface.inputs[usize::from(order.input)].name;
                 let lot = self.lot(order.auction);
                 hinder(lot.and_then(|lot| self.bidder_for(lot, input)), &reason);

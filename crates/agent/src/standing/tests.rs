@@ -89,7 +89,7 @@ fn market_of(auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
 }
 
 fn orders_among(auctions: Vec<Auction>, all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
-    market_of(auctions, all).to_place(held)
+    market_of(auctions, all).to_place(held, &[])
 }
 
 fn chosen(all: &[StandingBid], held: &[Bid]) -> Vec<u32> {
@@ -323,7 +323,14 @@ fn it_confirms_its_own_bids_within_its_cap_and_no_others() {
     held.extend([0, 6].map(|auction| saved(auction, "fleet", &json!({"trucks": 9}))));
     let confirmed = |changes: Value| {
         let live = [&standing(changes)];
-        let orders = confirming::choose(&live, &interface, "carrier-0", &offers, &held);
+        let orders = confirming::choose(
+            &live,
+            &interface,
+            "carrier-0",
+            &offers,
+            &held,
+            &BTreeSet::new(),
+        );
         Vec::from_iter(orders.iter().map(|order| order.auction))
     };
     assert_eq!(confirmed(json!({})), [1, 0]);

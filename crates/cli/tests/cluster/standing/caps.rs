@@ -297,3 +297,44 @@ fn the_command_confirms_the_offers_that_it_last_showed() {
     board.close();
     assert!(carrier("confirm 0").fails().contains("round 1 has closed"));
 }
+
+#[test]
+fn a_restored_folder_confirms_what_its_standing_bid_has_bid_and_nothing_else() {
+    let board = Board::new("freight_confirmed");
+    board.post(1, &[NORFOLK; 3]);
+    let carrier = board.agent("carrier-0");
+    let running = carrier.start();
+    keep(&carrier, "all", offers(500, 9));
+    drop(running);
+    let backup = board.copy_of(&carrier);
+    let running = carrier.start();
+    board.close();
+    board.close();
+    until_in_force(&carrier, 1, 3);
+    let by_hand = carrier.ask("PUT /v1/rounds/1/bids/offers/1/0", &offer(499).to_string());
+    assert_eq!(by_hand.0, 200);
+    drop(running);
+    board.close();
+    let _running = backup.start();
+    until_in_force(&backup, 1, 5);
+    board.close();
+    assert_eq!(wins(&backup, 1), json!([2]));
+}
+
+#[test]
+fn a_bid_by_hand_in_the_next_round_counts_against_the_cap() {
+    let board = Board::new("lane");
+    board.list(&format!("shipper,miles\n{}", "shipper-0,100\n".repeat(3)));
+    board.run("admin list lane listed.csv --round 1").succeeds();
+    let carrier = board.agent("carrier-0");
+    let _running = carrier.start();
+    let value = json!({"linehaul": 500, "fuel": 1, "transit": 9});
+    let by_hand = carrier.ask("PUT /v1/rounds/1/bids/offers/0/0", &value.to_string());
+    assert_eq!(by_hand.0, 200);
+    keep(
+        &carrier,
+        "all",
+        json!({"input": "offers", "value": value, "wins_max": 2}),
+    );
+    assert_eq!(in_force(&until_in_force(&carrier, 0, 1)).len(), 1);
+}

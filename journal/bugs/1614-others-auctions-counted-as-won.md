@@ -1,8 +1,8 @@
 # Others' auctions counted as won
 
-**Found by** a reading of the code, in an independent test of the agent.
+**Found by** an independent test of the agent.
 
-**How it showed.** Under a rule that names no winner, an agent with `--all` counted every auction within the limits as won. This was not run.
+**How it showed.** Under a rule that names no winner, an agent with `--all` counted every auction within the limits as won. With no bid and no award it was full: "won 6 of 3".
 
 **Cause.** It counted each result that it had, and took those to be the auctions that the party had bid in.
 

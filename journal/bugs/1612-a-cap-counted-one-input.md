@@ -1,6 +1,6 @@
 # A cap counted the bids of one input only
 
-**Found by** a reading of the code, in an independent test of the agent.
+**Found by** an independent test of the agent.
 
 **How it showed.** Under `packages.bh`, a standing bid for a package with a cap of 2 bid on a group of three lanes and on another of one.
 
