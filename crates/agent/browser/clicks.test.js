@@ -230,7 +230,6 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.equal(await page.inputValue("#standing [name=linehaul]"), "");
     await enter("#standing", { title: "Home", ...FLATBED, "linehaul is": "in all" });
     await button("Keep this standing bid").click();
-    await answer("Keep it");
     await see("#failures", "has this name already");
     assert.equal((await ask("standing-bids"))[0].terms.value.trailer, "Van");
   });
