@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_client::account::{AccountKeys, Amendment, RecoveryCode, Registry, application};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_protocol::{
-    account::{Declaration, Profile},
+    account::{AccountRecord, Declaration, Profile},
     genesis::Cluster,
     registry::{AccountView, Membership},
 };
@@ -13,7 +13,7 @@ use profile::ProfileOptions;
 use serde_json::json;
 use std::{
     io::{self, BufRead, IsTerminal, Read},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 use zeroize::Zeroizing;
@@ -32,7 +32,7 @@ pub struct Arguments {
     /// The cluster's cluster.toml, for a new folder
     #[arg(long, global = true, value_name = "FILE", requires = "deployment")]
     cluster: Option<PathBuf>,
-    /// The name under which the program is deployed, for a new folder
+    /// The name under which the program is deployed, for a new folder or an application. A folder that has traded keeps its own
     #[arg(long, global = true, value_name = "NAME", requires = "cluster")]
     deployment: Option<String>,
     /// How long to wait for the operators
@@ -100,11 +100,14 @@ struct Owner {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let home = arguments.home;
-    if let Some((cluster, deployment)) = arguments.cluster.zip(arguments.deployment) {
-        home::configure(&home, &files::read_toml(&cluster)?, &deployment)?;
-    }
-    let (cluster, deployment) =
-        home::settings(&home).context("a new folder takes --cluster and --deployment")?;
+    let (cluster, deployment) = match arguments.cluster.zip(arguments.deployment) {
+        Some((file, deployment)) => {
+            let cluster = files::read_toml(&file)?;
+            configure_if_unused(&home, &cluster, &deployment)?;
+            (cluster, deployment)
+        }
+        None => home::settings(&home).context("a new folder takes --cluster and --deployment")?,
+    };
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let owner = Owner {
         host: runtime.host_without_disk(),
@@ -114,6 +117,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
         timeout: arguments.timeout,
     };
     runtime.block_on(owner.act(arguments.action))
+}
+
+/// A folder that was moved would never fetch the results of what it has bid.
+fn configure_if_unused(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<()> {
+    if !home::is_in_use(folder) {
+        return home::configure(folder, cluster, deployment);
+    }
+    let (_, present) = home::settings(folder)?;
+    if present != deployment {
+        let shown = folder.display();
+        eprintln!(
+            "{shown} goes on trading in `{present}`. To trade in `{deployment}` too, use `add-device` in a new folder. \
+             To move this one, use `bulkhead bidder {shown} init` once its last results are in."
+        );
+    }
+    Ok(())
 }
 
 fn read_code() -> Result<RecoveryCode> {
@@ -149,20 +168,23 @@ impl Owner {
             }
             Action::Show => self.refreshed().await?.1,
             Action::Edit(options) => {
-                let (device, _) = self.refreshed().await?;
+                // The account may change while the owner looks for the code.
+                let code = read_code()?;
+                let (device, view) = self.refreshed().await?;
                 let amendment = Amendment {
-                    profile: Some(options.applied_to(device.record.profile.clone())?),
+                    profile: Some(options.applied_to(view.record.profile.clone())?),
                     ..Amendment::default()
                 };
-                self.amend(device, &read_code()?, amendment).await?
+                self.amend(device, &view.record, &code, amendment).await?
             }
             Action::RemoveDevice { names } => {
-                let (device, _) = self.refreshed().await?;
+                let code = read_code()?;
+                let (device, view) = self.refreshed().await?;
                 let amendment = Amendment {
                     removed_devices: names,
                     ..Amendment::default()
                 };
-                self.amend(device, &read_code()?, amendment).await?
+                self.amend(device, &view.record, &code, amendment).await?
             }
             Action::AddDevice { name } => self.enrol(name, false).await?,
             Action::Recover { name } => self.enrol(name, true).await?,
@@ -190,7 +212,7 @@ impl Owner {
             .await??;
         let view = view.context(
             "the operators do not know this device: the registrar has not accepted its application, or it has been \
-             removed from the account. To correct an application, make it anew in another folder",
+             removed from the account, or a refounding has lost it. To correct an application, make it anew in another folder",
         )?;
         Ok((device, view))
     }
@@ -233,17 +255,21 @@ impl Owner {
     }
 
     async fn apply_again(&self, mut roles: Vec<String>, options: ProfileOptions) -> Result<()> {
-        let (device, _) = self.refreshed().await?;
-        let old = &device.record;
+        let code = read_code()?;
+        let (device, view) = self.refreshed().await?;
+        let old = &view.record;
         roles.retain(|role| old.keys.iter().all(|it| it.role != *role));
         let amendment = Amendment {
             profile: Some(options.applied_to(old.profile.clone())?),
-            new_roles: roles,
+            new_roles: roles.clone(),
             apply_to: Some(self.deployment.clone()),
             ..Amendment::default()
         };
-        let declaration = read_code()?.amend(old, amendment, &mut rand::rng())?;
+        let declaration = code.amend(old, amendment, &mut rand::rng())?;
         device.make_folders_for(&declaration.record)?;
+        for role in roles {
+            home::configure_role(&self.home.join(role), &self.deployment)?;
+        }
         self.hand_over(&declaration)
     }
 
@@ -274,25 +300,25 @@ impl Owner {
         let device = Device {
             folder: self.home.clone(),
             key,
-            record: view.record,
+            record: view.record.clone(),
         };
-        self.amend(device, &code, amendment).await
+        self.amend(device, &view.record, &code, amendment).await
     }
 
     async fn amend(
         &self,
         mut device: Device,
+        old: &AccountRecord,
         code: &RecoveryCode,
         amendment: Amendment,
     ) -> Result<AccountView> {
         let registry = Registry::connect(&self.host, &self.cluster, code.key())?;
         let view = self
-            .patiently(registry.amend(code, &device.record, amendment))
+            .patiently(registry.amend(code, old, amendment))
             .await??;
         // A device may remove itself.
         if AccountKeys::open(&view.record, &device.key).is_some() {
-            device.record = view.record.clone();
-            device.save()?;
+            device.keep(&view.record)?;
         }
         Ok(view)
     }
