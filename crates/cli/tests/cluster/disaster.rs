@@ -1,6 +1,7 @@
 //! The runbook's refounding after lost disks.
 #![cfg(target_os = "linux")]
 
+mod open_rounds;
 mod survivors;
 
 use crate::{

@@ -1,0 +1,68 @@
+//! What a refounding gives up of the rounds that were open, and what it would risk by keeping them.
+
+use super::{ALL, Exchange, once};
+use crate::{Expect, agent::Agent, example};
+use std::fs;
+
+#[test]
+#[should_panic(expected = "a saved bid is void")]
+fn a_saved_bid_of_an_open_round_counts_after_a_refounding() {
+    let mut exchange = Exchange::new();
+    exchange.close(0);
+    exchange.list(1);
+    exchange.offer(0, 1, 50);
+    exchange.refound(3, once);
+    exchange.offer(1, 1, 70);
+    exchange.close(1);
+    let results = exchange.ok("bidder buyer-0 --round 1 results");
+    assert!(results.contains(r#""price":50"#), "a saved bid is void");
+}
+
+#[test]
+#[should_panic(expected = "a published stage has a second result")]
+fn the_published_stage_of_an_open_round_stands_after_a_refounding() {
+    let mut exchange = Exchange::configured();
+    exchange.start(ALL);
+    let mut deploy = exchange.run("admin deploy --name rule");
+    deploy.arg(example("best_and_final")).succeeds();
+    let key = exchange.ok("bidder carrier init --cluster cluster.toml --deployment rule");
+    exchange.copy("carrier", "unused");
+    exchange.ok(&format!("admin admit rule carrier-0={}", key.trim()));
+    fs::write(exchange.path("auctions.csv"), "auction\n0\n").unwrap();
+    exchange.ok("admin list rule auctions.csv --round 0");
+    exchange.ok(r#"bidder carrier --round 0 bid openings 0 {"price":500}"#);
+    let agent = Agent::at(exchange.path("carrier"));
+    let close_and_read = |exchange: &Exchange| {
+        exchange.ok("admin close rule --round 0 --stage 0");
+        let _agent = agent.start();
+        let stages = agent.until("/v1/rounds/0/results", |it| it[0].is_object());
+        stages[0]["auctions"][0]["public"].clone()
+    };
+    let first = close_and_read(&exchange);
+    exchange.refound(3, once);
+    // The agent shows what it has stored until it has heard of the successor.
+    exchange.copy("unused", "carrier");
+    let second = close_and_read(&exchange);
+    assert_eq!(first, second, "a published stage has a second result");
+}
+
+/// Operator 2 cheats, and operators 0 and 1 have missed the withdrawal. So the reports are the same as
+/// if the bid still stood, and all three were honest.
+#[test]
+fn a_withdrawal_that_one_survivor_hides_does_not_bring_its_bid_back() {
+    let mut exchange = Exchange::new();
+    exchange.close(0);
+    exchange.list(1);
+    exchange.offer(0, 1, 50);
+    exchange.nodes.retain(|operator, _| *operator > 2);
+    exchange.copy("operator-2", "early");
+    exchange.spawn(2..3);
+    exchange.ok("bidder carrier-0 --round 1 withdraw offers 0");
+    exchange.nodes.clear();
+    exchange.copy("early", "operator-2");
+
+    exchange.refound(3, once);
+    exchange.offer(1, 1, 70);
+    exchange.close(1);
+    exchange.assert_bought(1, 70, 930);
+}
