@@ -93,7 +93,9 @@ impl Plan {
                 ));
             }
             let name = &deployment.program.name;
-            let carried = compiled(deployment.program.hash).and_then(|it| carry(deployment, &it));
+            let first_with_seeds = first_with_seeds(&old, deployment, &sound);
+            let carried = compiled(deployment.program.hash)
+                .and_then(|it| carry(deployment, &it, first_with_seeds));
             deployments.push(
                 carried.with_context(|| format!("cannot carry the compiled rule of {name}"))?,
             );
@@ -162,7 +164,33 @@ pub(crate) fn unsettled(old: &eleven::Ledger, window: Window, what: &str) -> any
     )
 }
 
-fn carry(old: &eleven::Deployment, compiled: &[u8]) -> Result<CarriedDeployment> {
+/// The window after the last whose seeds are erased.
+fn first_with_seeds(
+    old: &eleven::Ledger,
+    deployment: &eleven::Deployment,
+    reports: &BTreeMap<OperatorId, SiteReport>,
+) -> Window {
+    let mut first = deployment.first_open;
+    for (&round, &epoch) in deployment.epochs.iter().rev() {
+        let erasers = reports.values().filter(|it| it.erased.contains(epoch));
+        // On fewer words than these, cheaters could deny every old award its proof.
+        if erasers.count() >= old.roster.committee().one_honest() {
+            break;
+        }
+        first = first.min(Window {
+            round,
+            stage: 0,
+            ..first
+        });
+    }
+    first
+}
+
+fn carry(
+    old: &eleven::Deployment,
+    compiled: &[u8],
+    first_to_vouch_for: Window,
+) -> Result<CarriedDeployment> {
     let former = &old.program;
     let engine = Engine::new(Arc::new(compiled::convert(compiled, former.hash)?));
     let program = Program {
@@ -227,6 +255,7 @@ fn carry(old: &eleven::Deployment, compiled: &[u8]) -> Result<CarriedDeployment>
         parties: parties.collect(),
         listings: old.listings.clone(),
         epochs: old.epochs.clone(),
+        first_to_vouch_for,
         first_open: old.first_open,
         first_future_round: old.first_future_round,
         is_retired: old.is_retired,

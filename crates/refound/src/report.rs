@@ -2,7 +2,7 @@
 
 use bulkhead_consensus::Final;
 use bulkhead_primitives::{Digest, Statement};
-use bulkhead_protocol::{results::ShardResult, sighting::SightedSheet};
+use bulkhead_protocol::{erasure::ErasedEpochs, results::ShardResult, sighting::SightedSheet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,7 @@ pub struct SiteReport {
     pub(crate) sheets: Vec<SightedSheet>,
     /// For each window whose records the operator has, what those become.
     pub(crate) windows: Vec<Vec<ShardResult>>,
+    pub(crate) erased: ErasedEpochs,
 }
 
 impl Statement for SiteReport {

@@ -87,6 +87,7 @@ impl<'a> Site<'a> {
             log,
             sheets,
             windows,
+            erased: self.vault.erased.clone(),
         };
         Ok((Signed::new(report, &self.roster, self.me, &self.key), rules))
     }

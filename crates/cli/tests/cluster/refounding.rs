@@ -328,6 +328,33 @@ fn five_operators_refound_without_the_others_who_join_later() {
     site.await_all_ready();
 }
 
+/// Carrier 0 has bid for the first order in every round of the old release.
+fn prove_in_old_rounds(claim: &str) {
+    let (_turn, site) = (Turn::take(), Site::unpack("running"));
+    site.refound(0..7, |command| drop(command.succeeds()));
+    let _nodes = site.start(0..7);
+    site.await_all_ready();
+    for round in 0..3 {
+        let mut prove = site.party("budget/carrier-0", round, &format!("prove {claim} 0"));
+        let proof = prove.output().unwrap();
+        assert!(proof.status.success(), "no proof of format 11: {proof:?}");
+        fs::write(site.path("proof.json"), proof.stdout).unwrap();
+        site.run("verify proof.json --cluster cluster.toml")
+            .succeeds();
+    }
+}
+
+#[test]
+fn awards_of_the_old_releases_last_seeds_can_be_proved() {
+    prove_in_old_rounds("award");
+}
+
+#[test]
+#[should_panic(expected = "no proof of format 11")]
+fn bids_that_the_old_release_saved_can_be_proved() {
+    prove_in_old_rounds("bids");
+}
+
 #[test]
 fn a_retired_rule_keeps_its_results() {
     let (_turn, site) = (Turn::take(), Site::unpack("retired"));

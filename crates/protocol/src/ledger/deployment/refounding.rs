@@ -165,6 +165,8 @@ pub struct CarriedDeployment {
     pub listings: BTreeMap<u64, Vec<Vec<u64>>>,
     /// The epoch of the rounds from each of these on.
     pub epochs: BTreeMap<u64, SeedEpoch>,
+    /// From this one on, the operators still have the seeds that a voucher takes.
+    pub first_to_vouch_for: Window,
     pub first_open: Window,
     pub first_future_round: u64,
     pub is_retired: bool,
@@ -182,6 +184,7 @@ pub struct CarriedParty {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Refounded {
     former_hash: Digest,
+    /// See [`Deployment::first_in_log`].
     first_open: Window,
     first_future_round: u64,
 }
@@ -216,7 +219,7 @@ impl Deployment {
             retired: old.is_retired,
             refounded: Some(Refounded {
                 former_hash: old.former_hash,
-                first_open: old.first_open,
+                first_open: old.first_to_vouch_for,
                 first_future_round: old.first_future_round,
             }),
             ..Self::new(old.first_open.deployment, old.program, old.schedule, 0)
@@ -246,7 +249,7 @@ impl Deployment {
         new
     }
 
-    /// The first window whose seals and voucher are in this cluster's log, and not a predecessor's.
+    /// The first window that gets a voucher in the log. Format 11 made none.
     pub fn first_in_log(&self) -> Window {
         self.refounded
             .map_or(Window::first(self.id), |it| it.first_open)
