@@ -12,7 +12,7 @@ use crate::{
 use axum::{Extension, Json, body::Bytes, extract::State, http::StatusCode};
 use bulkhead_client::{
     Config,
-    account::{AccountError, Amendment, RecoveryCode, Registry},
+    account::{AccountError, AccountKeys, Amendment, RecoveryCode, Registry},
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::SecretKey;
@@ -35,9 +35,17 @@ pub struct OwnAccount {
     host: Host,
     cluster: Cluster,
     device: SecretKey,
-    /// The newest that the agent has seen. It shows no older one.
+    /// The newest that the agent has seen.
     record: parking_lot::Mutex<AccountRecord>,
     changing: Arc<Mutex<()>>,
+}
+
+#[derive(PartialEq)]
+pub enum LostKey {
+    /// The account is back on keys that a removed device has.
+    RemovalUndone,
+    /// It has new keys again.
+    Superseded,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -114,6 +122,19 @@ impl OwnAccount {
         let reason = "the operators do not know this device: the registrar has not accepted it, or it has been removed";
         view.ok_or_else(Problem::unreachable)?
             .ok_or_else(|| Problem::new(StatusCode::CONFLICT, reason))
+    }
+
+    /// Why the operators do not know our key, if that is because a refounding has lost it.
+    pub async fn fate_of_key(&self, config: &Config) -> Option<LostKey> {
+        let (_, ours) = config
+            .device
+            .as_ref()
+            .filter(|_| !config.former_keys.is_empty())?;
+        let theirs = self.view().await.ok()?.record;
+        if AccountKeys::open(ours, &self.device)?.has_replaced(&theirs) {
+            return Some(LostKey::RemovalUndone);
+        }
+        (theirs.keys.first() != ours.keys.first()).then_some(LostKey::Superseded)
     }
 
     async fn change(

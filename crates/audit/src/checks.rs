@@ -210,7 +210,9 @@ impl Auditor {
 
     pub fn findings(&self, replay: &Replay, deployment: &Deployment) -> Findings {
         let ledger = &replay.ledger;
+        let first_round = replay.first_window(deployment.id).round;
         Findings {
+            from_round: (first_round > 0).then_some(first_round),
             genesis: *ledger.roster().genesis(),
             operators: ledger.genesis().keys.clone(),
             deployment: deployment.program.name.clone(),

@@ -108,10 +108,9 @@ impl LiveAudit {
 
     /// Of all the windows that have been checked.
     pub fn findings(&self) -> Result<Findings> {
-        Ok(Findings {
-            from_round: self.from_round,
-            ..self.auditor.findings(&self.replay, self.deployment()?)
-        })
+        let mut found = self.auditor.findings(&self.replay, self.deployment()?);
+        found.from_round = found.from_round.max(self.from_round);
+        Ok(found)
     }
 
     /// Reads the log as far as it goes now.

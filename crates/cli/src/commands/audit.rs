@@ -75,11 +75,11 @@ fn report(found: Findings, json: bool) -> Result<()> {
         .from_round
         .map(|round| format!(" from round {round} on"));
     let extent = extent.unwrap_or_default();
-    writeln!(
-        out,
-        "The record of `{}` is sound{extent}.",
-        found.deployment
-    )?;
+    let verdict = match found.from_round {
+        Some(_) if found.windows == 0 => "has no window to check",
+        _ => "is sound",
+    };
+    writeln!(out, "The record of `{}` {verdict}{extent}.", found.deployment)?;
     writeln!(
         out,
         "cluster  {} ({} operators)",

@@ -9,6 +9,7 @@ use bulkhead_primitives::Window;
 use bulkhead_protocol::genesis::Cluster;
 use serde_json::json;
 use std::{
+    fmt::Display,
     io::Write,
     path::{Path, PathBuf},
     time::Duration,
@@ -71,23 +72,39 @@ impl Arguments {
         let scratch = tempfile::tempdir()?;
         let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
         let host = runtime.host(scratch.path());
-        runtime.block_on(self.audit(host, config, json))
+        loop {
+            match runtime.block_on(self.audit(host.clone(), config.clone(), json)) {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Refounded)) => {
+                    warn("the cluster has been refounded, so the audit goes on with its successor");
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn audit(&self, host: Host, mut config: Config, json: bool) -> Result<()> {
         config.start_patience = Some(self.timeout);
-        let client = Client::start(host, config).await?;
+        let client = Client::start(host, config.clone()).await?;
         if let Some(out) = &self.out {
             let (record, found) = fetch_as_party(&client, self.timeout).await?;
             record.write(out, client.engine())?;
             return super::report(found, json);
         }
         let mut audit = match self.from_round {
-            Some(round) => LiveAudit::begin_at(client, self.timeout, round).await?,
-            None => LiveAudit::begin(client, self.timeout).await?,
+            Some(round) => LiveAudit::begin_at(client.clone(), self.timeout, round).await?,
+            None => LiveAudit::begin(client.clone(), self.timeout).await?,
         };
+        let first_round = audit.findings()?.from_round.unwrap_or(0);
+        if first_round > self.from_round.unwrap_or(0) {
+            warn(format!("the rounds before {first_round} are from before a refounding, and are not checked"));
+        }
         if self.follow {
-            return follow(audit, json).await;
+            return tokio::select! {
+                biased;
+                error = client.stopped() => Err(error.into()),
+                outcome = client.unless_key_replaced(follow(audit, json)) => outcome?,
+                error = self.until_shut_out(&client, &config) => Err(error),
+            };
         }
         let found = audit.check_all().await?;
         if let Some(round) = self.from_round {
@@ -98,12 +115,30 @@ impl Arguments {
         }
         super::report(found, json)
     }
+
+    /// Operators fall silent towards a key that is retired, which looks like a long round. Only a new
+    /// greeting is refused aloud.
+    async fn until_shut_out(&self, client: &Client, config: &Config) -> anyhow::Error {
+        let host = client.host();
+        loop {
+            host.sleep(self.timeout).await;
+            match Client::start(host.clone(), config.clone()).await {
+                Ok(_) => {}
+                Err(error @ Error::Unanswered) => warn(error),
+                Err(error) => {
+                    let advice = "the audit cannot go on; if the key has been rotated, start it again with the new one";
+                    return anyhow::Error::new(error).context(advice);
+                }
+            }
+        }
+    }
+}
+
+fn warn(words: impl Display) {
+    writeln!(std::io::stderr(), "warning: {words}").ok();
 }
 
 async fn follow(mut audit: LiveAudit, json: bool) -> Result<()> {
-    let warn = |overdue| {
-        writeln!(std::io::stderr(), "warning: {overdue}").ok();
-    };
     let mut found = audit.findings()?;
     while let Some(window) = audit.follow(warn).await? {
         let before = std::mem::replace(&mut found, audit.findings()?);
