@@ -16,6 +16,11 @@ pub struct ChangeFile {
 }
 
 impl ChangeFile {
+    /// Its first change replaces whatever is there.
+    pub fn anew(path: PathBuf) -> Self {
+        Self { path, length: 0 }
+    }
+
     /// Gives each change to `apply`, the oldest first. It blocks.
     pub fn open<T: DeserializeOwned>(path: PathBuf, mut apply: impl FnMut(T)) -> Result<Self> {
         let bytes = match platform::read_synced_blocking(&path) {

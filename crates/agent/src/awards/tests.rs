@@ -136,3 +136,31 @@ fn an_invitation_is_no_award() {
     let shown = json!({"load": {"stops": ["Reno"], "pickup": "2027-03-01"}});
     assert_eq!(awarded(source, Value::Null, json!({}), shown), [false; 3]);
 }
+
+#[test]
+fn a_time_is_not_taken_for_its_day() {
+    let day = |text: &str| api::day(Some(text.into()), "").ok();
+    assert_eq!(day("2027-01-08").unwrap(), "2027-01-08");
+    for time in [
+        "2027-01-08T19:44:25-11:00",
+        "2027-01-08 19:44",
+        "20270108T19",
+    ] {
+        assert_eq!(day(time), None, "{time}");
+    }
+}
+
+#[test]
+fn an_auction_without_a_winner_is_no_award_whatever_else_it_tells() {
+    let source = include_str!("../../../../examples/business/volume_share.bh");
+    let numbered = |winner: Value| {
+        awarded(
+            source,
+            Value::Null,
+            json!({"number": 2, "winner": winner}),
+            Value::Null,
+        )
+    };
+    assert_eq!(numbered(Value::Null), [false; 3]);
+    assert_eq!(numbered(json!("carrier-1")), [true, false, true]);
+}
