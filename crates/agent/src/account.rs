@@ -11,8 +11,8 @@ use crate::{
 };
 use axum::{Extension, Json, body::Bytes, extract::State, http::StatusCode};
 use bulkhead_client::{
-    Config,
-    account::{AccountError, AccountKeys, Amendment, RecoveryCode, Registry},
+    Config, Error,
+    account::{AccountError, AccountKeys, Amendment, REMOVAL_LOST, RecoveryCode, Registry},
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::SecretKey;
@@ -22,7 +22,13 @@ use bulkhead_protocol::{
     registry::{AccountView, Membership},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -38,14 +44,7 @@ pub struct OwnAccount {
     /// The newest that the agent has seen.
     record: parking_lot::Mutex<AccountRecord>,
     changing: Arc<Mutex<()>>,
-}
-
-#[derive(PartialEq)]
-pub enum LostKey {
-    /// The account is back on keys that a removed device has.
-    RemovalUndone,
-    /// It has new keys again.
-    Superseded,
+    is_removal_lost: AtomicBool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -100,6 +99,7 @@ impl OwnAccount {
             device,
             record: record.into(),
             changing: Arc::default(),
+            is_removal_lost: AtomicBool::new(false),
         })
     }
 
@@ -124,17 +124,30 @@ impl OwnAccount {
             .ok_or_else(|| Problem::new(StatusCode::CONFLICT, reason))
     }
 
-    /// Why the operators do not know our key, if that is because a refounding has lost it.
-    pub async fn fate_of_key(&self, config: &Config) -> Option<LostKey> {
-        let (_, ours) = config
-            .device
-            .as_ref()
-            .filter(|_| !config.former_keys.is_empty())?;
-        let theirs = self.view().await.ok()?.record;
-        if AccountKeys::open(ours, &self.device)?.has_replaced(&theirs) {
-            return Some(LostKey::RemovalUndone);
+    /// For when the operators do not know our key, since a refounding may have lost it. Fails once
+    /// the account has new keys again.
+    pub async fn look_for_lost_key(&self, config: &Config) -> Result<(), Error> {
+        if !config.former_keys.is_empty()
+            && let Some((_, ours)) = &config.device
+            && let Some(keys) = AccountKeys::open(ours, &self.device)
+            && let Ok(AccountView { record, .. }) = self.view().await
+            && record.keys.first() != ours.keys.first()
+        {
+            if !keys.has_replaced(&record) {
+                return Err(Error::KeyReplaced);
+            }
+            if !self.is_removal_lost.swap(true, Relaxed) {
+                tracing::error!(path = "removal-lost", "{REMOVAL_LOST}");
+            }
         }
-        (theirs.keys.first() != ours.keys.first()).then_some(LostKey::Superseded)
+        Ok(())
+    }
+
+    pub fn check_no_removal_lost(&self) -> Result<(), Problem> {
+        if self.is_removal_lost.load(Relaxed) {
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, REMOVAL_LOST));
+        }
+        Ok(())
     }
 
     async fn change(

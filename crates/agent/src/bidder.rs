@@ -154,6 +154,9 @@ impl AgentContext {
         if let Some(Some(bidder)) = self.host.timeout(TIMEOUT, welcomed).await {
             return Ok(bidder);
         }
+        if let Some(account) = &self.account {
+            account.check_no_removal_lost()?;
+        }
         if self.is_unknown.load(Relaxed) {
             return Err(Problem::new(
                 StatusCode::SERVICE_UNAVAILABLE,
@@ -348,6 +351,9 @@ impl Attendance<'_> {
             self.context.is_unknown.store(is_unknown, Relaxed);
             if !is_unknown {
                 return outcome;
+            }
+            if let Some(account) = &self.context.account {
+                account.look_for_lost_key(self.config).await?;
             }
             self.context.host.sleep(timing::HEARTBEAT).await;
         }

@@ -38,7 +38,7 @@ pub struct Findings {
     pub operators: Vec<PublicKey>,
     pub deployment: String,
     pub program: Digest,
-    /// If the audit was told to leave out the rounds before this one.
+    /// If the rounds before this one are left out, as was asked, or since they are from before a refounding.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from_round: Option<u64>,
     pub windows: u64,

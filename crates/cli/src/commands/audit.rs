@@ -79,7 +79,11 @@ fn report(found: Findings, json: bool) -> Result<()> {
         Some(_) if found.windows == 0 => "has no window to check",
         _ => "is sound",
     };
-    writeln!(out, "The record of `{}` {verdict}{extent}.", found.deployment)?;
+    writeln!(
+        out,
+        "The record of `{}` {verdict}{extent}.",
+        found.deployment
+    )?;
     writeln!(
         out,
         "cluster  {} ({} operators)",

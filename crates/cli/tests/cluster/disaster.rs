@@ -1,6 +1,8 @@
 //! The runbook's refounding after lost disks.
 #![cfg(target_os = "linux")]
 
+mod accounts;
+mod audits;
 mod open_rounds;
 mod survivors;
 

@@ -3,7 +3,7 @@
 use crate::{files, home, print_line, values::seconds};
 use anyhow::{Context, Result, ensure};
 use bulkhead_audit::{Findings, LiveAudit, fetch_as_party};
-use bulkhead_client::{Client, Config};
+use bulkhead_client::{Client, Config, Error};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::genesis::Cluster;
@@ -84,7 +84,7 @@ impl Arguments {
 
     async fn audit(&self, host: Host, mut config: Config, json: bool) -> Result<()> {
         config.start_patience = Some(self.timeout);
-        let client = Client::start(host, config.clone()).await?;
+        let client = Client::start(host.clone(), config.clone()).await?;
         if let Some(out) = &self.out {
             let (record, found) = fetch_as_party(&client, self.timeout).await?;
             record.write(out, client.engine())?;
@@ -96,14 +96,16 @@ impl Arguments {
         };
         let first_round = audit.findings()?.from_round.unwrap_or(0);
         if first_round > self.from_round.unwrap_or(0) {
-            warn(format!("the rounds before {first_round} are from before a refounding, and are not checked"));
+            warn(format!(
+                "the rounds before {first_round} are from before a refounding, and are not checked"
+            ));
         }
         if self.follow {
             return tokio::select! {
                 biased;
                 error = client.stopped() => Err(error.into()),
                 outcome = client.unless_key_replaced(follow(audit, json)) => outcome?,
-                error = self.until_shut_out(&client, &config) => Err(error),
+                error = self.until_shut_out(&host, &config) => Err(error),
             };
         }
         let found = audit.check_all().await?;
@@ -118,8 +120,7 @@ impl Arguments {
 
     /// Operators fall silent towards a key that is retired, which looks like a long round. Only a new
     /// greeting is refused aloud.
-    async fn until_shut_out(&self, client: &Client, config: &Config) -> anyhow::Error {
-        let host = client.host();
+    async fn until_shut_out(&self, host: &Host, config: &Config) -> anyhow::Error {
         loop {
             host.sleep(self.timeout).await;
             match Client::start(host.clone(), config.clone()).await {

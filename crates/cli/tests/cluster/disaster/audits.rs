@@ -2,7 +2,7 @@
 
 use super::{Exchange, once};
 use crate::{Running, processes::until};
-use std::fs;
+use std::{cell::RefCell, fs};
 
 #[test]
 fn an_audit_follows_through_a_refounding_and_ends_when_its_key_is_rotated() {
@@ -11,7 +11,12 @@ fn an_audit_follows_through_a_refounding_and_ends_when_its_key_is_rotated() {
     let mut audit = exchange.run(
         "audit --live operator-0/identity.key --cluster cluster.toml --deployment budget --follow --patience 20",
     );
-    let mut audit = Running(audit.stdout(fs::File::create(&file).unwrap()).spawn().unwrap());
+    let audit = Running(
+        audit
+            .stdout(fs::File::create(&file).unwrap())
+            .spawn()
+            .unwrap(),
+    );
     let await_round = |round: u64| {
         let line = format!("round {round}, stage 0 is sound");
         until(|| fs::read_to_string(&file).unwrap().contains(&line));
@@ -24,9 +29,13 @@ fn an_audit_follows_through_a_refounding_and_ends_when_its_key_is_rotated() {
     exchange.close(5);
     await_round(5);
     let report = exchange.ok("audit --live buyer-0 --from-round 0");
-    assert!(report.contains("is sound from round") && !report.contains("from round 0"), "{report}");
+    assert!(
+        report.contains("is sound from round") && !report.contains("from round 0"),
+        "{report}"
+    );
 
     exchange.rotate(0);
-    until(|| audit.0.try_wait().unwrap().is_some());
-    assert_eq!(audit.0.wait().unwrap().code(), Some(1));
+    let audit = RefCell::new(audit);
+    until(|| audit.borrow_mut().0.try_wait().unwrap().is_some());
+    assert_eq!(audit.borrow_mut().0.wait().unwrap().code(), Some(1));
 }
