@@ -38,7 +38,7 @@ pub struct Findings {
     pub operators: Vec<PublicKey>,
     pub deployment: String,
     pub program: Digest,
-    /// If the audit was told to leave out the rounds before this one.
+    /// If the rounds before this one are left out, as was asked, or since they are from before a refounding.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from_round: Option<u64>,
     pub windows: u64,
@@ -210,7 +210,9 @@ impl Auditor {
 
     pub fn findings(&self, replay: &Replay, deployment: &Deployment) -> Findings {
         let ledger = &replay.ledger;
+        let first_round = replay.first_window(deployment.id).round;
         Findings {
+            from_round: (first_round > 0).then_some(first_round),
             genesis: *ledger.roster().genesis(),
             operators: ledger.genesis().keys.clone(),
             deployment: deployment.program.name.clone(),
