@@ -148,15 +148,19 @@ impl Client {
         }
     }
 
-    /// Those of these auctions that are listed now. It asks only for what it does not know, and
-    /// waits for no auction.
+    /// Those of these auctions that are listed now. It asks only for what it does not know. It waits
+    /// only for postings that are being listed, and a little for an auction that some operator has.
     pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Listing {
         if let Some((_, found)) = self.recall(round, auctions)
             && auctions.iter().all(|auction| found.contains_key(auction))
         {
             return found;
         }
-        let count = self.count_auctions(round).await;
+        let wait = Wait::WhileDisputed(auctions);
+        let mut count = self.ask_everyone(round, Vec::new(), wait).await;
+        if auctions.iter().any(|auction| *auction >= count) {
+            count = count.max(self.count_with_due_postings(round).await);
+        }
         let listed: Vec<_> = auctions
             .iter()
             .copied()
@@ -164,6 +168,27 @@ impl Client {
             .collect();
         let (_, listing) = self.listing(round, &listed).await;
         listing
+    }
+
+    /// Waits for the round's postings if the window that took them has closed. A long listing takes
+    /// many blocks, and until the last every operator denies all of it.
+    ///
+    /// Gives a count that the operators will reach. It is 0 for a round that is over, since they may
+    /// have forgotten that.
+    async fn count_with_due_postings(&self, round: u64) -> u32 {
+        if round == 0 || self.program().form.poster.is_none() {
+            return 0;
+        }
+        let open = match self.known_calendar() {
+            Some(calendar) => calendar.open,
+            None => self.calendar().await.open,
+        };
+        let has_posting_ended = (open.round, open.stage) > (round - 1, 0);
+        if !has_posting_ended || open.round > round {
+            return 0;
+        }
+        self.await_postings(round).await;
+        self.listed_at_opening(round)
     }
 
     /// Every auction of the round that has been fetched.
@@ -190,9 +215,15 @@ impl Client {
         missing.dedup();
         loop {
             self.fetch_by_number(round, &missing).await;
-            if let Some(found) = self.recall(round, auctions) {
-                return found;
+            let Some((epoch, found)) = self.recall(round, auctions) else {
+                continue;
+            };
+            if let Some(denied) = missing.iter().find(|it| !found.contains_key(it))
+                && *denied < self.count_with_due_postings(round).await
+            {
+                continue;
             }
+            return (epoch, found);
         }
     }
 
@@ -242,7 +273,7 @@ impl Client {
 
     /// Learns the round's epoch and these few auctions. Gives a count that some honest operator has
     /// reached.
-    async fn ask_everyone(&self, round: u64, wanted: Vec<AuctionId>, wait: Wait) -> u32 {
+    async fn ask_everyone(&self, round: u64, wanted: Vec<AuctionId>, wait: Wait<'_>) -> u32 {
         self.until_open(round).await;
         let committee = self.committee();
         let host = &self.0.host;
@@ -255,9 +286,14 @@ impl Client {
                 // auctions.
                 Wait::ForQuorum => has_quorum,
                 Wait::ForWanted if wanted.iter().all(|auction| agreed.has(*auction)) => true,
-                Wait::ForWanted if !has_quorum => false,
+                _ if !has_quorum => false,
+                Wait::WhileDisputed(auctions)
+                    if !auctions.iter().any(|it| agreed.disputes(*it)) =>
+                {
+                    true
+                }
                 // Honest operators that are behind in the log deny it too, so a denial must last.
-                Wait::ForWanted => {
+                Wait::ForWanted | Wait::WhileDisputed(_) => {
                     let deadline = *give_up.get_or_insert(host.now() + timing::SUSPECT_AFTER);
                     host.now() > deadline
                 }
@@ -455,10 +491,13 @@ impl Fetch for PageDownload<'_> {
 }
 
 #[derive(Clone, Copy)]
-enum Wait {
+enum Wait<'a> {
     ForQuorum,
     /// Until the wanted auctions are listed, or a quorum have denied it for a while.
     ForWanted,
+    /// For a quorum, and then for a while as long as some operators count one of these auctions but
+    /// too few to be believed.
+    WhileDisputed(&'a [AuctionId]),
 }
 
 impl Known {
@@ -474,11 +513,17 @@ struct Agreed {
     epoch: SeedEpoch,
     strict_quota: Option<Quota>,
     listed: u32,
+    /// The highest count of any one operator.
+    most_claimed: u32,
     /// Rising.
     auctions: Vec<Listed>,
 }
 
 impl Agreed {
+    fn disputes(&self, auction: AuctionId) -> bool {
+        (self.listed..self.most_claimed).contains(&auction)
+    }
+
     fn has(&self, auction: AuctionId) -> bool {
         auction < self.listed
             && self
@@ -526,6 +571,7 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
         epoch,
         strict_quota,
         listed,
+        most_claimed: *counts.last()?,
         auctions,
     })
 }
