@@ -296,6 +296,16 @@ def logged(out, pattern):
             yield datetime.fromisoformat(f"{found[1]}+00:00").timestamp() * 1e6, found.groups()[1:]
 
 
+def unsent_floods(schedule, out):
+    """The floods that a cheater was to send and has not. Each round has another kind."""
+    for operator in re.findall(r"overload:(\d)", schedule.faults):
+        said = "".join(log.read_text() for log in out.glob(f"disks/operator-{operator}/*.log"))
+        for link in ("entries", "log", "control", "notes", "mpc"):
+            sent = set(map(int, re.findall(rf"flooded: {link} with kind (\d+)", said)))
+            if len(sent) < schedule.rounds:
+                yield f"operator {operator} flooded {link} only with the kinds {sorted(sent)}"
+
+
 def count_midway(struck_us, out):
     """How many faults struck between a round's scheduled close and its publication."""
     started_us = {}
@@ -343,6 +353,8 @@ def try_schedule(schedule, folder, arguments):
         said += f", {count_midway(struck_us, out)} faults between a close and its results"
     if audit_code:
         return "BROKEN", f"the audit failed: {audit_said[-400:]}\n{said}"
+    if unsent := list(unsent_floods(schedule, out)):
+        return "BROKEN", "\n".join([*unsent, said])
     return {0: "ok", 3: "SLOW"}.get(code, "BROKEN"), said
 
 

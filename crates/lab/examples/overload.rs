@@ -3,17 +3,17 @@
 //!
 //! `cargo run -p bulkhead-lab --example overload` tries every kind, prints the waits, and fails if
 //! one reaches 2 s. The waits are virtual, and so the same on every machine. The run takes minutes,
-//! since seven nodes really do the work, so `cargo test` tries only the first kind.
+//! since seven nodes really do the work, so `cargo test` times only the first kind.
 
 #![expect(clippy::unwrap_used, reason = "a check fails by panicking")]
 
 use bulkhead_lab::{
     cheaters::{Cheat, OVERLOAD_KINDS},
     intercept::{Insider, Meddler, Message, TappedLink},
-    simulate::{Scenario, stage},
+    simulate::{Scenario, Staged, stage},
 };
-use bulkhead_primitives::{OperatorId, Window};
-use bulkhead_protocol::feed::Feed;
+use bulkhead_primitives::{Committee, OperatorId, Window};
+use bulkhead_protocol::{feed::Feed, limits::Quota};
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -71,7 +71,12 @@ impl Meddler for Stopwatch {
     }
 }
 
-fn assert_floods_cost_little(rounds: u64, shards: u16, hop: Duration, wait_max: Duration) {
+fn assert_floods_cost_little(
+    rounds: u64,
+    shards: u16,
+    hop: Duration,
+    wait_max: Duration,
+) -> Staged {
     let workload = Arbitrary {
         rounds,
         auctions: 3,
@@ -112,6 +117,16 @@ fn assert_floods_cost_little(rounds: u64, shards: u16, hop: Duration, wait_max: 
     let waits: Vec<Duration> = waits.lock().values().copied().collect();
     println!("at {hop:?} a hop, the waits under each kind of flood were {waits:.2?}");
     assert_eq!(waits.len() as u64, rounds);
+    staged
+}
+
+fn assert_every_flood_was_sent(staged: &Staged) {
+    let mut unsent = Vec::new();
+    for link in ["entries", "log", "control", "notes", "mpc"] {
+        let paths = (0..OVERLOAD_KINDS).map(|kind| format!("flooded: {link} with kind {kind}"));
+        unsent.extend(paths.filter(|path| staged.took(path) == 0));
+    }
+    assert!(unsent.is_empty(), "no cheater has {unsent:?}");
 }
 
 fn main() {
@@ -119,7 +134,8 @@ fn main() {
     let far_apart = Duration::from_millis(30);
     // Only a second shard can ask for a rescue.
     for (shards, hop) in [(1, near), (2, near), (1, far_apart)] {
-        assert_floods_cost_little(OVERLOAD_KINDS, shards, hop, WAIT_MAX);
+        let staged = assert_floods_cost_little(OVERLOAD_KINDS, shards, hop, WAIT_MAX);
+        assert_every_flood_was_sent(&staged);
     }
 }
 
@@ -127,4 +143,25 @@ fn main() {
 #[test]
 fn a_flood_of_large_frames_leaves_the_control_nodes_most_of_their_time() {
     assert_floods_cost_little(1, 1, Duration::from_millis(1), Duration::from_millis(300));
+}
+
+/// `bulkhead-lab run` gives such quotas. Four operators do a fraction of the work of seven.
+#[test]
+fn every_flood_is_sent_on_every_link_even_if_quotas_are_unlimited() {
+    let workload = Arbitrary {
+        rounds: OVERLOAD_KINDS,
+        auctions: 3,
+        members: 3,
+        ..Arbitrary::default()
+    };
+    let source = BUDGET.replace("committee 7 tolerating 2", "committee 4 tolerating 1");
+    let mut scenario = Scenario::calm()
+        .deploying(&source, |interface| workload.generate(interface))
+        .unwrap();
+    scenario.committee = Committee::Four;
+    scenario.exchange_mut().quota = Quota::UNLIMITED;
+    scenario.cheats = [(CHEATERS[0], vec![Cheat::Overload])].into();
+    // The cheater repeats its own openings, so the computation must last for a volley or two.
+    scenario.weather.delay = Duration::from_millis(30)..Duration::from_millis(33);
+    assert_every_flood_was_sent(&stage(0, scenario, async |_| {}).unwrap());
 }

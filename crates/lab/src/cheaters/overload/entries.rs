@@ -3,6 +3,7 @@
 
 use super::{ACCOUNTS, CHECKPOINTS, ENTRIES_A_HEARTBEAT, ROSTERS, accounts, checkpoints, rosters};
 use crate::intercept::Insider;
+use bulkhead_consensus::ENTRY_BYTES_MAX;
 use bulkhead_primitives::{
     Certificate, Digest, OperatorId, Shard, Signature, Signed, Statement, Time, Window, codec,
 };
@@ -24,6 +25,8 @@ use bytes::Bytes;
 
 const POSTINGS_PAGE_BYTES: usize = 64 << 10;
 const PAGES_A_BLOCK: u64 = 30;
+/// Unlimited quotas allow a vote of any length, but an entry holds only so many digests.
+const PAGES_IN_A_VOTE_MAX: u64 = ((ENTRY_BYTES_MAX - 1024) / size_of::<Digest>()) as u64;
 
 /// A pool takes no entry twice, so each must differ from all before it.
 pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes>> {
@@ -51,6 +54,10 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
     };
     let count = match entry {
         Entry::PostingsPage(_) => PAGES_A_BLOCK,
+        Entry::PostingsVote(_) => {
+            let block_bytes = PAGES_A_BLOCK as usize * POSTINGS_PAGE_BYTES;
+            (block_bytes / codec::encode(&entry).len()).min(6 * ENTRIES_A_HEARTBEAT) as u64
+        }
         _ if kind == 6 => 1,
         _ => 6 * ENTRIES_A_HEARTBEAT as u64,
     };
@@ -249,7 +256,7 @@ fn forged_postings_vote(insider: &Insider, ledger: &Ledger, window: Window) -> O
         .postings_pages_max(shard);
     let vote = PostingsVote {
         shard,
-        pages: vec![Digest::ZERO; pages as usize],
+        pages: vec![Digest::ZERO; pages.min(PAGES_IN_A_VOTE_MAX) as usize],
     };
     let victim = *insider.peers().last()?;
     Some(Entry::PostingsVote(sign_as(insider, victim, vote)?))

@@ -5,6 +5,9 @@
 //! the receiver's rate limits let through. Each window has the next kind on each link, so [`KINDS`]
 //! windows see them all. It also fills its own blocks and its account in every pool with dear
 //! entries. Apart from that the node is honest.
+//!
+//! A flood that could not be made would pass for one that was borne. So each takes the path
+//! `flooded: LINK with kind N` once it has been sent.
 
 mod accounts;
 mod checkpoints;
@@ -56,13 +59,28 @@ enum LinkType {
     Mpc(u16),
 }
 
+impl LinkType {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Control => "control",
+            Self::Notes(_) => "notes",
+            Self::Mpc(_) => "mpc",
+        }
+    }
+}
+
 /// What is sent on one line in every period.
-type Volley = Mutex<Vec<Bytes>>;
+#[derive(Default, Clone)]
+struct Volley {
+    kind: u64,
+    frames: Vec<Bytes>,
+}
 
 struct Target {
     line: TappedLink,
     link_type: LinkType,
-    volley: Arc<Volley>,
+    volley: Arc<Mutex<Volley>>,
 }
 
 #[derive(Default)]
@@ -72,6 +90,8 @@ pub struct Overload {
     window: Option<Window>,
     /// Empty between floods.
     entries: Vec<Bytes>,
+    /// The kind of the entries that were last sent.
+    entries_sent: Option<u64>,
     seen: Seen,
     /// The kind of the latest flood.
     kind: u64,
@@ -143,6 +163,7 @@ impl Overload {
             .spawn(fire(
                 insider.host.clone(),
                 line.clone(),
+                link_type,
                 Arc::downgrade(&volley),
             ))
             .detach();
@@ -153,7 +174,7 @@ impl Overload {
         });
     }
 
-    fn entries_for(&self, line: &TappedLink) -> Vec<Message> {
+    fn entries_for(&mut self, line: &TappedLink) -> Vec<Message> {
         let Peer::Operator(peer) = line.peer else {
             return Vec::new();
         };
@@ -161,6 +182,7 @@ impl Overload {
         let Some(share) = shares.iter().cycle().nth(peer.index()) else {
             return Vec::new();
         };
+        report_flood("entries", self.kind, &mut self.entries_sent);
         share
             .iter()
             .map(|entry| {
@@ -198,7 +220,7 @@ impl Overload {
             self.entries.clear();
             self.rescues.clear();
             for target in &self.targets {
-                target.volley.lock().clear();
+                target.volley.lock().frames.clear();
             }
             return;
         }
@@ -228,7 +250,7 @@ impl Overload {
                 peer,
                 kind,
             };
-            let volley = match target.link_type {
+            let frames = match target.link_type {
                 LinkType::Log if kind == CHECKPOINTS => Some(checkpoints::for_log()),
                 LinkType::Control if kind == CHECKPOINTS => {
                     checkpoints::for_control(insider, self.seen.summary)
@@ -239,7 +261,8 @@ impl Overload {
                 LinkType::Notes(index) => messages::for_notes(insider, &self.seen, aim(index)),
                 LinkType::Mpc(index) => messages::for_mpc(insider, &self.seen, aim(index)),
             };
-            *target.volley.lock() = volley.unwrap_or_default();
+            let frames = frames.unwrap_or_default();
+            *target.volley.lock() = Volley { kind, frames };
         }
     }
 }
@@ -252,12 +275,27 @@ struct Aim {
     kind: u64,
 }
 
+fn report_flood(link: &str, kind: u64, last_reported: &mut Option<u64>) {
+    if last_reported.replace(kind) != Some(kind) {
+        tracing::info!(path = format!("flooded: {link} with kind {kind}"));
+    }
+}
+
 /// Ends with the line, or with the meddler.
-async fn fire(host: bulkhead_host::Host, line: TappedLink, volley: Weak<Volley>) {
-    while let Some(frames) = volley.upgrade().map(|volley| volley.lock().clone()) {
+async fn fire(
+    host: bulkhead_host::Host,
+    line: TappedLink,
+    link_type: LinkType,
+    volley: Weak<Mutex<Volley>>,
+) {
+    let mut last_reported = None;
+    while let Some(Volley { kind, frames }) = volley.upgrade().map(|volley| volley.lock().clone()) {
         let period = host.sleep(VOLLEY_PERIOD);
-        if !frames.is_empty() && !line.write(frames).await {
-            return;
+        if !frames.is_empty() {
+            if !line.write(frames).await {
+                return;
+            }
+            report_flood(link_type.name(), kind, &mut last_reported);
         }
         period.await;
     }
