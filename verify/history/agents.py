@@ -294,7 +294,7 @@ def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     code, answer = site.ask(party, "POST", "successor/accept", {"deployment": "lane-2"})
     site.note("accept", party=party, code=code, answer=answer)
     site.until(party, "status", lambda status: status["deployment"] == "lane-2" and status["posting_round"])
-    code, answer = site.ask(party, "PUT", "rounds/1/postings/0", {"parameters": {"miles": 1}})
+    code, answer = site.ask(party, "PUT", "rounds/1/postings/1000000", {"parameters": {"miles": 1}})
     site.note("accepted", party=party, code=code, answer=answer)
 
 

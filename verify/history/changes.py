@@ -93,7 +93,8 @@ def post_loads(site: Site, party: str) -> None:
     while (round_ := site.until(party, "status", lambda status: status["posting_round"])["posting_round"]) <= LAST_ROUND:
         lane, value = rng.randrange(LANES), draw_value(rng)
         body = {"parameters": {"lane": lane, "miles": value}, "inputs": {"terms": {"reserve": value}}}
-        write(site, party, [round_, party, lane], f"rounds/{round_}/postings/{lane}?repost=true&unusual=true", value, body)
+        path = f"rounds/{round_}/postings/{lane}?repost=true&reaward=true&revive=true&unusual=true"
+        write(site, party, [round_, party, lane], path, value, body)
         time.sleep(rng.uniform(0.05, 0.4))
 
 

@@ -26,7 +26,7 @@ use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Instant, Window};
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
-use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream::FuturesUnordered};
+use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
 use std::{
     collections::BTreeSet,
     convert::Infallible,
@@ -208,7 +208,6 @@ impl AgentContext {
         tokio::select! {
             biased;
             never = bidder.client.stay_ready() => match never {},
-            never = bidder.recall_references() => match never {},
             name = bidder.offer_successor() => Ok(name),
             Err(error) = bidder.place_standing_bids() => Err(error),
         }
@@ -262,28 +261,20 @@ impl Attendance<'_> {
                 Err(Error::KeyReplaced.into())
             }
             outcome = bidder.follow_results() => outcome,
+            outcome = bidder.follow_postings() => outcome,
             Err(error) = bidder.read_missed_rounds() => Err(error),
         }
     }
 
     /// Bids under one version of the rule until the owner accepts the next, and then under that.
-    fn bid_from(&self, bidder: Arc<Bidder>) -> BoxFuture<'_, Result<Infallible>> {
-        async move {
-            let moving_on = async {
-                let name = match bidder.accepted_successor()? {
-                    Some(name) => name,
-                    None => self.context.serve(&bidder).await?,
-                };
-                let successor = self.context.awards.versions.await_named(&name).await;
-                self.bid_from(successor).await
+    async fn bid_from(&self, mut bidder: Arc<Bidder>) -> Result<Infallible> {
+        loop {
+            let name = match bidder.accepted_successor()? {
+                Some(name) => name,
+                None => self.context.serve(&bidder).await?,
             };
-            tokio::select! {
-                biased;
-                outcome = moving_on => outcome,
-                outcome = bidder.run_loads() => outcome,
-            }
+            bidder = self.context.awards.versions.await_named(&name).await;
         }
-        .boxed()
     }
 
     /// Joins each other version that admits the party, now or later.
@@ -308,7 +299,10 @@ impl Attendance<'_> {
                     continue;
                 }
                 match self.join(name).await {
-                    Ok(bidder) => found.unbounded_send(bidder)?,
+                    Ok(bidder) => {
+                        bidder.cancel_loads_if_before(configured).await?;
+                        found.unbounded_send(bidder)?;
+                    }
                     Err(error) if matches!(error.downcast_ref(), Some(Error::Unknown)) => {}
                     // Whatever is wrong with another version's rule, the present one goes on.
                     Err(error)
@@ -391,6 +385,7 @@ impl Attendance<'_> {
         let standing = StandingBids::open(archive.standing_bids_file())?;
         let following = Following::open(archive.following_file(), &client)?;
         let start = results::Start::find(&client, &archive).await?;
+        let posting_cache = PostingCache::open(self.home, &client).await?;
         let bidder = Arc::new(Bidder {
             host,
             client,
@@ -405,7 +400,7 @@ impl Attendance<'_> {
             standing,
             following,
             signing: RwLock::default(),
-            posting_cache: PostingCache::default(),
+            posting_cache,
             listed_profiles: ListedProfiles::default(),
             events: context.events.clone(),
         });

@@ -38,6 +38,7 @@ mod problem;
 mod profiles;
 mod program;
 mod proofs;
+mod request_checks;
 mod result_ids;
 mod results;
 mod routes;

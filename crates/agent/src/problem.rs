@@ -25,13 +25,17 @@ pub struct Problem {
 }
 
 /// Why a request may not be what its caller means.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Doubt {
     /// It would change a posting that stands.
     Replace,
     /// Another round has a posting with the same reference.
     Repost,
+    /// An auction with the same reference has been awarded.
+    Reaward,
+    /// It would bring back a posting that was cancelled.
+    Revive,
     /// A posting has a date in the past or an amount of zero, or withdraws what only another round has.
     Unusual,
     /// A standing bid matches no auction that is open, so its price has not been seen in use.
@@ -39,12 +43,15 @@ pub enum Doubt {
 }
 
 impl Doubt {
-    fn flag(self) -> &'static str {
+    /// That of the option which answers it.
+    pub fn name(self) -> &'static str {
         match self {
-            Self::Replace => "replace=true",
-            Self::Repost => "repost=true",
-            Self::Unusual => "unusual=true",
-            Self::Unmatched => "unmatched=true",
+            Self::Replace => "replace",
+            Self::Repost => "repost",
+            Self::Reaward => "reaward",
+            Self::Revive => "revive",
+            Self::Unusual => "unusual",
+            Self::Unmatched => "unmatched",
         }
     }
 }
@@ -84,7 +91,10 @@ impl Problem {
     }
 
     pub fn in_doubt(reason: &str, confirm: BTreeSet<Doubt>, rows: Vec<Complaint>) -> Self {
-        let flags: Vec<_> = confirm.iter().map(|doubt| doubt.flag()).collect();
+        let flags: Vec<_> = confirm
+            .iter()
+            .map(|doubt| format!("{}=true", doubt.name()))
+            .collect();
         let error = format!(
             "{reason}; if that is meant, send it again with ?{}",
             flags.join("&")
@@ -94,6 +104,20 @@ impl Problem {
             confirm,
             ..Self::new(StatusCode::CONFLICT, error)
         }
+    }
+
+    /// `row` is the first that does not fit.
+    pub fn beyond_quota(reason: &str, row: usize) -> Self {
+        let error = format!("the quota has no room from here on: {reason}");
+        Self {
+            rows: vec![Complaint { row, error }],
+            ..Self::invalid(format!("nothing was sent, because {reason}"))
+        }
+    }
+
+    pub fn with_advice(self, advice: &str) -> Self {
+        let error = format!("{}; {advice}", self.error);
+        Self { error, ..self }
     }
 
     pub fn into_error(self) -> anyhow::Error {

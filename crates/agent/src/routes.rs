@@ -15,7 +15,7 @@ use crate::{
     postings, preferences,
     problem::{self, Problem},
     program::{Auction, Description},
-    proofs,
+    proofs, request_checks,
     results::Results,
     schemas, standing,
     status::Status,
@@ -94,9 +94,12 @@ pub fn api(context: Arc<AgentContext>) -> Router {
         ))
         .with_state(context.clone())
         .split_for_parts();
+    let description = Arc::new(json!(description));
+    let refuse_unknown_options =
+        from_fn_with_state(description.clone(), request_checks::refuse_unknown_options);
     // The program's own types are known once the operators have welcomed the agent.
     let describe = async move || {
-        let mut description = json!(description);
+        let mut description = Value::clone(&description);
         schemas::widen(&mut description);
         if let Some(bidder) = context.bidder.borrow().as_ref() {
             schemas::specialise(&mut description, &bidder.description);
@@ -104,6 +107,8 @@ pub fn api(context: Arc<AgentContext>) -> Router {
         Json(description)
     };
     api.route("/openapi.json", get(describe))
+        .route_layer(from_fn(request_checks::refuse_too_many_values))
+        .route_layer(refuse_unknown_options)
         .layer(from_fn(caller::refuse_changes_by_readers))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
@@ -285,6 +290,7 @@ pub async fn send(
     let input = bidder.input(&input)?;
     let interface = bidder.interface();
     let Parsed { rows, notes } = read(interface, &interface.inputs[usize::from(input)])?;
+    bidder.check_no_terms_of_loads(round, input, &rows).await?;
     if options.dry_run {
         drop(arrival);
         let rows = bidder.read_back(round, input, rows).await?;
@@ -343,7 +349,6 @@ async fn send_bids(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    orders::check_size(&body)?;
     let round = target.round;
     let read = |interface: &Interface, input: &Input| {
         if is_csv(&headers) {
@@ -366,7 +371,6 @@ async fn put_bid(
     Query(options): Query<Options>,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    orders::check_size(&body)?;
     let value = serde_json::from_slice(&body).map_err(|error| format!("it is not JSON: {error}"));
     let bid = value.map(|value: Value| NewBid {
         auction,

@@ -3,7 +3,6 @@
 use crate::{
     bidder::{AgentContext, Bidder},
     caller::Caller,
-    postings,
     tokens::Colleague,
 };
 use bulkhead_primitives::{Committee, Time, Window};
@@ -19,6 +18,7 @@ pub struct Status {
     /// Null until the operators have first answered, and again once a retired rule's last round is over.
     window: Option<OpenWindow>,
     /// The first round for which auctions can still be posted. Null if this party may not post, or no such round will open.
+    /// If postings come with inputs, it is null in a round's later stages too.
     posting_round: Option<u64>,
     /// The party can send nothing before this round, since a device was removed from its account. Usually 0.
     sends_from_round: u64,
@@ -140,14 +140,6 @@ impl Bidder {
     fn void_from_round(&self) -> Option<u64> {
         let round = self.client.first_void_round()?;
         (self.calendar().open.round < round + OPEN_ROUNDS).then_some(round)
-    }
-
-    fn posting_round(&self) -> Option<u64> {
-        self.interface().check_poster(self.client.party()).ok()?;
-        let (window, _) = self.client.current_window()?;
-        let round = postings::first_round_from(window);
-        let is_retired = self.last_round().is_some_and(|last| round > last);
-        if is_retired { None } else { Some(round) }
     }
 
     fn open_window(&self) -> Option<OpenWindow> {

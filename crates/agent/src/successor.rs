@@ -200,7 +200,7 @@ async fn accept_successor(
             .bidder
             .send_if_modified(|current| current.take_if(|it| Arc::ptr_eq(it, &bidder)).is_some());
         bidder.upgrade.accepted.notify_one();
-        anyhow::Ok(())
+        bidder.cancel_all_loads().await
     };
     platform::spawn(accept)
         .await

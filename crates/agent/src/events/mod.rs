@@ -19,7 +19,7 @@ use crate::{
     bidder::TIMEOUT,
     confirming::OFFERS,
     files,
-    postings::loads::Load,
+    postings::{DroppedPosting, loads::Load},
 };
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,9 @@ pub enum News {
     LoadCancelled(Load),
     #[serde(rename = "load.unknown")]
     LoadUnknown(Load),
+    /// It will not run, since the rule is retired or a refounding has voided its round.
+    #[serde(rename = "posting.dropped")]
+    PostingDropped(DroppedPosting),
 }
 
 pub struct Events {

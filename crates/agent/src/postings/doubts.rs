@@ -3,163 +3,251 @@
 //! The commonest is a file that is uploaded twice. In one round it would undo later changes. Across a
 //! close it would post each load again, and one load could then go to two carriers.
 
-use super::{Posting, sending::ReadPosting};
+use super::{
+    Posting,
+    history::{self, Fate, Use, Uses},
+    sending::ReadPosting,
+};
 use crate::{
-    bidder::Bidder,
+    bidder::{Bidder, ListSource, TIMEOUT},
     problem::{Complaint, Doubt, Problem},
 };
-use bulkhead_language::{interface::Shape, table};
+use axum::http::StatusCode;
+use bulkhead_language::{
+    interface::{Interface, Shape},
+    table,
+};
 use bulkhead_primitives::Time;
-use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    sync::Arc,
 };
 
-/// For how many rounds a reference is remembered. At ten minutes a round, that is about a week.
-pub(super) const REMEMBERED_ROUNDS: u64 = 1_000;
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 
-/// The doubts that the caller has answered.
-pub type Confirmed = BTreeSet<Doubt>;
+/// What the caller has said that it means.
+#[derive(Default)]
+pub struct Confirmed {
+    pub doubts: BTreeSet<Doubt>,
+    /// The request is about one posting alone. To post that undoes its withdrawal from the same round.
+    pub is_single: bool,
+}
+
+/// Why one row may not be meant.
+pub struct Slip {
+    pub row: usize,
+    pub doubt: Doubt,
+    pub reason: String,
+}
+
+fn by_reference(postings: &[Posting]) -> BTreeMap<u64, &Posting> {
+    postings.iter().map(|it| (it.reference, it)).collect()
+}
+
+/// The references whose other rounds [`find`] must be told of. `known` are the postings of their own round.
+pub(super) fn to_look_up(
+    rows: &[ReadPosting],
+    known: &[Posting],
+    confirmed: &Confirmed,
+) -> BTreeSet<u64> {
+    let known = by_reference(known);
+    let of_the_past = [Doubt::Repost, Doubt::Reaward, Doubt::Revive].into();
+    let needs_past = |row: &&ReadPosting| {
+        let posted = known.get(&row.reference);
+        if row.parameters.is_none() {
+            return posted.is_none() && !confirmed.doubts.contains(&Doubt::Unusual);
+        }
+        !posted.is_some_and(|it| it.may_run()) && !confirmed.doubts.is_superset(&of_the_past)
+    };
+    rows.iter()
+        .filter(needs_past)
+        .map(|it| it.reference)
+        .collect()
+}
+
+/// The doubts that are not answered.
+pub(super) fn find(
+    round: u64,
+    rows: &[ReadPosting],
+    known: &[Posting],
+    uses: &Uses,
+    confirmed: &Confirmed,
+    interface: &Interface,
+    now: Time,
+) -> Vec<Slip> {
+    let known = by_reference(known);
+    let shape = interface.posted_shape();
+    let yesterday = yesterday(now);
+    let mut slips = Vec::new();
+    for read in rows {
+        let reference = read.reference;
+        let mut raise = |doubt, reason| {
+            if !confirmed.doubts.contains(&doubt) {
+                let row = read.row;
+                slips.push(Slip { row, doubt, reason });
+            }
+        };
+        let posted = known.get(&reference);
+        let uses = uses.get(&reference).map_or(&[][..], Vec::as_slice);
+        let Some(parameters) = &read.parameters else {
+            // It would be saved, while the auction that it was meant for runs.
+            if posted.is_none()
+                && let Some(other) = uses.iter().rfind(|it| it.fate != Fate::Cancelled)
+            {
+                let place = other.place();
+                let reason = format!(
+                    "reference {reference} was posted for {place}, not {round}, so this does not cancel it"
+                );
+                raise(Doubt::Unusual, reason);
+            }
+            continue;
+        };
+        if let Some(Posting { content, .. }) = posted.filter(|it| it.may_run()) {
+            if content.parameters == *parameters && content.inputs == read.inputs {
+                continue;
+            }
+            let reason = format!("is posted for round {round} already, with other values");
+            raise(Doubt::Replace, format!("reference {reference} {reason}"));
+        } else {
+            for (doubt, other) in doubts_of(uses) {
+                raise(doubt, format!("reference {reference} {other}"));
+            }
+        }
+        if posted.is_some_and(|it| it.content.withdrawn) && !confirmed.is_single {
+            let reason = format!("reference {reference} was cancelled for round {round}");
+            raise(Doubt::Revive, reason);
+        }
+        let inputs = interface
+            .posted_inputs()
+            .filter_map(|input| Some((&*input.name, &input.shape, read.inputs.get(&input.name)?)));
+        for (name, shape, value) in [("", &shape, parameters)].into_iter().chain(inputs) {
+            for oddity in oddities(name, shape, value, &yesterday) {
+                raise(
+                    Doubt::Unusual,
+                    format!("in reference {reference}, {oddity}"),
+                );
+            }
+        }
+    }
+    slips
+}
+
+/// What speaks against posting a reference with this past, the gravest first. Each doubt has its own answer, so
+/// that whoever posts unsold loads again does not also post one that has a carrier.
+pub(super) fn doubts_of(uses: &[Use]) -> Vec<(Doubt, &Use)> {
+    let mut doubts = Vec::new();
+    if let Some(award) = uses.iter().find(|it| it.fate.may_be_award()) {
+        doubts.push((Doubt::Reaward, award));
+    }
+    if let Some(running) = uses.iter().rfind(|it| it.fate == Fate::Running) {
+        doubts.push((Doubt::Repost, running));
+    }
+    match uses.last() {
+        Some(last) if last.fate == Fate::Cancelled => doubts.push((Doubt::Revive, last)),
+        Some(last) if doubts.is_empty() => doubts.push((Doubt::Repost, last)),
+        _ => {}
+    }
+    doubts
+}
+
+pub(super) fn refuse(slips: Vec<Slip>) -> Result<(), Problem> {
+    if slips.is_empty() {
+        return Ok(());
+    }
+    let doubts = slips.iter().map(|it| it.doubt).collect();
+    let complaint = |Slip { row, reason, .. }| Complaint { row, error: reason };
+    let complaints = slips.into_iter().map(complaint).collect();
+    let reason = "nothing was sent, because a posting may be a slip";
+    Err(Problem::in_doubt(reason, doubts, complaints))
+}
 
 impl Bidder {
     pub(super) async fn check_meant(
         &self,
         round: u64,
         rows: &[ReadPosting],
-        confirmed: Confirmed,
+        confirmed: &Confirmed,
     ) -> Result<(), Problem> {
         // To take back what this folder has posted needs no word from the operators.
         let known = self.known_postings(round).await?;
-        let known: BTreeSet<_> = known.iter().map(|it| it.reference).collect();
+        let known = by_reference(&known);
         let is_plain =
-            |row: &ReadPosting| row.parameters.is_none() && known.contains(&row.reference);
+            |row: &ReadPosting| row.parameters.is_none() && known.contains_key(&row.reference);
         if rows.iter().all(is_plain) {
             return Ok(());
         }
-        // Another folder may have posted. In an outage this one must do, or nothing could be posted.
+        let known = self.current_postings(round).await?;
+        let uses = self
+            .uses_of(round, &to_look_up(rows, &known, confirmed))
+            .await?;
+        let now = self.host.wall_clock();
+        refuse(find(
+            round,
+            rows,
+            &known,
+            &uses,
+            confirmed,
+            self.interface(),
+            now,
+        ))
+    }
+
+    /// Another folder may have posted. In an outage this one must do, or nothing could be posted.
+    pub(super) fn source_for_open_rounds(&self) -> ListSource {
         if self.client.is_in_touch() {
-            let rounds = [round.saturating_sub(1), round].map(|it| self.catch_up_on_postings(it));
-            futures::future::try_join_all(rounds).await?;
+            ListSource::Operators
+        } else {
+            ListSource::Unchecked
         }
-        let known = self.known_postings(round).await?;
-        let known: BTreeMap<u64, Posting> =
-            known.into_iter().map(|it| (it.reference, it)).collect();
-        let references = rows.iter().map(|row| row.reference).collect();
-        let elsewhere = self.other_rounds_with(round, &references).await?;
-        let interface = self.interface();
-        let shape = interface.posted_shape();
-        let yesterday = yesterday(self.host.wall_clock());
-
-        let mut doubts = BTreeSet::new();
-        let mut complaints = Vec::new();
-        for read in rows {
-            let reference = read.reference;
-            let standing = known.get(&reference).filter(|it| it.may_run());
-            let mut found = Vec::new();
-            match (&read.parameters, standing, elsewhere.get(&reference)) {
-                // It would be saved, while the auction that it was meant for runs.
-                (None, _, Some(other)) if !known.contains_key(&reference) => found.push((
-                    Doubt::Unusual,
-                    format!(
-                        "reference {reference} was posted for round {other}, not {round}, so this does not cancel it"
-                    ),
-                )),
-                (None, ..) => continue,
-                (Some(parameters), Some(it), _)
-                    if it.content.parameters == *parameters && it.content.inputs == read.inputs =>
-                {
-                    continue;
-                }
-                (_, Some(_), _) => found.push((
-                    Doubt::Replace,
-                    format!(
-                        "reference {reference} is posted for this round already, with other values"
-                    ),
-                )),
-                (_, None, Some(other)) => found.push((
-                    Doubt::Repost,
-                    format!("reference {reference} was posted for round {other} too"),
-                )),
-                (_, None, None) => {}
-            }
-            let parameters = read.parameters.iter().map(|value| ("", &shape, value));
-            let inputs = interface.posted_inputs().filter_map(|input| {
-                Some((&*input.name, &input.shape, read.inputs.get(&input.name)?))
-            });
-            let values = parameters.chain(inputs);
-            for oddity in values.flat_map(|(name, shape, it)| oddities(name, shape, it, &yesterday))
-            {
-                found.push((
-                    Doubt::Unusual,
-                    format!("in reference {reference}, {oddity}"),
-                ));
-            }
-            for (doubt, error) in found {
-                if !confirmed.contains(&doubt) {
-                    doubts.insert(doubt);
-                    complaints.push(Complaint {
-                        row: read.row,
-                        error,
-                    });
-                }
-            }
-        }
-        if doubts.is_empty() {
-            return Ok(());
-        }
-        let reason = "nothing was sent, because a posting may be a slip";
-        Err(Problem::in_doubt(reason, doubts, complaints))
     }
 
-    /// Reads the archive at the start, so that the first posting does not wait for that.
-    pub(crate) async fn recall_references(&self) -> Infallible {
-        if self.may_post() {
-            let round = self.calendar().open.round;
-            self.other_rounds_with(round, &BTreeSet::new()).await.ok();
+    pub(super) async fn current_postings(&self, round: u64) -> Result<Vec<Posting>, Problem> {
+        if let ListSource::Operators = self.source_for_open_rounds() {
+            self.catch_up_on_postings(round).await?;
         }
-        std::future::pending().await
+        Ok(self.known_postings(round).await?)
     }
 
-    /// For each of these references, the latest other round in which its auction may run or have run.
-    pub(super) async fn other_rounds_with(
+    /// Of these references, in all rounds but this one, and under every version of the rule.
+    pub(super) async fn uses_of(
         &self,
         round: u64,
         references: &BTreeSet<u64>,
-    ) -> Result<BTreeMap<u64, u64>, Problem> {
-        let first = round.saturating_sub(REMEMBERED_ROUNDS);
-        self.posting_cache
-            .references
-            .lock()
-            .retain(|it, _| *it >= first);
-        let mut found = BTreeMap::new();
-        for other in (first..round + OPEN_ROUNDS).filter(|it| *it != round) {
-            let posted = self.references_in(other).await?;
-            let common = posted.iter().filter(|it| references.contains(it));
-            found.extend(common.map(|reference| (*reference, other)));
+    ) -> Result<Uses, Problem> {
+        let mut uses = Uses::new();
+        if references.is_empty() {
+            return Ok(uses);
         }
-        Ok(found)
+        let source = self.source_for_open_rounds();
+        let looking = async {
+            let mut others = self.awards.versions.all().await;
+            others.retain(|it| it.description.deployment != self.description.deployment);
+            others.sort_by_key(|it| it.client.welcome().deployment);
+            for other in others {
+                history::look_up(&*other, references, None, source, &mut uses).await?;
+            }
+            history::look_up(self, references, Some(round), source, &mut uses).await
+        };
+        let outcome = self.host.timeout(TIMEOUT, Box::pin(looking)).await;
+        outcome.ok_or_else(|| {
+            let reason = "nothing was done, because the operators have not yet told what became of this party's earlier postings; try again";
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
+        })??;
+        Ok(uses)
     }
 
-    async fn references_in(&self, round: u64) -> Result<Arc<[u64]>, Problem> {
-        if let Some(known) = self.posting_cache.references.lock().get(&round) {
-            return Ok(known.clone());
+    /// Reads each round as it ends, so that no posting has to wait for that.
+    pub(super) async fn recall_references(&self) -> Infallible {
+        let mut awaited = self.awaited.subscribe();
+        while self.may_post() {
+            let end = awaited.borrow_and_update().round;
+            if let Err(error) = Box::pin(history::read_until(self, end)).await {
+                tracing::warn!(%error, "cannot note what became of the party's postings");
+            }
+            awaited.changed().await.ok();
         }
-        // A round's postings are archived before its own results are.
-        let is_final = round < self.awaited.borrow().round;
-        let postings = self.known_postings(round).await?;
-        let running = postings.iter().filter(|it| it.may_run());
-        let references: Arc<[u64]> = running.map(|it| it.reference).collect();
-        if is_final {
-            self.posting_cache
-                .references
-                .lock()
-                .insert(round, references.clone());
-        }
-        Ok(references)
+        std::future::pending().await
     }
 }
 

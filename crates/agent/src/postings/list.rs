@@ -1,15 +1,20 @@
 //! The party's postings for a round: from its sheets, from the operators, and at last from the archive.
 
-use super::{Posting, describe, fetch_listed};
+use super::{
+    OutcomeKind, Posting, describe, dropped, fetch_listed,
+    history::{History, Source},
+};
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
     problem::Problem,
 };
 use anyhow::Result;
-use bulkhead_primitives::AuctionId;
+use bulkhead_client::Client;
+use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::posting::{Posted, PostingFate};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use serde_json::Value;
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 /// For how many rounds the operators' word stays in memory. The archive has it by then.
 const CACHED_ROUNDS_MAX: usize = 8;
@@ -18,13 +23,43 @@ const CACHED_ROUNDS_MAX: usize = 8;
 pub type OwnAuctions = BTreeMap<AuctionId, Posted>;
 
 /// What can no longer change, by round.
-#[derive(Default)]
 pub struct PostingCache {
-    outcomes: Mutex<BTreeMap<u64, Arc<[Posted]>>>,
-    /// The latest round whose outcomes the operators have said that they have forgotten.
-    last_forgotten: Mutex<Option<u64>>,
-    /// Of archived rounds: the references under which an auction may have run, in order.
-    pub(super) references: Mutex<BTreeMap<u64, Arc<[u64]>>>,
+    /// As [`Client::postings`] has given them.
+    outcomes: Mutex<BTreeMap<u64, Option<Arc<[Posted]>>>>,
+    history: History,
+}
+
+impl PostingCache {
+    pub async fn open(home: &Path, client: &Client) -> Result<Self> {
+        Ok(Self {
+            outcomes: Mutex::default(),
+            history: History::open(home, client).await?,
+        })
+    }
+}
+
+impl Source for Bidder {
+    fn client(&self) -> &Client {
+        &self.client
+    }
+
+    fn history(&self) -> &History {
+        &self.posting_cache.history
+    }
+
+    async fn listed(&self, round: u64) -> Option<Arc<[Posted]>> {
+        match self.archived_outcomes(round).await {
+            Some(archived) => Some(archived),
+            None => self.fetch_outcomes(round).await,
+        }
+    }
+
+    async fn outputs(&self, window: Window) -> Result<Vec<(AuctionId, Value)>> {
+        let results = self.results(window).await?.auctions.into_iter();
+        Ok(results
+            .filter_map(|it| Some((it.auction, it.public?)))
+            .collect())
+    }
 }
 
 pub(super) fn by_auction(listed: impl Iterator<Item = Posted>) -> OwnAuctions {
@@ -50,37 +85,34 @@ impl Bidder {
     }
 
     fn known_outcomes(&self, round: u64) -> Option<Arc<[Posted]>> {
-        self.posting_cache.outcomes.lock().get(&round).cloned()
+        let known = self.posting_cache.outcomes.lock().get(&round).cloned();
+        known.unwrap_or(Some([].into()))
     }
 
-    /// Empty before the listing, and once the operators have forgotten it.
-    pub(super) async fn outcomes(&self, round: u64) -> Result<Arc<[Posted]>, Problem> {
-        if let Some(known) = self.known_outcomes(round) {
-            return Ok(known);
-        }
+    /// Empty before the listing. `None` if it cannot be made again.
+    async fn outcomes(&self, round: u64) -> Result<Option<Arc<[Posted]>>, Problem> {
         if !self.has_outcomes(round) {
-            return Ok([].into());
+            return Ok(Some([].into()));
         }
-        let fetched = self
-            .host
-            .timeout(TIMEOUT, fetch_listed(&self.client, round))
-            .await;
-        let fetched = fetched.ok_or_else(Problem::unreachable)?;
-        if fetched.is_none() {
-            let mut last_forgotten = self.posting_cache.last_forgotten.lock();
-            *last_forgotten = Some(round).max(*last_forgotten);
+        let fetching = self.host.timeout(TIMEOUT, self.fetch_outcomes(round));
+        fetching.await.ok_or_else(Problem::unreachable)
+    }
+
+    async fn fetch_outcomes(&self, round: u64) -> Option<Arc<[Posted]>> {
+        if let Some(known) = self.posting_cache.outcomes.lock().get(&round) {
+            return known.clone();
         }
-        let listed: Arc<[_]> = fetched.unwrap_or_default().into();
+        let listed = fetch_listed(&self.client, round).await.map(Arc::from);
         let mut cache = self.posting_cache.outcomes.lock();
         cache.insert(round, listed.clone());
         if cache.len() > CACHED_ROUNDS_MAX {
             cache.pop_first();
         }
-        Ok(listed)
+        listed
     }
 
-    /// `None` if the round's postings are not archived.
-    async fn archived_auctions(&self, round: u64) -> Option<OwnAuctions> {
+    /// The auctions and withdrawals. `None` unless the round's postings were archived with their outcomes.
+    async fn archived_outcomes(&self, round: u64) -> Option<Arc<[Posted]>> {
         if !self.has_outcomes(round) {
             return None;
         }
@@ -90,10 +122,13 @@ impl Bidder {
             Some(Posted {
                 reference: posting.reference,
                 version: outcome.version,
-                fate: PostingFate::Listed(outcome.auction?),
+                fate: match outcome.fate {
+                    OutcomeKind::Withdrawn => PostingFate::Withdrawn,
+                    _ => PostingFate::Listed(outcome.auction?),
+                },
             })
         });
-        Some(by_auction(listed))
+        Some(Arc::from_iter(listed)).filter(|it| !it.is_empty())
     }
 
     pub(crate) async fn own_auctions(
@@ -104,10 +139,11 @@ impl Bidder {
         if let ListSource::Unchecked = source {
             return Ok(self.known_own_auctions(round).await);
         }
-        if let Some(archived) = self.archived_auctions(round).await {
-            return Ok(archived);
-        }
-        Ok(by_auction(self.outcomes(round).await?.iter().copied()))
+        let listed = match self.archived_outcomes(round).await {
+            Some(archived) => archived,
+            None => self.outcomes(round).await?.unwrap_or_default(),
+        };
+        Ok(by_auction(listed.iter().copied()))
     }
 
     /// As [`Self::own_auctions`] by the operators' word, however long that takes.
@@ -120,15 +156,9 @@ impl Bidder {
     }
 
     pub(crate) async fn known_own_auctions(&self, round: u64) -> OwnAuctions {
-        if let Some(archived) = self.archived_auctions(round).await {
-            return archived;
-        }
-        by_auction(
-            self.known_outcomes(round)
-                .unwrap_or_default()
-                .iter()
-                .copied(),
-        )
+        let archived = self.archived_outcomes(round).await;
+        let listed = archived.or_else(|| self.known_outcomes(round));
+        by_auction(listed.unwrap_or_default().iter().copied())
     }
 
     /// The folder may be old, and another process may have posted, so only the operators can say which
@@ -138,21 +168,24 @@ impl Bidder {
         round: u64,
         source: ListSource,
     ) -> Result<Vec<Posting>, Problem> {
-        if let Some(archived) = self.archive.postings(round).await {
+        if let Some(archived) = self.archived_postings(round).await {
             return Ok(archived);
         }
         let listed = match source {
             ListSource::Operators => self.catch_up_on_postings(round).await?,
-            ListSource::Unchecked => self.known_outcomes(round).unwrap_or_default(),
+            ListSource::Unchecked => self.known_outcomes(round),
         };
-        let postings = self.describe_postings(round, &listed).await?;
+        let postings = self.describe_postings(round, listed).await?;
         // The next process on this folder must not judge anew what this one has told.
         self.client.flush().await.map_err(anyhow::Error::from)?;
         Ok(postings)
     }
 
     /// Postings travel in the round before their own, and their inputs in that one. Gives their outcomes.
-    pub(super) async fn catch_up_on_postings(&self, round: u64) -> Result<Arc<[Posted]>, Problem> {
+    pub(super) async fn catch_up_on_postings(
+        &self,
+        round: u64,
+    ) -> Result<Option<Arc<[Posted]>>, Problem> {
         if let Some(window) = self
             .client
             .posting_window(round)
@@ -169,17 +202,32 @@ impl Bidder {
 
     /// All that the agent has of a round, for its own use.
     pub(super) async fn known_postings(&self, round: u64) -> Result<Vec<Posting>> {
-        if let Some(archived) = self.archive.postings(round).await {
+        if let Some(archived) = self.archived_postings(round).await {
             return Ok(archived);
         }
-        self.describe_postings(round, &self.known_outcomes(round).unwrap_or_default())
+        self.describe_postings(round, self.known_outcomes(round))
             .await
     }
 
-    async fn describe_postings(&self, round: u64, listed: &[Posted]) -> Result<Vec<Posting>> {
+    async fn archived_postings(&self, round: u64) -> Option<Vec<Posting>> {
+        let mut postings: Vec<Posting> = self.archive.postings(round).await?;
+        let mut outcomes = postings.iter().filter_map(|it| it.outcome.as_ref());
+        // Earlier releases gave up once the ledger had forgotten the round, and the records may tell.
+        if outcomes.any(|it| it.fate == OutcomeKind::Unknown) {
+            return None;
+        }
+        dropped::mark(&self.client, round, &mut postings);
+        Some(postings)
+    }
+
+    async fn describe_postings(
+        &self,
+        round: u64,
+        listed: Option<Arc<[Posted]>>,
+    ) -> Result<Vec<Posting>> {
         let own = self.client.own_postings(round).await?;
-        let mut postings = describe(&self.client, round, &own, listed);
-        if listed.is_empty() && Some(round) <= *self.posting_cache.last_forgotten.lock() {
+        let mut postings = describe(&self.client, round, &own, listed.as_deref().unwrap_or(&[]));
+        if listed.is_none() {
             postings.iter_mut().for_each(Posting::note_forgotten);
         }
         Ok(postings)
@@ -198,12 +246,13 @@ impl Bidder {
                 break listed;
             }
         };
-        if listed.is_empty() && self.client.own_postings(round).await?.is_empty() {
+        let is_empty = listed.as_deref().is_none_or(<[_]>::is_empty);
+        if is_empty && self.client.own_postings(round).await?.is_empty() {
             return Ok(());
         }
         // The outcomes settle what has counted. This only adds what another folder has signed.
         self.catch_up_on_postings(round).await.ok();
-        let mut postings = self.describe_postings(round, &listed).await?;
+        let mut postings = self.describe_postings(round, listed).await?;
         for posting in &mut postings {
             posting.give_up();
         }

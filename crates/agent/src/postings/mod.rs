@@ -4,24 +4,35 @@
 //! A posting names the round in which its auction is to run, and travels in the first stage of the
 //! round before. Like a bid, it never slides into a later round.
 
+mod command;
 mod doubts;
+mod dropped;
+mod history;
 mod list;
 pub(crate) mod loads;
 mod routes;
 mod rows;
 mod sending;
 
+pub use crate::problem::Doubt;
+pub use command::Poster;
+pub use doubts::{Confirmed, Slip};
+pub use dropped::Dropped;
+pub(crate) use dropped::DroppedPosting;
 pub(crate) use list::{OwnAuctions, PostingCache};
 pub(crate) use routes::routes;
 pub use rows::check;
 
-use crate::bids::{BidStatus, canonical, judge};
+use crate::{
+    bidder::Bidder,
+    bids::{BidStatus, canonical, judge},
+};
 use bulkhead_client::{Client, OwnPosting};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::posting::{self, Posted, PostingFate};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, convert::Infallible};
 use utoipa::ToSchema;
 
 /// The last thing that this party has said under one reference, and what has become of it.
@@ -49,6 +60,9 @@ pub struct Posting {
     cancelled: Option<PostingContent>,
     /// Null until the round's auctions are listed, and if no version counted.
     outcome: Option<Outcome>,
+    /// If the reference is that of one of this folder's loads: the load's state now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    load: Option<loads::LoadState>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -95,8 +109,12 @@ enum OutcomeKind {
     TooManyKeys,
     /// This party signed more than twice its quota of postings, so none of them is listed.
     Overdrawn,
-    /// The operators had forgotten the round before this folder asked. Its auction may well have run.
+    /// Its auction cannot be told from another any more, and may well have run.
     Unknown,
+    /// The operators have refounded their cluster after losing disks, and opened its round again without it.
+    Void,
+    /// The rule was retired before its round opened.
+    Retired,
 }
 
 impl Posting {
@@ -131,6 +149,34 @@ impl Posting {
     }
 }
 
+impl Bidder {
+    /// All that the agent does for a poster by itself. Ends only if the disk fails, or results cannot be read.
+    pub(crate) async fn follow_postings(&self) -> anyhow::Result<Infallible> {
+        tokio::select! {
+            biased;
+            never = self.recall_references() => match never {},
+            Err(error) = Box::pin(self.announce_dropped_postings()) => Err(error),
+            outcome = Box::pin(self.run_loads()) => outcome,
+        }
+    }
+
+    /// The first round that takes postings now, with their inputs.
+    pub(crate) fn posting_round(&self) -> Option<u64> {
+        self.check_poster().ok()?;
+        let (window, _) = self.client.current_window()?;
+        // Inputs travel in the round in which they count, and in a later stage that has not opened.
+        let has_inputs = self.description.inputs.iter().any(|it| it.with_posting);
+        if window.stage > 0 && has_inputs {
+            return None;
+        }
+        let round = first_round_from(window);
+        self.calendar()
+            .retired_before(round)
+            .is_none()
+            .then_some(round)
+    }
+}
+
 /// The first round for which auctions can be posted while `window` takes bids.
 pub fn first_round_from(window: Window) -> u64 {
     if window.stage == 0 {
@@ -138,6 +184,14 @@ pub fn first_round_from(window: Window) -> u64 {
     } else {
         window.round + 2
     }
+}
+
+/// Names the cluster, the deployment and the party, since one folder may serve several in turn.
+fn market_of(client: &Client) -> String {
+    let cluster = client.roster().origin().to_string();
+    let deployment = client.welcome().deployment;
+    let party = client.engine().interface().party_name(client.party());
+    format!("{cluster:.16}-d{deployment}-{party}")
 }
 
 /// What became of the party's postings for a round, once they are listed. While the round is open
@@ -211,6 +265,7 @@ pub fn describe(
             undecided,
             cancelled: cancelled.map(|it| content(&it.posting, &it.inputs)),
             outcome: None,
+            load: None,
         };
         postings.insert(reference, described);
     }
@@ -234,6 +289,7 @@ pub fn describe(
             undecided: Vec::new(),
             cancelled: None,
             outcome: None,
+            load: None,
         };
         let posting = postings
             .entry(posted.reference)
@@ -249,7 +305,9 @@ pub fn describe(
         }
         posting.outcome = Some(outcome);
     }
-    postings.into_values().collect()
+    let mut postings = Vec::from_iter(postings.into_values());
+    dropped::mark(client, round, &mut postings);
+    postings
 }
 
 fn outcome(posted: &Posted) -> Outcome {

@@ -7,7 +7,6 @@ use super::{
 };
 use crate::{
     bidder::AgentContext,
-    orders,
     problem::{Doubt, Problem},
     routes::{Change, Checking, Naming, ReadBack, Round, Sending, is_csv, patience, respond},
 };
@@ -51,7 +50,7 @@ struct Reference {
 struct Options {
     /// How long to wait for what is sent to be saved. The default is 20,000.
     wait_ms: Option<u32>,
-    /// Send nothing, and answer with the rows as the agent has understood them.
+    /// Send nothing. Answer with the refusal that the request would get, or else with the rows as the agent has understood them.
     #[serde(default)]
     dry_run: bool,
     /// Change the postings that this round has under the same references. The default is true for PUT, and false for POST.
@@ -59,20 +58,29 @@ struct Options {
     /// Post references that another of the last 1,000 rounds has too.
     #[serde(default)]
     repost: bool,
+    /// Post references that have been awarded, so that they may be awarded once more.
+    #[serde(default)]
+    reaward: bool,
+    /// Post references that were cancelled. PUT needs none to undo a withdrawal from the same round.
+    #[serde(default)]
+    revive: bool,
     /// Post dates that are past and amounts of zero, and withdraw references that only another round has.
     #[serde(default)]
     unusual: bool,
 }
 
 impl Options {
-    fn confirmed(&self) -> Confirmed {
+    fn confirmed(&self, is_single: bool) -> Confirmed {
         let flags = [
-            (Doubt::Replace, self.replace == Some(true)),
+            (Doubt::Replace, self.replace.unwrap_or(is_single)),
             (Doubt::Repost, self.repost),
+            (Doubt::Reaward, self.reaward),
+            (Doubt::Revive, self.revive),
             (Doubt::Unusual, self.unusual),
         ];
         let set = flags.into_iter().filter(|(_, is_set)| *is_set);
-        set.map(|(doubt, _)| doubt).collect()
+        let doubts = set.map(|(doubt, _)| doubt).collect();
+        Confirmed { doubts, is_single }
     }
 }
 
@@ -81,21 +89,24 @@ async fn post(
     change: Change,
     round: u64,
     options: Options,
+    is_single: bool,
     read: impl FnOnce(&Interface) -> Result<Parsed<table::Posting>, Problem>,
 ) -> Result<Response, Problem> {
     let arrival = context.arrivals.add(change.position);
     let bidder = context.bidder().await?;
     bidder.check_poster()?;
     let Parsed { rows, notes } = read(bidder.interface())?;
+    let confirmed = options.confirmed(is_single);
     if options.dry_run {
         drop(arrival);
-        let (_, rows) = bidder.check_postings(rows)?;
-        bidder.open_posting_window(round).await?;
+        let rows = bidder
+            .rehearse_posting(change.name, round, rows, confirmed)
+            .await?;
         return Ok(Json(ReadBack { rows, notes }).into_response());
     }
     let wait = patience(options.wait_ms);
     let sent = bidder
-        .post(arrival, change.name, round, rows, options.confirmed(), wait)
+        .post(arrival, change.name, round, rows, confirmed, wait)
         .await?;
     respond(sent, notes)
 }
@@ -112,7 +123,9 @@ async fn list_postings(
     Query(checking): Query<Checking>,
 ) -> Result<Json<Vec<Posting>>, Problem> {
     let bidder = context.bidder().await?;
-    Ok(Json(bidder.postings(round, checking.source()).await?))
+    let mut postings = bidder.postings(round, checking.source()).await?;
+    bidder.note_loads_among(&mut postings).await;
+    Ok(Json(postings))
 }
 
 /// Post, change or withdraw many auctions
@@ -130,9 +143,8 @@ async fn send_postings(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    orders::check_size(&body)?;
     let read = |interface: &Interface| rows::read(&body, is_csv(&headers), interface);
-    post(&context, change, round, options, read).await
+    post(&context, change, round, options, false, read).await
 }
 
 /// Post or change one auction
@@ -142,11 +154,9 @@ async fn put_posting(
     State(context): Shared,
     change: Change,
     Path(Reference { round, reference }): Path<Reference>,
-    Query(mut options): Query<Options>,
+    Query(options): Query<Options>,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    orders::check_size(&body)?;
-    options.replace.get_or_insert(true);
     let posting = match serde_json::from_slice::<PostingBody>(&body) {
         Ok(body) => Ok(table::Posting {
             reference,
@@ -155,7 +165,7 @@ async fn put_posting(
         }),
         Err(error) => Err(error.to_string()),
     };
-    post(&context, change, round, options, |_| {
+    post(&context, change, round, options, true, |_| {
         Ok(vec![(0, posting)].into())
     })
     .await
@@ -181,7 +191,7 @@ async fn withdraw_posting(
         parameters: None,
         inputs: serde_json::Map::new(),
     };
-    post(&context, change, round, options, |_| {
+    post(&context, change, round, options, true, |_| {
         Ok(vec![(0, Ok(posting))].into())
     })
     .await

@@ -6,6 +6,7 @@ use crate::{
     bidder::{Bidder, TIMEOUT},
     bids::{Sent, canonical_value},
     problem::{Complaint, Problem},
+    routes::respond,
 };
 use axum::http::StatusCode;
 use bulkhead_client::{Post, RequestName};
@@ -19,7 +20,7 @@ use serde_json::{Map, Value};
 use std::time::Duration;
 
 /// One row of a request, as the agent has understood it.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct ReadPosting {
     pub row: usize,
     pub reference: u64,
@@ -29,7 +30,7 @@ pub struct ReadPosting {
 }
 
 impl ReadPosting {
-    fn of(row: usize, post: &Post, interface: &Interface) -> Self {
+    pub(super) fn of(row: usize, post: &Post, interface: &Interface) -> Self {
         let input = |(index, value): (&u8, &Value)| {
             let name = interface.inputs[usize::from(*index)].name.clone();
             (
@@ -94,21 +95,16 @@ impl Bidder {
             reference: post.reference,
         });
         arrival.set_slots(slots.collect());
-        let window = match self.client.posting_window(round) {
-            Some(window) if self.is_repeat(window, name).await? => window,
-            _ => {
-                let window = self.open_posting_window(round).await?;
-                if posts.iter().any(|post| !post.inputs.is_empty()) {
-                    self.check_open(self.window(round, 0)).await?;
-                }
+        let window = match self.window_of_repeat(round, name).await? {
+            Some(window) => window,
+            None => {
+                let window = self.window_for(round, &read).await?;
                 self.prepare_to_sign(window).await?;
                 // In our turn, no other request for these references is signed between the look and
                 // our signing.
                 arrival.turn(Some(window)).await?;
-                // Its first attempt has passed, and a repeat replaces nothing that has come since.
-                if !self.client.has_begun(window, name, &posts).await {
-                    self.check_meant(round, &read, confirmed).await?;
-                }
+                self.check_sendable(window, name, &posts, &read, &confirmed)
+                    .await?;
                 window
             }
         };
@@ -128,21 +124,97 @@ impl Bidder {
         let mut sent = self
             .await_saved(window, submitted, "posting", &numbers, wait)
             .await?;
+        self.check_not_dropped(round)?;
         sent.postings = Some(numbers.len());
         Ok(sent)
     }
 
+    /// Takes the steps of [`Self::post`], but none that signs or reserves anything.
+    pub(super) async fn rehearse_posting(
+        &self,
+        name: Option<RequestName>,
+        round: u64,
+        rows: Rows<table::Posting>,
+        confirmed: Confirmed,
+    ) -> Result<Vec<ReadPosting>, Problem> {
+        let (posts, read) = self.check_postings(rows)?;
+        if let Some(window) = self.window_of_repeat(round, name).await? {
+            // A repeat signs nothing, whatever its rows are.
+            let repeated = self.client.post_named(window, name, posts).await;
+            let numbers: Vec<_> = read.iter().map(|it| it.row).collect();
+            let sent = self.await_saved(window, repeated, "posting", &numbers, Duration::ZERO);
+            respond(sent.await?, Vec::new())?;
+        } else {
+            let window = self.window_for(round, &read).await?;
+            self.check_sendable(window, name, &posts, &read, &confirmed)
+                .await?;
+        }
+        Ok(read)
+    }
+
+    /// `None` unless an earlier request for the round had this name.
+    async fn window_of_repeat(
+        &self,
+        round: u64,
+        name: Option<RequestName>,
+    ) -> Result<Option<Window>, Problem> {
+        self.check_not_dropped(round)?;
+        match self.client.posting_window(round) {
+            Some(window) if self.is_repeat(window, name).await? => Ok(Some(window)),
+            _ => Ok(None),
+        }
+    }
+
+    /// That in which these rows can be signed now.
+    async fn window_for(&self, round: u64, rows: &[ReadPosting]) -> Result<Window, Problem> {
+        let window = self.open_posting_window(round).await?;
+        if rows.iter().any(|row| !row.inputs.is_empty()) {
+            let opening = self.check_open(self.window(round, 0)).await;
+            opening.map_err(|problem| {
+                problem.with_advice(&format!(
+                    "postings with inputs are sent to it while round {} takes bids, or as loads at any time",
+                    window.round
+                ))
+            })?;
+        }
+        self.loads.check_none_in(rows).await?;
+        Ok(window)
+    }
+
+    async fn check_sendable(
+        &self,
+        window: Window,
+        name: Option<RequestName>,
+        posts: &[Post],
+        rows: &[ReadPosting],
+        confirmed: &Confirmed,
+    ) -> Result<(), Problem> {
+        // Its first attempt has passed, and a repeat replaces nothing that has come since.
+        if self.client.has_begun(window, name, posts).await {
+            return Ok(());
+        }
+        self.check_meant(window.round + 1, rows, confirmed).await?;
+        let room = self
+            .host
+            .timeout(TIMEOUT, self.client.posting_room(window))
+            .await;
+        let room = room.ok_or_else(Problem::unreachable)?;
+        match room.map_err(anyhow::Error::from)?.shortage_for(posts) {
+            Some((first, shortage)) => Err(Problem::beyond_quota(
+                &shortage.to_string(),
+                rows[first].row,
+            )),
+            None => Ok(()),
+        }
+    }
+
     pub(super) async fn open_posting_window(&self, round: u64) -> Result<Window, Problem> {
         self.check_admitted()?;
-        let conflict = |reason: String| Err(Problem::new(StatusCode::CONFLICT, reason));
-        if let Some(last) = self.calendar().retired_before(round) {
-            return conflict(format!(
-                "round {round} will never open: the rule is retired after round {last}"
-            ));
-        }
+        self.check_not_dropped(round)?;
         let window = self.client.posting_window(round);
         let Some(window) = window.filter(|window| *window >= self.calendar().open) else {
-            return conflict(format!("round {round} takes no more postings"));
+            let reason = format!("round {round} takes no more postings");
+            return Err(Problem::new(StatusCode::CONFLICT, reason));
         };
         self.check_signable(window).await?;
         Ok(window)

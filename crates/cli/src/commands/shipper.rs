@@ -73,6 +73,9 @@ struct AddOptions {
     /// The public party or bool that tells of an award [default: winner, or the only public party]
     #[arg(long, value_name = "OUTPUT")]
     won_by: Option<String>,
+    /// Take references whose auctions have run without an award
+    #[arg(long)]
+    repost: bool,
     /// Take dates that are past and amounts of zero
     #[arg(long)]
     unusual: bool,
@@ -236,7 +239,12 @@ async fn ask(home: &Path, request: Request<Body>, source: &Path) -> Result<Bytes
     }
     let problem: Value = serde_json::from_slice(&body)?;
     let words = |it: &Value| it["error"].as_str().unwrap_or_default().to_owned();
-    let mut lines = vec![words(&problem).replace("?unusual=true", "--unusual")];
+    let flags: Vec<_> = items(&problem["confirm"])
+        .filter_map(Value::as_str)
+        .collect();
+    let in_query = format!("?{}=true", flags.join("=true&"));
+    let as_options = format!("--{}", flags.join(" --"));
+    let mut lines = vec![words(&problem).replace(&in_query, &as_options)];
     for complaint in items(&problem["rows"]) {
         let line = usize::deserialize(&complaint["row"])?;
         lines.push(tables::complaint(source, line, &words(complaint)));

@@ -1,5 +1,8 @@
 //! A load's life through the agent: across rounds, kills, a restored folder and a long absence.
 
+mod changes;
+mod references;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close, follow},
@@ -18,6 +21,8 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 use tempfile::TempDir;
+
+const OFFER: &str = r#"{"linehaul": 500, "fuel": 0, "transit": 4}"#;
 
 struct Market {
     shipper: Agent,
@@ -41,9 +46,14 @@ pub fn await_states(agent: &Agent, states: &[&str]) {
 
 impl Market {
     fn open() -> Self {
+        Self::under(&example("lane"))
+    }
+
+    /// The rule must be called `lane`.
+    fn under(rule: &Path) -> Self {
         let folder = TempDir::new().unwrap();
         let cluster = folder.path().join("cluster");
-        let operators = Running::up(bulkhead("up {} {}", &[&cluster, &example("lane")]));
+        let operators = Running::up(bulkhead("up {} {}", &[&cluster, &rule]));
         let [shipper, carrier] =
             ["shipper-0", "carrier-0"].map(|it| Agent::at(cluster.join("bidders").join(it)));
         Self {
@@ -92,8 +102,7 @@ impl Market {
             "PUT /v1/rounds/{round}/bids/offers/{}/0",
             find(&all).unwrap()
         );
-        let offer = r#"{"linehaul": 500, "fuel": 0, "transit": 4}"#;
-        assert_eq!(self.carrier.ask(&request, offer).0, 200);
+        assert_eq!(self.carrier.ask(&request, OFFER).0, 200);
     }
 
     fn await_states(&self, states: &[&str]) {
@@ -129,6 +138,28 @@ impl Market {
         fs::remove_dir_all(&self.shipper.home).unwrap();
         copy(backup, &self.shipper.home);
         self.shipper.start()
+    }
+
+    fn admin(&self, words: &str) -> Command {
+        let file = self.cluster.join("cluster.toml");
+        bulkhead(&format!("admin --cluster {{}} {words}"), &[&file])
+    }
+
+    fn name_successor(&self) {
+        self.admin("deploy --name lane-2")
+            .arg(example("lane"))
+            .succeeds();
+        self.admin("succeed lane lane-2").succeeds();
+    }
+
+    fn accept_successor(&self) {
+        self.name_successor();
+        self.shipper.until("/v1/successor", |_| true);
+        let acceptance = r#"{"deployment": "lane-2"}"#;
+        assert_eq!(
+            self.shipper.ask("POST /v1/successor/accept", acceptance).0,
+            200
+        );
     }
 
     fn cancel(&self, reference: u64) -> u16 {
@@ -231,15 +262,10 @@ fn a_restored_folder_does_not_post_a_load_that_was_awarded_since() {
     market.await_states(&["awarded", "waiting"]);
     drop(running);
 
-    // The operators forget under which reference the auction was posted.
+    // The ledger forgets under which reference the auction was posted.
     market.clear(3..12);
     let _running = restore();
-    market.await_states(&["unknown", "held"]);
-    let resumed = shipper.ask("POST /v1/loads/resume", "[1, 2]").1;
-    assert_eq!(
-        [0, 1].map(|it| &resumed[it]["state"]),
-        ["unknown", "waiting"]
-    );
+    market.await_states(&["awarded", "waiting"]);
     market.list(13, &[2]);
 }
 
@@ -267,18 +293,64 @@ fn a_cancellation_outlasts_a_restored_folder() {
     market.list(2, &[2]);
     drop(running);
 
-    // The operators forget the listing that has the withdrawal.
+    // The ledger forgets the listing that has the withdrawal.
     market.clear(2..12);
     let _running = market.restore(&backup);
-    market.await_states(&["held", "held"]);
-    assert_eq!(market.add(3, "last_round=99").0, 200);
-    market.list(13, &[3]);
+    market.await_states(&["cancelled", "waiting"]);
     assert_eq!(shipper.ask("POST /v1/loads/resume", "[2, 9]").0, 404);
-    assert_eq!(shipper.ask("POST /v1/loads/resume", r#"["2"]"#).0, 200);
-    assert_eq!(market.cancel(1), 202);
+    let resumed = shipper.ask("POST /v1/loads/resume", r#"["1"]"#).1;
+    assert_eq!(resumed[0]["state"], "cancelled");
+    market.list(13, &[2]);
+    market.await_states(&["cancelled", "open"]);
+    assert_eq!(market.story(2, "load."), "");
+}
+
+#[test]
+fn a_listing_that_cannot_be_made_again_holds_the_loads() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let shipper = &market.shipper;
+    let lookalike = market.folder.path().join("auctions.csv");
+    fs::write(&lookalike, "shipper,miles\nshipper-0,1\n").unwrap();
+    market
+        .admin("list lane --round 1")
+        .arg(&lookalike)
+        .succeeds();
+    let running = shipper.start();
+    assert_eq!(market.add(1, "last_round=99").0, 200);
+    for reference in [2, 3] {
+        assert_eq!(market.add(reference, "first_round=2&last_round=99").0, 200);
+    }
+    await_saved(shipper, 1, 1);
+    drop(running);
+    market.clear(0..1);
+    market
+        .carrier
+        .until("/v1/rounds/1/auctions", |it| it[1].is_object());
+    assert_eq!(
+        market
+            .carrier
+            .ask("PUT /v1/rounds/1/bids/offers/1/0", OFFER)
+            .0,
+        200
+    );
+    market.clear(1..12);
+
+    let _running = shipper.start();
+    market.await_states(&["unknown", "held", "held"]);
+    let postings = shipper.until("/v1/rounds/1/postings", |_| true);
+    assert_eq!(postings[0]["outcome"]["fate"], "unknown");
+    assert_eq!(market.add(4, "last_round=99").0, 200);
+    market.list(13, &[4]);
+    let resumed = shipper.ask("POST /v1/loads/resume", "[1, 2]").1;
+    assert_eq!(
+        [0, 1].map(|it| &resumed[it]["state"]),
+        ["unknown", "waiting"]
+    );
+    assert_eq!(market.cancel(3), 202);
     market.await_withdrawals(14, 1);
     market.list(14, &[2]);
-    market.await_states(&["cancelled", "open", "waiting"]);
+    market.await_states(&["unknown", "open", "cancelled", "waiting"]);
     assert_eq!(market.story(2, "load."), "held");
 }
 
@@ -449,22 +521,12 @@ fn loads_end_with_their_version_of_the_rule() {
         let request = "POST /v1/loads?first_round=50&last_round=99";
         assert_eq!(shipper.upload(request, "reference,miles\n1,1\n").0, 200);
     }
-    let file = market.cluster.join("cluster.toml");
-    let admin = |words: &str| bulkhead(&format!("admin --cluster {{}} {words}"), &[&file]);
-    admin("deploy --name lane-2")
-        .arg(example("lane"))
-        .succeeds();
-    admin("succeed lane lane-2").succeeds();
-    market.shipper.until("/v1/successor", |_| true);
-    let accepted = market
-        .shipper
-        .ask("POST /v1/successor/accept", r#"{"deployment": "lane-2"}"#);
-    assert_eq!(accepted.0, 200);
+    market.accept_successor();
     market.clear(0..1);
     market
         .shipper
         .until("/v1/loads/1", |it| it["cancel_requested"] == true);
-    admin("retire lane").succeeds();
+    market.admin("retire lane").succeeds();
     market.clear(1..3);
     await_states(&staying, &["expired"]);
     market

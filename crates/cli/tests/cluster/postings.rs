@@ -106,7 +106,7 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     let changed = "reference,miles\n8,201\n";
     assert_fails(
         post_file(changed),
-        "line 2: 8 is posted for round 1 already",
+        "line 2: reference 8 is posted for round 1 already",
     );
     post_file(changed).arg("--replace").succeeds();
     post_file("reference,withdraw,miles\n10,true,\n").succeeds();
@@ -144,11 +144,13 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     // A late change must not become a second load, nor a late withdrawal seem to work.
     assert_fails(shipper("unpost 9"), "round 1 takes no more postings");
     look_at_the_round(&cluster, "shipper-1");
-    assert_fails(shipper(r#"post 9 {"miles":600}"#), "takes no more changes");
+    assert_fails(shipper(r#"post 9 {"miles":600}"#), "posted for round 1 too");
     assert_fails(shipper("unpost 9"), "takes no more changes");
     assert_fails(shipper("unpost 9 --round 1"), "takes no more postings");
-    shipper(r#"post 9 {"miles":600} --round 2"#).succeeds();
-    // A script names its round every time, so for a file that says nothing.
+    // A script names its round every time, so that says nothing.
+    let once_more = r#"post 9 {"miles":600} --round 2"#;
+    assert_fails(shipper(once_more), "say so with --repost");
+    shipper(once_more).arg("--repost").succeeds();
     let again = "reference,miles\n7,100\n";
     let said = post_file(again).arg("--round=2").fails();
     assert!(said.contains("say so with --repost"), "{said}");

@@ -1,5 +1,7 @@
 //! What an agent does with requests that come twice, late, or by mistake.
 
+mod requests;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
@@ -59,7 +61,11 @@ fn a_file_that_is_uploaded_again_changes_nothing_unasked() {
         load(10, "1").replace("800", "0"),
     ];
     assert_eq!(upload(1, "", &odd), json!([409, ["unusual"], [2, 3]]));
-    assert_eq!(upload(1, "&dry_run=true", &odd), json!([200, null, [2, 3]]));
+    assert_eq!(upload(1, "&dry_run=true", &odd), upload(1, "", &odd));
+    assert_eq!(
+        upload(1, "&dry_run=true&unusual=true", &odd),
+        json!([200, null, [2, 3]])
+    );
     let wrong = [load(9, "lots"), load(10, "1").replace("Van", "Boat")];
     assert_eq!(upload(1, "", &wrong), json!([422, null, [2, 3]]));
     let postings = shipper.ask("GET /v1/rounds/1/postings", "").1;
@@ -67,7 +73,7 @@ fn a_file_that_is_uploaded_again_changes_nothing_unasked() {
     assert_eq!(postings[0]["inputs"]["terms"]["reserve"], "2400.00");
     assert_eq!(upload(1, "&replace=true", &changed[1..]), saved);
 
-    // A withdrawal keeps what it has withdrawn, and frees the reference.
+    // A withdrawal keeps what it has withdrawn.
     assert_eq!(
         shipper
             .ask("DELETE /v1/rounds/1/postings/8?wait_ms=300000", "")
@@ -82,7 +88,7 @@ fn a_file_that_is_uploaded_again_changes_nothing_unasked() {
         close(cluster, "freight");
         shipper.until("/v1/status", |status| status["posting_round"] == round);
     };
-    let is_repost = json!([409, ["repost"], [2]]);
+    let is_repost = json!([409, ["repost", "revive"], [2, 3]]);
     next_round(2);
     assert_eq!(upload(1, "", &wrong), json!([422, null, [2, 3]]));
     assert_eq!(upload(2, "", &file), is_repost);
@@ -90,7 +96,7 @@ fn a_file_that_is_uploaded_again_changes_nothing_unasked() {
     shipper.lose_folder();
     let _running = shipper.start();
     assert_eq!(upload(2, "", &file), is_repost);
-    assert_eq!(upload(2, "&repost=true", &file), saved);
+    assert_eq!(upload(2, "&repost=true&revive=true", &file), saved);
     (3..7).for_each(next_round);
     shipper.until("/v1/status", |status| {
         status["latest_results"]["round"] == 4

@@ -1,23 +1,23 @@
 //! Making loads of the rows of a request. A load never changes, so any request can be repeated.
 
 use super::{
-    Entry, Load, Loads,
+    Entry, Load,
     life::{Life, Timing},
     span::Span,
 };
 use crate::{
     bidder::Bidder,
     postings::{
-        doubts::{Confirmed, REMEMBERED_ROUNDS},
+        doubts::{self, Confirmed},
         first_round_from,
+        history::{Fate, UNSOLD_ROUNDS_MAX},
         sending::ReadPosting,
     },
     problem::{Complaint, Doubt, Problem},
     standing::winning_output,
 };
-use bulkhead_protocol::ledger;
 use serde::Deserialize;
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, collections::BTreeSet, fmt::Display};
 use utoipa::IntoParams;
 
 /// With those that have ended and are still remembered. All are in memory.
@@ -35,10 +35,13 @@ pub(super) struct Options {
     last_round: Option<u64>,
     /// The public party or bool that says whether an auction is awarded. The default is `winner`, or the rule's only public party.
     won_by: Option<String>,
+    /// Take references whose auctions have run without an award.
+    #[serde(default)]
+    repost: bool,
     /// Take dates that are past and amounts of zero.
     #[serde(default)]
     unusual: bool,
-    /// Keep nothing, and answer with the rows as the agent has understood them.
+    /// Keep nothing. Answer with the refusal that the request would get, or else with the rows as the agent has understood them.
     #[serde(default)]
     pub dry_run: bool,
 }
@@ -65,22 +68,6 @@ impl Options {
     }
 }
 
-impl Loads {
-    /// A posting by hand could run beside a load's own auction, and both could be awarded.
-    pub(in crate::postings) async fn check_none_in(
-        &self,
-        rows: &[ReadPosting],
-    ) -> Result<(), Problem> {
-        let store = self.lock().await;
-        refuse_rows(rows, |row| {
-            let is_load = store.contents.entries.contains_key(&row.reference);
-            is_load.then_some(
-                "is a load, which only the agent posts; cancel the load, or use another reference",
-            )
-        })
-    }
-}
-
 impl Bidder {
     pub(super) fn check_as_loads(&self, rows: &[ReadPosting]) -> Result<(), Problem> {
         let inputs = &self.description.inputs;
@@ -96,11 +83,12 @@ impl Bidder {
         })
     }
 
-    /// Keeps all the rows or none. Gives how many are new.
+    /// Keeps all the rows or none, and none in a dry run. Gives how many are new, and notes those that have ended.
     pub(super) async fn add_loads(
         &self,
         mut rows: Vec<ReadPosting>,
         options: Options,
+        notes: &mut Vec<String>,
     ) -> Result<usize, Problem> {
         let span = options.span()?;
         let won_by = winning_output(self.interface(), options.won_by).map_err(Problem::invalid)?;
@@ -118,9 +106,22 @@ impl Bidder {
             let is_same = row.parameters.as_ref() == Some(&old.load.parameters)
                 && row.inputs == old.inputs
                 && (&span, &won_by, &market) == (&old.load.span, &old.won_by, &old.market);
-            (!is_same)
-                .then_some("is a load with other values; cancel that, and use another reference")
+            let state = old.load.life.state;
+            if is_same {
+                None
+            } else if state.is_live() {
+                Some("is a load with other values; cancel that, and use another reference".into())
+            } else {
+                Some(format!(
+                    "is a load that has ended as `{state}`; use another reference"
+                ))
+            }
         })?;
+        let old = rows
+            .iter()
+            .filter_map(|row| store.contents.entries.get(&row.reference));
+        let ended = old.filter(|it| !it.load.life.state.is_live());
+        notes.extend(note_on_ended(&Vec::from_iter(ended.map(|it| &it.load))));
         rows.retain(|row| !store.contents.entries.contains_key(&row.reference));
         drop(store);
         if rows.is_empty() {
@@ -135,10 +136,14 @@ impl Bidder {
                 "nothing was kept, because the loads would expire before round {next_round} closes, which is the first that takes postings"
             )));
         }
-        let mut confirmed = Confirmed::from([Doubt::Replace, Doubt::Repost]);
-        confirmed.extend(options.unusual.then_some(Doubt::Unusual));
-        self.check_meant(next_round, &rows, confirmed).await?;
-        self.check_unused(next_round, &rows).await?;
+        let mut confirmed = Confirmed::default();
+        confirmed
+            .doubts
+            .extend(options.repost.then_some(Doubt::Repost));
+        confirmed
+            .doubts
+            .extend(options.unusual.then_some(Doubt::Unusual));
+        self.check_unused(next_round, &rows, &confirmed).await?;
 
         let expiry_mark = span.expiry_mark(&self.loads.mark_key);
         let entry_of = |row: ReadPosting| Entry {
@@ -153,11 +158,12 @@ impl Bidder {
             won_by: won_by.clone(),
             expiry_mark,
             market: market.clone(),
+            added_for_round: next_round,
         };
         let adding = self.loads.change(|contents, change| {
             // Once its span is over, a repeat of its request cannot bring it back.
             for Entry { load, .. } in contents.entries.values() {
-                let is_old = load.life.unread_round + REMEMBERED_ROUNDS <= open.round;
+                let is_old = load.life.unread_round + UNSOLD_ROUNDS_MAX <= open.round;
                 if is_old && !load.life.state.is_live() && timing_of(&load.span) == Timing::Late {
                     change.dropped.push(load.reference);
                 }
@@ -167,6 +173,10 @@ impl Bidder {
                     format!("nothing was kept, because the agent holds {LOADS_MAX} loads at most");
                 return Err(Problem::invalid(reason));
             }
+            if options.dry_run {
+                change.dropped.clear();
+                return Ok(rows.len());
+            }
             change.added = rows.into_iter().map(entry_of).map(Cow::Owned).collect();
             Ok(change.added.len())
         });
@@ -174,33 +184,62 @@ impl Bidder {
     }
 
     /// A new load reads no earlier round, in which another folder may have had it awarded or cancelled.
-    async fn check_unused(&self, next_round: u64, rows: &[ReadPosting]) -> Result<(), Problem> {
+    async fn check_unused(
+        &self,
+        next_round: u64,
+        rows: &[ReadPosting],
+        confirmed: &Confirmed,
+    ) -> Result<(), Problem> {
         self.client.flush().await.map_err(anyhow::Error::from)?;
         let references = rows.iter().map(|row| row.reference).collect();
-        let archived = self.other_rounds_with(next_round, &references).await?;
-        let mut used: BTreeSet<_> = archived.into_keys().collect();
-        let first_remembered =
-            next_round.saturating_sub(ledger::REMEMBERED_ROUNDS + ledger::OPEN_ROUNDS);
-        for round in first_remembered..next_round {
-            used.extend(self.outcomes(round).await?.iter().map(|it| it.reference));
-        }
-        let signed = self.client.own_postings(next_round).await;
-        used.extend(
-            signed
-                .map_err(anyhow::Error::from)?
-                .iter()
-                .map(|it| it.latest.reference),
-        );
+        let uses = self.uses_of(next_round, &references).await?;
+        let signed = self.current_postings(next_round).await?;
+        let signed: BTreeSet<_> = signed.iter().map(|it| it.reference).collect();
         refuse_rows(rows, |row| {
-            used.contains(&row.reference)
-                .then_some("has been posted before")
-        })
+            let uses = uses.get(&row.reference).map_or(&[][..], Vec::as_slice);
+            let flaw = match doubts::doubts_of(uses).first() {
+                Some((_, it)) if it.fate == Fate::Running => format!("{it}; wait for that result"),
+                Some((_, it)) if it.fate != Fate::Unsold => it.to_string(),
+                _ if signed.contains(&row.reference) => {
+                    format!("has been posted or cancelled for round {next_round}")
+                }
+                _ => return None,
+            };
+            Some(format!(
+                "{flaw}; if this is other freight, use another reference"
+            ))
+        })?;
+        let now = self.host.wall_clock();
+        doubts::refuse(doubts::find(
+            next_round,
+            rows,
+            &[],
+            &uses,
+            confirmed,
+            self.interface(),
+            now,
+        ))
     }
 }
 
-fn refuse_rows(
+/// A request may be repeated at any time, so such rows are not wrong. But nobody must think that they will run.
+fn note_on_ended(ended: &[&Load]) -> Option<String> {
+    let Load {
+        reference, life, ..
+    } = ended.first()?;
+    let note = format!(
+        "load {reference} has ended as `{}`, and does not run again",
+        life.state
+    );
+    Some(match ended.len() - 1 {
+        0 => note,
+        others => format!("{note}; the same goes for {others} more that have ended"),
+    })
+}
+
+pub(super) fn refuse_rows<Flaw: Display>(
     rows: &[ReadPosting],
-    flaw_of: impl Fn(&ReadPosting) -> Option<&'static str>,
+    flaw_of: impl Fn(&ReadPosting) -> Option<Flaw>,
 ) -> Result<(), Problem> {
     let complaint = |read: &ReadPosting| {
         let flaw = flaw_of(read)?;

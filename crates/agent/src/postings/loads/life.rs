@@ -4,12 +4,13 @@
 //!
 //! 1. the verified results of every round before R show no award of it,
 //! 2. the final listing of round R has no auction of it, and
-//! 3. no final listing has ended it. If the operators have forgotten one, the load is held for its owner.
+//! 3. no final listing has ended it. If one is lost, the load is held, and only its owner lifts that.
 //!
 //! A load ends only by such a result or listing. All of that is the operators' word, and none is the
 //! folder's memory. So a restored folder, or a second one, comes to the same end or holds the load.
 
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use utoipa::ToSchema;
 
 #[derive(
@@ -21,7 +22,7 @@ pub enum LoadState {
     Waiting,
     /// Its auction takes bids, or has no result yet.
     Open,
-    /// This folder cannot know whether it was cancelled, and does not post it until it is resumed.
+    /// It is not posted until it is resumed, since it may have been cancelled, or its inputs were changed by hand.
     Held,
     Awarded,
     Expired,
@@ -63,6 +64,8 @@ pub enum Finding {
     /// Some award of the round may be the load's.
     Unclear,
     Unawarded,
+    /// It has no award, and the party had changed or withdrawn the load's inputs in its auction.
+    Amended,
 }
 
 /// Whether the load may run in the next round. That may go by a clock, so no end follows from it.
@@ -85,6 +88,13 @@ pub enum Step {
 impl LoadState {
     pub fn is_live(self) -> bool {
         matches!(self, Self::Waiting | Self::Open | Self::Held)
+    }
+}
+
+/// As in JSON.
+impl fmt::Display for LoadState {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&format!("{self:?}").to_lowercase())
     }
 }
 
@@ -115,8 +125,10 @@ impl Life {
             Listed::Auction(auction) => {
                 let round = self.unread_round;
                 self.run = Some(Run { round, auction });
-                // That lifts a hold too: the folder that posted it knew of no end, or its owner had resumed it.
-                self.state = LoadState::Open;
+                // An auction lifts no hold. It may be from before the listing that was lost, or posted by hand.
+                if self.state != LoadState::Held {
+                    self.state = LoadState::Open;
+                }
             }
             Listed::Withdrawal => self.state = LoadState::Cancelled,
             Listed::Nothing if is_last => self.state = LoadState::Expired,
@@ -135,7 +147,8 @@ impl Life {
         self.state = match finding {
             Finding::Awarded => LoadState::Awarded,
             Finding::Unclear => LoadState::Unknown,
-            Finding::Unawarded if is_last => LoadState::Expired,
+            Finding::Unawarded | Finding::Amended if is_last => LoadState::Expired,
+            Finding::Amended => LoadState::Held,
             Finding::Unawarded if self.state == LoadState::Held => LoadState::Held,
             Finding::Unawarded => LoadState::Waiting,
         };
@@ -161,7 +174,10 @@ impl Life {
 
     pub fn resume(&mut self) {
         if self.state == LoadState::Held {
-            self.state = LoadState::Waiting;
+            self.state = match self.auction() {
+                Some(_) => LoadState::Open,
+                None => LoadState::Waiting,
+            };
         }
     }
 

@@ -66,7 +66,7 @@ impl Load {
         let number = |it: Option<u64>| it.map(|it| it.to_string()).unwrap_or_default();
         let first = [
             self.reference.to_string(),
-            format!("{:?}", life.state).to_lowercase(),
+            life.state.to_string(),
             life.cancel_requested.to_string(),
             number(life.run.map(|run| run.round)),
             number(life.run.map(|run| run.auction.into())),

@@ -4,6 +4,7 @@
 //! word, [`signing`] signs what it asks for, and [`store`] keeps them all.
 
 mod adding;
+mod by_hand;
 mod life;
 mod list;
 mod reading;
@@ -14,6 +15,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub use life::LoadState;
 pub use routes::routes;
 pub use store::Loads;
 
@@ -22,7 +24,8 @@ use crate::{
     events::{Event, News},
 };
 use anyhow::Result;
-use life::{Life, LoadState};
+use bulkhead_protocol::ledger::OPEN_ROUNDS;
+use life::Life;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use span::Span;
@@ -54,9 +57,22 @@ struct Entry {
     expiry_mark: Option<u64>,
     /// Names its cluster, deployment and party, since one folder may serve several in turn.
     market: String,
+    /// The first round that took postings when it was added.
+    #[serde(default)]
+    added_for_round: u64,
 }
 
 impl Entry {
+    /// The first round since its last result in which it could have run.
+    fn due_round(&self) -> u64 {
+        match self.load.life.run {
+            Some(run) => run.round + 2,
+            None => self
+                .added_for_round
+                .max(self.load.span.first_round.unwrap_or(0)),
+        }
+    }
+
     /// `refoundings` has the first void round of each.
     fn event(&self, refoundings: &[u64]) -> Option<Event> {
         let Load {
@@ -93,17 +109,36 @@ impl Entry {
 
 impl Bidder {
     fn market(&self) -> String {
-        let cluster = self.client.roster().origin().to_string();
-        let deployment = self.client.welcome().deployment;
-        format!("{cluster:.16}-d{deployment}-{}", self.description.party)
+        super::market_of(&self.client)
+    }
+
+    /// To configure a later version of the rule is to leave this one.
+    pub(crate) async fn cancel_loads_if_before(&self, configured: &Self) -> Result<()> {
+        if self.client.welcome().deployment < configured.client.welcome().deployment {
+            self.cancel_all_loads().await?;
+        }
+        Ok(())
+    }
+
+    /// For an owner who leaves this version of the rule.
+    pub(crate) async fn cancel_all_loads(&self) -> Result<()> {
+        let market = self.market();
+        let cancelling = self.loads.change(|contents, change| {
+            for entry in contents.of_market(&market) {
+                change.edit(entry, Life::cancel);
+            }
+            Ok(())
+        });
+        cancelling.await
     }
 
     /// Takes the loads through one round after another. Ends only if the disk fails, or results cannot be read.
-    pub(crate) async fn run_loads(&self) -> Result<Infallible> {
+    pub(super) async fn run_loads(&self) -> Result<Infallible> {
         let market = self.market();
         let mut awaited = self.awaited.subscribe();
         let mut changes = self.loads.subscribe();
         let mut last_seen: Option<(reading::OwnListing, signing::Signing)> = None;
+        let mut revoked_after = None;
         loop {
             changes.mark_unchanged();
             let Some(round) = self.loads.first_unread_round(&market).await? else {
@@ -115,16 +150,23 @@ impl Bidder {
                 Some(seen) if seen.0.round == round => seen,
                 other => other.insert((self.own_listing(round).await, Default::default())),
             };
+            // A revoked party can sign no withdrawal. What it has signed in the open rounds may still be listed.
+            if revoked_after.is_none() && self.client.is_revoked() {
+                revoked_after = Some(self.client.calendar().await.open.round + OPEN_ROUNDS);
+            }
+            let calendar = self.calendar();
+            let last_round = calendar.last_round.into_iter().chain(revoked_after).min();
             if round < awaited.borrow_and_update().round {
-                self.read_for_loads(listing).await?;
+                self.read_for_loads(listing, last_round).await?;
                 continue;
             }
-            let steps = self.see_for_loads(listing).await?;
+            let steps = self.see_for_loads(listing, last_round).await?;
             let working = async {
                 let is_done = self.sign_for_loads(round, steps, signing).await;
                 tokio::select! {
                     biased;
                     _ = changes.changed() => {}
+                    _ = self.client.calendar_after(&calendar) => {}
                     () = self.host.sleep(TRY_AGAIN), if !is_done => {}
                 }
             };

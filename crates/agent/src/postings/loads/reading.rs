@@ -4,6 +4,7 @@ use super::{
     Entry,
     life::{Finding, Life, Listed, Step},
     signing::Steps,
+    store::Contents,
 };
 use crate::{bidder::Bidder, results::AuctionResult};
 use anyhow::Result;
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The party's part of one round's final listing.
 pub(super) struct OwnListing {
     pub round: u64,
-    /// By reference. `None` if the operators have forgotten it.
+    /// By reference. `None` if it cannot be made again.
     fates: Option<BTreeMap<u64, PostingFate>>,
 }
 
@@ -28,9 +29,20 @@ impl OwnListing {
         }
     }
 
-    /// `retired_after` is the rule's last round.
-    fn is_last_for(&self, entry: &Entry, retired_after: Option<u64>) -> bool {
-        let mut last_rounds = entry.load.span.last_round.into_iter().chain(retired_after);
+    /// Why the ledger has passed a posting over, if it has.
+    fn obstacle_to(&self, reference: u64) -> Option<&'static str> {
+        match self.fates.as_ref()?.get(&reference)? {
+            PostingFate::Listed(_) | PostingFate::Withdrawn => None,
+            PostingFate::KeyTaken(_) => Some("another auction had its key of state"),
+            PostingFate::TooManyKeys => Some("this party may add no more keys of state"),
+            PostingFate::Equivocated => Some("two postings were signed as one version"),
+            PostingFate::Overdrawn => Some("over twice the quota of postings was signed"),
+        }
+    }
+
+    /// `last_round` is the last that can list anything of the party's.
+    fn is_last_for(&self, entry: &Entry, last_round: Option<u64>) -> bool {
+        let mut last_rounds = entry.load.span.last_round.into_iter().chain(last_round);
         let is_marked = |mark| self.under(mark) == Listed::Withdrawal;
         last_rounds.any(|last| last <= self.round) || entry.expiry_mark.is_some_and(is_marked)
     }
@@ -44,7 +56,7 @@ fn given_outputs(result: &AuctionResult) -> impl Iterator<Item = &String> {
 }
 
 impl Bidder {
-    /// Waits until it is final. The agent's caches will not do, since they are empty for a listing that is forgotten.
+    /// Waits until it is final.
     pub(super) async fn own_listing(&self, round: u64) -> OwnListing {
         let mut postings = self.client.postings(round).await;
         if self.calendar().retired_before(round).is_some() {
@@ -74,11 +86,14 @@ impl Bidder {
     }
 
     /// For a round that has no results yet. Gives what the loads want in the next listing.
-    pub(super) async fn see_for_loads(&self, listing: &OwnListing) -> Result<Steps> {
+    pub(super) async fn see_for_loads(
+        &self,
+        listing: &OwnListing,
+        last_round: Option<u64>,
+    ) -> Result<Steps> {
         let round = listing.round;
         let market = self.market();
         let timing_of = self.timing_of(round + 1);
-        let retired_after = self.last_round();
         let has_left = self.accepted_successor()?.is_some();
         let seeing = self.loads.change(|contents, change| {
             let mut steps = Steps::default();
@@ -87,7 +102,7 @@ impl Bidder {
                 if !load.life.is_at(round) {
                     continue;
                 }
-                let is_last = listing.is_last_for(entry, retired_after);
+                let is_last = listing.is_last_for(entry, last_round);
                 let life = change.edit(entry, |life| {
                     life.see(listing.under(load.reference), is_last);
                     if has_left {
@@ -104,14 +119,69 @@ impl Bidder {
                 }
             }
             // The quota may not do for all, so those that have waited longest go first.
-            let last_run = |it: &u64| contents.entries[it].load.life.run.map(|run| run.round);
-            steps.postings.sort_by_cached_key(last_run);
+            steps.postings.sort_by_cached_key(|reference| {
+                let entry = &contents.entries[reference];
+                // One that cannot be listed would otherwise be first for ever.
+                let has_failed = listing.obstacle_to(*reference).is_some();
+                (has_failed, entry.due_round(), entry.added_for_round)
+            });
+            if let Some(&last) = steps.postings.last()
+                && let Some(obstacle) = listing.obstacle_to(last)
+            {
+                steps.hindrance = Some(format!(
+                    "load {last} was not listed in round {round}, since {obstacle}"
+                ));
+            }
+            self.keep_one_for_each_key(&mut steps, contents);
             Ok(steps)
         });
         seeing.await
     }
 
-    pub(super) async fn read_for_loads(&self, listing: &OwnListing) -> Result<()> {
+    /// A round has one auction for each key of state. The ledger would always give it to the lowest reference.
+    fn keep_one_for_each_key(&self, steps: &mut Steps, contents: &Contents) {
+        let form = &self.client.program().form;
+        if form.state_key.is_none() || form.groups_own_state() {
+            return;
+        }
+        let mut keys = BTreeSet::new();
+        steps.postings.retain(|reference| {
+            let parameters = &contents.entries[reference].load.parameters;
+            let words = self
+                .interface()
+                .posted_from_json(self.client.party(), parameters);
+            let is_first = words.is_ok_and(|words| keys.insert(form.key_of(&words)));
+            if !is_first && steps.hindrance.is_none() {
+                steps.hindrance = Some(format!(
+                    "load {reference} waits for another with the same key of state"
+                ));
+            }
+            is_first
+        });
+    }
+
+    /// By auction and name, from any of the party's folders.
+    async fn inputs_given_by_hand(&self, listing: &OwnListing) -> Result<BTreeSet<(u32, &String)>> {
+        let mut given = BTreeSet::new();
+        if listing.fates.as_ref().is_none_or(BTreeMap::is_empty) {
+            return Ok(given);
+        }
+        self.client.catch_up(listing.round).await?;
+        for progress in self.client.sheets(listing.round).await? {
+            let bids = progress.sheet.sheet.header.bids.iter();
+            for bid in bids.filter(|bid| bid.slot == 0) {
+                let input = self.interface().inputs.get(usize::from(bid.input));
+                given.extend(input.map(|input| (bid.auction, &input.name)));
+            }
+        }
+        Ok(given)
+    }
+
+    pub(super) async fn read_for_loads(
+        &self,
+        listing: &OwnListing,
+        last_round: Option<u64>,
+    ) -> Result<()> {
         let round = listing.round;
         let mut by_auction: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for stage in 0..self.stages() {
@@ -120,9 +190,9 @@ impl Bidder {
             }
         }
         let market = self.market();
-        let retired_after = self.last_round();
         let interface = self.interface();
         let shape = interface.parameter_shape();
+        let amended = self.inputs_given_by_hand(listing).await?;
         let reading = self.loads.change(|contents, change| {
             let due = contents.of_market(&market);
             let due: Vec<_> = due.filter(|it| it.load.life.is_at(round)).collect();
@@ -137,12 +207,23 @@ impl Bidder {
                     unclaimed.extend(given_outputs(result).map(|name| (name, words.clone())));
                 }
             }
-            let finding_of = |Entry { load, won_by, .. }: &Entry, life: &Life| {
+            let finding_of = |Entry {
+                                  load,
+                                  won_by,
+                                  inputs,
+                                  ..
+                              }: &Entry,
+                              life: &Life| {
                 let words = || interface.posted_from_json(self.client.party(), &load.parameters);
                 let has_lookalike = || unclaimed.contains(&(won_by, words().ok()));
                 let is_won = |result| given_outputs(result).any(|name| name == won_by);
+                let is_amended = |name| {
+                    life.auction()
+                        .is_some_and(|it| amended.contains(&(it, name)))
+                };
                 match life.auction().map(|auction| by_auction.get(&auction)) {
                     Some(Some(stages)) if stages.iter().any(is_won) => Finding::Awarded,
+                    Some(Some(_)) if inputs.keys().any(is_amended) => Finding::Amended,
                     Some(Some(_)) => Finding::Unawarded,
                     Some(None) => Finding::Unclear,
                     None if !unclaimed.is_empty() && has_lookalike() => Finding::Unclear,
@@ -150,7 +231,7 @@ impl Bidder {
                 }
             };
             for entry in due {
-                let is_last = listing.is_last_for(entry, retired_after);
+                let is_last = listing.is_last_for(entry, last_round);
                 change.edit(entry, |life| {
                     life.see(listing.under(entry.load.reference), is_last);
                     life.read(finding_of(entry, life), is_last);

@@ -60,7 +60,7 @@ struct LoadList {
 struct AddedLoads {
     /// How many of the rows were not loads already.
     new: usize,
-    /// What was passed over in a CSV file.
+    /// What was passed over in a CSV file, and whether some rows are loads that have ended.
     notes: Vec<String>,
 }
 
@@ -75,12 +75,9 @@ fn find(contents: &Contents, reference: u64) -> Result<&Entry, Problem> {
 }
 
 fn references_in(body: &[u8]) -> Result<BTreeSet<LoadReference>, Problem> {
-    orders::check_size(body)?;
-    serde_json::from_slice(body).map_err(|error| {
-        Problem::invalid(format!(
-            "give the references as a JSON array, such as [7, 8]: {error}"
-        ))
-    })
+    let rows = orders::json_rows(body, "references, such as [7, 8]")?.into_iter();
+    let references: Result<_, _> = rows.map(|(_, reference)| reference).collect();
+    references.map_err(|error| Problem::invalid(format!("a reference is wrong: {error}")))
 }
 
 /// Edits all of these or none, and gives them as they then are.
@@ -105,7 +102,7 @@ async fn edit(
 }
 
 impl Bidder {
-    /// Waits until the loads are past every listing that is forgotten, each of which would hold them again.
+    /// Waits until the loads are past the rounds that the agent has missed, any of which could hold them again.
     async fn await_current_loads(&self) -> anyhow::Result<()> {
         let open = self.client.calendar().await.open;
         let market = self.market();
@@ -171,7 +168,6 @@ async fn add_loads(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    orders::check_size(&body)?;
     let bidder = context.bidder().await?;
     bidder.check_poster()?;
     let reader = bidder.clone();
@@ -180,11 +176,12 @@ async fn add_loads(
         let (_, rows) = reader.check_postings(rows)?;
         reader.check_as_loads(&rows).map(|()| (rows, notes))
     };
-    let (rows, notes) = context.host.compute(read).await?;
-    if options.dry_run {
+    let (rows, mut notes) = context.host.compute(read).await?;
+    let read_back = options.dry_run.then(|| rows.clone());
+    let new = bidder.add_loads(rows, options, &mut notes).await?;
+    if let Some(rows) = read_back {
         return Ok(Json(ReadBack { rows, notes }).into_response());
     }
-    let new = bidder.add_loads(rows, options).await?;
     Ok(Json(AddedLoads { new, notes }).into_response())
 }
 

@@ -1,15 +1,15 @@
 //! Signing what the loads want in the next listing, as far as the quota goes.
 //!
-//! Nothing here bears on safety. Whatever is lost, refused or overtaken, the next listing shows it.
+//! Whatever is lost, refused or overtaken, the next listing shows it.
 
 use super::TRY_AGAIN;
 use crate::{
     bidder::{Bidder, TIMEOUT},
-    postings::check,
+    postings::{check, history::Fate},
     problem::Problem,
 };
 use anyhow::{Context, Result, anyhow, bail};
-use bulkhead_client::{Error, Post, Ticket};
+use bulkhead_client::{Error, Post, Shortage, Ticket};
 use bulkhead_language::table;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::sheet::Refusal;
@@ -22,6 +22,8 @@ pub(super) struct Steps {
     pub withdrawals: BTreeSet<u64>,
     /// The most urgent first.
     pub postings: Vec<u64>,
+    /// Why some load that is due is not among them, or was not listed the last time.
+    pub hindrance: Option<String>,
 }
 
 /// How far the signing in one round has come.
@@ -44,16 +46,17 @@ impl Bidder {
     pub(super) async fn sign_for_loads(
         &self,
         round: u64,
-        steps: Steps,
+        mut steps: Steps,
         signing: &mut Signing,
     ) -> bool {
         let window = self.window(round, 0);
         if window < self.calendar().open {
             return true;
         }
+        let foreseen = steps.hindrance.take();
         let failure = self.sign_steps(window, steps, signing).await.err();
         let hindrance = failure.as_ref().map(|it| format!("{it:#}"));
-        *self.loads.hindrance.lock() = hindrance.or(signing.refusal.clone());
+        *self.loads.hindrance.lock() = hindrance.or(signing.refusal.clone()).or(foreseen);
         failure.as_ref().is_none_or(is_refusal)
     }
 
@@ -87,12 +90,40 @@ impl Bidder {
             if let Some(objection) = objection {
                 bail!("{objection}");
             }
+            let rival = self
+                .drop_rivalled(window.round + 1, &mut steps.postings)
+                .await?;
             match self.sign_rows(window, Row::Posting, steps.postings).await {
                 Err(error) if is_refusal(&error) => signing.refusal = Some(format!("{error:#}")),
                 outcome => outcome?,
             }
+            if let Some(rival) = rival {
+                bail!(rival);
+            }
         }
         taken_back.and(withdrawn)
+    }
+
+    /// A load reads the listings of its own version, up to this round. Another folder may have used its reference
+    /// beyond those. Gives the reason for one that is dropped.
+    async fn drop_rivalled(&self, round: u64, references: &mut Vec<u64>) -> Result<Option<String>> {
+        let wanted = references.iter().copied().collect();
+        let uses = self
+            .uses_of(round, &wanted)
+            .await
+            .map_err(Problem::into_error)?;
+        let mut reason = None;
+        references.retain(|reference| {
+            let others = uses.get(reference).into_iter().flatten();
+            let mut unread = others.filter(|it| it.other_version.is_some() || it.round > round);
+            let Some(rival) = unread.find(|it| it.fate == Fate::Running || it.fate.may_be_award())
+            else {
+                return true;
+            };
+            reason = Some(format!("load {reference} {rival}"));
+            false
+        });
+        Ok(reason)
     }
 
     /// The last that the party has signed in this round under each reference. With that, what the operators hold
@@ -122,13 +153,37 @@ impl Bidder {
         Ok((signed, objections.into_iter().find(|it| it.is_objection())))
     }
 
+    /// How many loads to post in the first request, so that doubling gets through them before the sheets run out.
+    async fn first_request_size(&self, window: Window, loads: usize) -> Result<usize> {
+        // The last round's first request may have had more inputs than the operators take.
+        if self.client.objection_to_terms(window.round).await.is_some() {
+            return Ok(1);
+        }
+        let room = self.client.posting_room(window).await?;
+        let loads = (loads as u64).min(room.postings);
+        let shares = 2_u64.pow(room.sheets.clamp(1, 32) as u32) - 1;
+        Ok(loads.div_ceil(shares).max(1) as usize)
+    }
+
     /// The client signs all of a request or none, and nobody can tell how much the operators will lend. So
     /// requests double until one is not saved. If it was not even signed, they then halve.
     async fn sign_rows(&self, window: Window, row: Row, references: Vec<u64>) -> Result<()> {
         let mut rest = &references[..];
-        let mut size = 1;
+        let mut size = match row {
+            Row::Posting => self.first_request_size(window, rest.len()).await?,
+            Row::Withdrawal => 1,
+        };
         let mut is_growing = true;
         while !rest.is_empty() {
+            if row == Row::Posting {
+                // Inputs go first, into a sheet of the next round. If their postings then found no room, they
+                // would only have used up that round's too.
+                let room = self.client.posting_room(window).await?;
+                if let Some(shortage) = room.shortage_of(1) {
+                    return Err(shortage.into());
+                }
+                size = room.postings.min(size as u64) as usize;
+            }
             let (some, later) = rest.split_at(size.min(rest.len()));
             let posts = match row {
                 Row::Posting => self.posts_of(some).await?,
@@ -182,5 +237,5 @@ impl Bidder {
 
 /// Whether the client would not sign the rows, as beyond the quota.
 fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Orders(_)))
+    error.is::<Shortage>() || matches!(error.downcast_ref(), Some(Error::Orders(_)))
 }

@@ -243,6 +243,18 @@ fn a_refounding_holds_what_is_live_or_has_lost_its_award() {
     }
 }
 
+#[test]
+fn an_auction_from_before_the_refounding_does_not_lift_its_hold() {
+    let mut life = Life::new(1);
+    life.void_from(2);
+    for listed in [Listed::Auction(0), Listed::Nothing] {
+        life.see(listed, false);
+        life.read(Finding::Unawarded, false);
+    }
+    assert_eq!(life.state, LoadState::Held);
+    assert!(life.step(3, Timing::Due).is_none());
+}
+
 /// Of the event with which a load ends in its last round.
 fn last_key(last_round: u64, listed: Listed, finding: Finding, refoundings: &[u64]) -> String {
     let load = json!({"reference": 7, "deployment": "lane", "parameters": {}, "span": {"last_round": last_round},

@@ -1,18 +1,29 @@
 //! `bidder post`, `unpost`, `post-file` and `postings`.
 
 use super::{Bidder, check_not_retired};
-use crate::{print_line, tables};
+use crate::{home, print_line, tables};
 use anyhow::{Context, Result, bail, ensure};
-use bulkhead_agent::postings;
-use bulkhead_client::{Error, OwnPosting, Post};
+use bulkhead_agent::postings::{self, Confirmed, Doubt, Dropped, Poster};
+use bulkhead_client::{Error, Post};
 use bulkhead_language::table::{self, Rows};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS};
-use serde_json::{Value, json};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::Path,
-};
+use serde_json::json;
+use std::{collections::BTreeSet, path::Path};
+
+/// What is posted only if its sender says so, since one load could then go to two carriers.
+#[derive(Debug, Default, clap::Args, Clone, Copy)]
+pub struct Again {
+    /// Post references that another round has too
+    #[arg(long)]
+    repost: bool,
+    /// Post references that have been awarded, so that they may be awarded once more
+    #[arg(long)]
+    reaward: bool,
+    /// Post references that were cancelled
+    #[arg(long)]
+    revive: bool,
+}
 
 /// What a file does only if its sender says so, since it is most often an old file that is sent again.
 #[derive(Debug, clap::Args, Clone, Copy)]
@@ -20,9 +31,26 @@ pub struct Meant {
     /// Change the postings that this round has under the same references
     #[arg(long)]
     replace: bool,
-    /// Post references that the round before has too
+    #[command(flatten)]
+    again: Again,
+    /// Post dates that are past, and amounts of zero
     #[arg(long)]
-    repost: bool,
+    unusual: bool,
+}
+
+impl Meant {
+    fn confirmed(self, is_single: bool) -> Confirmed {
+        let flags = [
+            (Doubt::Replace, self.replace),
+            (Doubt::Repost, self.again.repost),
+            (Doubt::Reaward, self.again.reaward),
+            (Doubt::Revive, self.again.revive),
+            (Doubt::Unusual, self.unusual),
+        ];
+        let set = flags.into_iter().filter(|(_, is_set)| *is_set);
+        let doubts = set.map(|(doubt, _)| doubt).collect();
+        Confirmed { doubts, is_single }
+    }
 }
 
 impl Bidder {
@@ -32,6 +60,7 @@ impl Bidder {
         reference: u64,
         parameters: Option<&str>,
         inputs: &str,
+        again: Again,
     ) -> Result<()> {
         self.check_poster()?;
         let shape = self.interface().posted_shape();
@@ -42,9 +71,10 @@ impl Bidder {
         };
         let meant = Meant {
             replace: true,
-            repost: self.round.is_some(),
+            again,
+            unusual: parameters.is_some(),
         };
-        self.post(vec![(0, Ok(posting))], meant, "--round", |_, why| why)
+        self.post(vec![(0, Ok(posting))], meant.confirmed(true), |_, why| why)
             .await
     }
 
@@ -53,7 +83,7 @@ impl Bidder {
         let rows = tables::read_postings(file, self.interface())?;
         ensure!(!rows.is_empty(), "there are no postings in the file");
         let complain = |line, why: String| tables::complaint(file, line, &why);
-        self.post(rows, meant, "--repost", complain).await
+        self.post(rows, meant.confirmed(false), complain).await
     }
 
     fn check_poster(&self) -> Result<()> {
@@ -112,12 +142,11 @@ impl Bidder {
         Ok(self.patiently(self.client.catch_up(round)).await??)
     }
 
-    /// `repost_option` is the one that sets `meant.repost`. `complain` words what is wrong with the row on some line.
+    /// `complain` words what is wrong with the row on some line.
     async fn post(
         &self,
         rows: Rows<table::Posting>,
-        meant: Meant,
-        repost_option: &str,
+        confirmed: Confirmed,
         complain: impl Fn(usize, String) -> String,
     ) -> Result<()> {
         let lines: Vec<usize> = rows.iter().map(|(line, _)| *line).collect();
@@ -142,22 +171,19 @@ impl Bidder {
             .with_context(|| format!("nothing was sent: round {round} takes no more postings"))?;
         if !self.is_repeat(window).await? {
             self.check_open(window, &posts).await?;
-            let late_changes = || self.late_changes(round, &posts, repost_option);
-            if !meant.repost && !late_changes().await?.is_empty() {
-                // They may be changes to postings that the folder has lost.
-                self.catch_up(window.round).await?;
-                let late = late_changes().await?;
-                if !late.is_empty() {
-                    return Err(refuse(on_lines(late)));
+            // Its first attempt has passed, and a repeat replaces nothing that has come since.
+            if !self
+                .client
+                .has_begun(window, self.request_name, &posts)
+                .await
+            {
+                let wrong = self.objections(window, &posts, &confirmed).await?;
+                if !wrong.is_empty() {
+                    return Err(refuse(on_lines(wrong)));
                 }
             }
-            if !meant.replace {
-                self.catch_up(window.round).await?;
-                let replacing = self.replacements(round, &posts).await?;
-                if !replacing.is_empty() {
-                    return Err(refuse(on_lines(replacing)));
-                }
-            }
+        } else if let Some(dropped) = self.dropped(round).await? {
+            bail!("{dropped}");
         }
 
         let posting = self.client.post_named(window, self.request_name, posts);
@@ -174,90 +200,62 @@ impl Bidder {
         self.report_fates(window, tickets, round, "postings").await
     }
 
-    /// The posts that would change a posting of this round.
-    async fn replacements(&self, round: u64, posts: &[Post]) -> Result<Vec<(usize, String)>> {
-        let own = self.client.own_postings(round).await?;
-        let standing = own.iter().filter(|it| it.latest.parameters.is_some());
-        let standing: BTreeMap<_, _> = standing.map(|it| (it.latest.reference, it)).collect();
-        let mut replacing = Vec::new();
-        for (index, post) in posts.iter().enumerate() {
-            let reference = post.reference;
-            if let Some(posted) = standing.get(&reference)
-                && post.parameters.is_some()
-                && !self.is_unchanged(posted, post)
-            {
-                let why = format!(
-                    "{reference} is posted for round {round} already, with other values; \
-                     if you mean to change it, say so with --replace"
-                );
-                replacing.push((index, why));
-            }
+    async fn dropped(&self, round: u64) -> Result<Option<Dropped>> {
+        if self.client.known_calendar().is_none() {
+            self.patiently(self.client.calendar()).await?;
         }
-        Ok(replacing)
+        Ok(Dropped::of(&self.client, round))
     }
 
-    /// An input whose value was lost with a disk counts as changed.
-    fn is_unchanged(&self, posted: &OwnPosting, post: &Post) -> bool {
-        let interface = self.interface();
-        let words = |index: u8, value: &Value| {
-            let shape = &interface.inputs[usize::from(index)].shape;
-            interface.from_json(shape, value).ok()
-        };
-        let before = posted.inputs.iter().map(|(index, text)| {
-            let value = text.as_ref().and_then(|it| serde_json::from_str(it).ok());
-            (*index, value.and_then(|it| words(*index, &it)))
-        });
-        let after = post
-            .inputs
-            .iter()
-            .map(|(index, it)| (*index, words(*index, it)));
-        posted.latest.parameters.as_deref() == post.parameters.as_deref() && before.eq(after)
-    }
-
-    /// The references that this party has posted for a round. One that has not opened is not listed yet.
-    async fn references_in(&self, round: u64) -> Result<BTreeSet<u64>> {
-        let calendar = self.patiently(self.client.calendar()).await?;
-        if round >= self.posting_round(&calendar) {
-            let own = self.client.own_postings(round).await?;
-            return Ok(own.iter().map(|it| it.latest.reference).collect());
-        }
-        let listed = self.patiently(self.client.postings(round)).await?;
-        Ok(listed.iter().flatten().map(|it| it.reference).collect())
-    }
-
-    /// The posts that were most likely meant for an earlier round. A change that slid into this one
-    /// would post the load twice, and a withdrawal would be saved while its auction runs.
-    async fn late_changes(
+    /// Why some of the posts are not to be sent, each with its index.
+    async fn objections(
         &self,
-        round: u64,
+        window: Window,
         posts: &[Post],
-        repost_option: &str,
+        confirmed: &Confirmed,
     ) -> Result<Vec<(usize, String)>> {
+        let round = window.round + 1;
+        self.catch_up(window.round).await?;
+        let poster = Poster {
+            home: &self.home,
+            client: &self.client,
+            config: &home::read(&self.home)?,
+            host: &self.host,
+        };
+        let slips = poster.slips(round, posts, confirmed);
+        let slips = self.patiently(Box::pin(slips)).await.context(
+            "nothing was sent, since this folder has not yet read what became of the party's earlier postings; \
+             run the command again, and it goes on from there",
+        )??;
         let own = self.client.own_postings(round).await?;
         let posted: BTreeSet<u64> = own.iter().map(|it| it.latest.reference).collect();
-        let previous = round - 1;
-        let past = self.references_in(previous).await?;
 
-        let mut late = Vec::new();
-        for (index, post) in posts.iter().enumerate() {
-            let reference = post.reference;
-            if posted.contains(&reference) {
-                continue;
-            }
-            if past.contains(&reference) {
-                let why = format!(
-                    "{reference} was posted for round {previous}, which takes no more changes; \
-                     if you mean round {round}, say so with {repost_option}"
-                );
-                late.push((index, why));
-            } else if post.parameters.is_none() {
-                late.push((
-                    index,
-                    format!("{reference} is not posted for round {round}"),
-                ));
+        let mut wrong = Vec::new();
+        for slip in slips {
+            let advice = match posts[slip.row].parameters {
+                Some(_) => format!("if that is meant, say so with --{}", slip.doubt.name()),
+                None => "a round that is listed takes no more changes".into(),
+            };
+            wrong.push((slip.row, format!("{}; {advice}", slip.reason)));
+        }
+        // The withdrawal would be saved, and its sender would think that it had stopped something.
+        let is_meant = confirmed.doubts.contains(&Doubt::Repost)
+            || (confirmed.is_single && self.round.is_some());
+        if !is_meant && wrong.is_empty() {
+            for (index, post) in posts.iter().enumerate() {
+                let reference = post.reference;
+                if post.parameters.is_none() && !posted.contains(&reference) {
+                    wrong.push((
+                        index,
+                        format!("{reference} is not posted for round {round}"),
+                    ));
+                }
             }
         }
-        Ok(late)
+        let room = self.patiently(self.client.posting_room(window)).await??;
+        let shortage = room.shortage_for(posts);
+        wrong.extend(shortage.map(|(index, shortage)| (index, shortage.to_string())));
+        Ok(wrong)
     }
 
     /// Without `--round`: those of the round that is running, and those for the next.

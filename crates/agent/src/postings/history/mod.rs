@@ -1,0 +1,253 @@
+//! What has become of a party's references, by the exchange's word and under every version of the rule.
+//!
+//! A folder may be new or restored, or one of several, so what it has not seen may have happened all the same.
+//! It therefore reads every round since the party's admission, once, and answers nothing until it has.
+
+mod store;
+
+pub use store::{History, UNSOLD_ROUNDS_MAX};
+
+use super::describe;
+use crate::{bidder::ListSource, standing::winning_output};
+use anyhow::Result;
+use bulkhead_client::{Client, Posted, PostingFate, account::is_something};
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_protocol::ledger::{OPEN_ROUNDS, REMEMBERED_ROUNDS};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
+
+/// What one round has made of a reference.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// It is posted or listed, and has no result yet.
+    Running,
+    Unsold,
+    Cancelled,
+    Awarded,
+    /// It was posted, and its auction cannot be told from another.
+    Unknown,
+}
+
+#[derive(Clone)]
+pub struct Use {
+    pub fate: Fate,
+    pub round: u64,
+    /// The deployment's name, unless it is the one that is being posted to.
+    pub other_version: Option<Arc<str>>,
+}
+
+/// By reference, the oldest first. One that has never been used is left out.
+pub type Uses = BTreeMap<u64, Vec<Use>>;
+
+/// One version of the rule. The agent reads it through its archive, and a command from the operators.
+pub(crate) trait Source: Sync {
+    fn client(&self) -> &Client;
+
+    fn history(&self) -> &History;
+
+    /// As [`Client::postings`].
+    fn listed(&self, round: u64) -> impl Future<Output = Option<Arc<[Posted]>>> + Send;
+
+    /// The public outputs of at least the party's own auctions.
+    fn outputs(
+        &self,
+        window: Window,
+    ) -> impl Future<Output = Result<Vec<(AuctionId, Value)>>> + Send;
+}
+
+impl Fate {
+    pub fn may_be_award(self) -> bool {
+        matches!(self, Self::Awarded | Self::Unknown)
+    }
+}
+
+impl Use {
+    pub fn place(&self) -> String {
+        match &self.other_version {
+            Some(name) => format!("round {} of {name}", self.round),
+            None => format!("round {}", self.round),
+        }
+    }
+}
+
+/// It follows the reference in a sentence.
+impl fmt::Display for Use {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let place = self.place();
+        match self.fate {
+            Fate::Running => write!(
+                out,
+                "was posted for {place} too, and may yet be awarded there"
+            ),
+            Fate::Unsold => write!(out, "was posted for {place} too, and was not awarded"),
+            Fate::Cancelled => write!(out, "was cancelled for {place}"),
+            Fate::Awarded => write!(out, "was awarded in {place}"),
+            Fate::Unknown => write!(out, "may have been awarded in {place}"),
+        }
+    }
+}
+
+/// Takes the rounds before `end` into the history. It waits for their results.
+pub(crate) async fn read_until(source: &impl Source, end: u64) -> Result<()> {
+    loop {
+        let round = source.history().unread_round().await;
+        if round >= end {
+            return Ok(());
+        }
+        let fates = closed_round(source, round, |_| true).await?;
+        source.history().add(round, fates).await?;
+    }
+}
+
+/// Adds every use of these references under one version of the rule. `round_in_hand` is set for the version
+/// that is being posted to, and that round is left out.
+///
+/// With [`ListSource::Unchecked`], the rounds that still take bids go by what this folder has.
+pub(crate) async fn look_up(
+    source: &impl Source,
+    references: &BTreeSet<u64>,
+    round_in_hand: Option<u64>,
+    open_rounds: ListSource,
+    uses: &mut Uses,
+) -> Result<()> {
+    let client = source.client();
+    if references.is_empty() || !client.program().form.may_post(client.party()) {
+        return Ok(());
+    }
+    let calendar = match (open_rounds, client.known_calendar()) {
+        (ListSource::Unchecked, Some(calendar)) => calendar,
+        _ => client.calendar().await,
+    };
+    let open = calendar.open;
+    let name = Arc::<str>::from(client.program().name.as_str());
+    let mut note = |reference, round, fate| {
+        uses.entry(reference).or_default().push(Use {
+            fate,
+            round,
+            other_version: round_in_hand.is_none().then(|| name.clone()),
+        });
+    };
+
+    // Later results may be late. They are waited for only if they are about these references.
+    read_until(source, open.round.saturating_sub(REMEMBERED_ROUNDS)).await?;
+    let (unread_round, found) = source.history().find(references).await;
+    for (reference, (round, fate)) in found {
+        note(reference, round, fate);
+    }
+    let is_wanted = |reference| references.contains(&reference);
+    for round in unread_round..=open.round + OPEN_ROUNDS {
+        if Some(round) == round_in_hand || calendar.retired_before(round).is_some() {
+            continue;
+        }
+        let fates = match open_rounds {
+            _ if round < open.round => closed_round(source, round, is_wanted).await?,
+            ListSource::Unchecked => signed(client, round, Fate::Running).await?,
+            ListSource::Operators if client.posting_window(round) < Some(open) => {
+                open_round(source, round).await?
+            }
+            ListSource::Operators => {
+                client.catch_up(round - 1).await?;
+                signed(client, round, Fate::Running).await?
+            }
+        };
+        for (reference, fate) in fates {
+            if is_wanted(reference) {
+                note(reference, round, fate);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Only what it says of the wanted references is true.
+async fn closed_round(
+    source: &impl Source,
+    round: u64,
+    is_wanted: impl Fn(u64) -> bool,
+) -> Result<Vec<(u64, Fate)>> {
+    let client = source.client();
+    let Some(postings) = source.listed(round).await else {
+        return unlisted(client, round).await;
+    };
+    let has_run = |it: &Posted| matches!(it.fate, PostingFate::Listed(_));
+    let mut awarded = BTreeSet::new();
+    if postings
+        .iter()
+        .any(|it| has_run(it) && is_wanted(it.reference))
+    {
+        let names = awarding_outputs(client.engine().interface());
+        for stage in 0..client.program().form.stages {
+            let window = Window {
+                deployment: client.welcome().deployment,
+                round,
+                stage,
+            };
+            for (auction, outputs) in source.outputs(window).await? {
+                if names.iter().any(|name| is_something(&outputs[name])) {
+                    awarded.insert(auction);
+                }
+            }
+        }
+    }
+    Ok(fates_of(&postings, |auction| {
+        if awarded.contains(&auction) {
+            Fate::Awarded
+        } else {
+            Fate::Unsold
+        }
+    }))
+}
+
+async fn open_round(source: &impl Source, round: u64) -> Result<Vec<(u64, Fate)>> {
+    match source.listed(round).await {
+        Some(postings) => Ok(fates_of(&postings, |_| Fate::Running)),
+        None => unlisted(source.client(), round).await,
+    }
+}
+
+fn fates_of(postings: &[Posted], of_auction: impl Fn(AuctionId) -> Fate) -> Vec<(u64, Fate)> {
+    let fate_of = |posted: &Posted| match posted.fate {
+        PostingFate::Listed(auction) => Some((posted.reference, of_auction(auction))),
+        PostingFate::Withdrawn => Some((posted.reference, Fate::Cancelled)),
+        _ => None,
+    };
+    postings.iter().filter_map(fate_of).collect()
+}
+
+/// For a round whose listing cannot be made again.
+async fn unlisted(client: &Client, round: u64) -> Result<Vec<(u64, Fate)>> {
+    client.catch_up(round - 1).await?;
+    signed(client, round, Fate::Unknown).await
+}
+
+/// By the sheets in this folder.
+async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Vec<(u64, Fate)>> {
+    let own = client.own_postings(round).await?;
+    let mut fates = Vec::new();
+    for posting in describe(client, round, &own, &[]) {
+        if posting.may_run() {
+            fates.push((posting.reference, if_posted));
+        } else if posting.content.withdrawn {
+            fates.push((posting.reference, Fate::Cancelled));
+        }
+    }
+    Ok(fates)
+}
+
+/// The rule's winner. If it has none, any output that a load could name in `won_by`.
+fn awarding_outputs(interface: &Interface) -> Vec<String> {
+    if let Ok(Some(winner)) = winning_output(interface, None) {
+        return vec![winner];
+    }
+    let names = interface.outputs.iter().map(|it| it.name.clone());
+    names
+        .filter_map(|name| winning_output(interface, Some(name)).ok()?)
+        .collect()
+}

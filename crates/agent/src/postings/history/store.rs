@@ -1,0 +1,178 @@
+//! How each reference has ended under one version of the rule, in memory and as a [file of changes](crate::changes).
+//!
+//! The file only saves asking the operators again. If it is lost, old or damaged, the rounds that it lacks are read anew.
+
+use super::Fate;
+use crate::{changes::ChangeFile, files, platform, postings::market_of};
+use anyhow::Result;
+use bulkhead_client::Client;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tokio::sync::Mutex;
+
+/// For how many rounds an auction without an award is remembered. At ten minutes a round, that is about a week.
+pub const UNSOLD_ROUNDS_MAX: u64 = 1_000;
+/// The file is written anew once it has so many rows for each reference, and [`SPARE_ROWS`] more.
+const ROWS_A_REFERENCE_MAX: usize = 2;
+const SPARE_ROWS: usize = 1_000;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Summary {
+    /// It covers the rounds before this.
+    unread_round: u64,
+    /// How many refoundings there had been when they were read.
+    refoundings: usize,
+    /// By reference: its first award, or else the last that became of it, with the round.
+    fates: BTreeMap<u64, (u64, Fate)>,
+}
+
+struct Store {
+    summary: Summary,
+    file: ChangeFile,
+    rows_in_file: usize,
+}
+
+pub struct History(Arc<Mutex<Store>>);
+
+impl Summary {
+    fn rows(&self) -> usize {
+        self.fates.len() + 1
+    }
+
+    /// `first_void_rounds` has one for each refounding.
+    fn void(&mut self, first_void_rounds: &[u64]) {
+        let Some(&void) = first_void_rounds.iter().skip(self.refoundings).min() else {
+            return;
+        };
+        // Its owner may have given the freight of a cancelled load to somebody else.
+        self.fates
+            .retain(|_, (round, fate)| *round < void || *fate == Fate::Cancelled);
+        self.unread_round = self.unread_round.min(void);
+        self.refoundings = first_void_rounds.len();
+    }
+
+    fn extend(&mut self, later: Self) {
+        self.unread_round = later.unread_round;
+        for (reference, new) in later.fates {
+            let old = self.fates.entry(reference).or_insert(new);
+            if !old.1.may_be_award() {
+                *old = new;
+            }
+        }
+    }
+}
+
+fn is_remembered((round, fate): (u64, Fate), unread_round: u64) -> bool {
+    fate != Fate::Unsold || round + UNSOLD_ROUNDS_MAX >= unread_round
+}
+
+impl Store {
+    fn open(path: PathBuf, first_void_rounds: &[u64]) -> Result<Self> {
+        let mut summary = Summary::default();
+        let mut rows_in_file = 0;
+        let file = ChangeFile::open(path, |later: Summary| {
+            rows_in_file += later.rows();
+            summary.void(first_void_rounds.get(..later.refoundings).unwrap_or(&[]));
+            summary.extend(later);
+        })?;
+        summary.void(first_void_rounds);
+        Ok(Self {
+            summary,
+            file,
+            rows_in_file,
+        })
+    }
+
+    async fn add(&mut self, round: u64, fates: Vec<(u64, Fate)>) -> Result<()> {
+        let summary = &mut self.summary;
+        // Two readers may have come to one round.
+        if round != summary.unread_round {
+            return Ok(());
+        }
+        // If this fails, it is tried again before anything is appended.
+        if self.rows_in_file > ROWS_A_REFERENCE_MAX * summary.rows() + SPARE_ROWS {
+            summary.fates.retain(|_, it| is_remembered(*it, round));
+            self.file.replace(summary).await?;
+            self.rows_in_file = summary.rows();
+        }
+        let dated = |(reference, fate)| (reference, (round, fate));
+        let later = Summary {
+            unread_round: round + 1,
+            refoundings: summary.refoundings,
+            fates: fates.into_iter().map(dated).collect(),
+        };
+        self.file.append(&later).await?;
+        self.rows_in_file += later.rows();
+        summary.extend(later);
+        Ok(())
+    }
+}
+
+impl History {
+    pub async fn open(home: &Path, client: &Client) -> Result<Self> {
+        let path = home.join(format!("references-{}.jsonl", market_of(client)));
+        let welcome = client.welcome();
+        let ancestors = client.roster().lineage().0.iter();
+        let void = Vec::from_iter(ancestors.map(|it| it.first_void_round(welcome.deployment)));
+        let mut store = match Store::open(path.clone(), &void) {
+            Ok(store) => store,
+            Err(error) => {
+                tracing::warn!(%error, "the list of used references is made anew");
+                files::write_privately(path.clone(), Vec::new()).await?;
+                Store::open(path, &void)?
+            }
+        };
+        let unread_round = &mut store.summary.unread_round;
+        *unread_round = (welcome.since.round + 1).max(*unread_round);
+        Ok(Self(Arc::new(Mutex::new(store))))
+    }
+
+    pub(super) async fn unread_round(&self) -> u64 {
+        self.0.lock().await.summary.unread_round
+    }
+
+    /// The first round that is not read, and what those before it have of these references.
+    pub(super) async fn find(&self, references: &BTreeSet<u64>) -> (u64, Vec<(u64, (u64, Fate))>) {
+        let summary = &self.0.lock().await.summary;
+        let known = |reference: &u64| Some((*reference, *summary.fates.get(reference)?));
+        let found = references.iter().filter_map(known);
+        let found = found.filter(|(_, it)| is_remembered(*it, summary.unread_round));
+        (summary.unread_round, found.collect())
+    }
+
+    pub(super) async fn add(&self, round: u64, fates: Vec<(u64, Fate)>) -> Result<()> {
+        let mut store = self.0.clone().lock_owned().await;
+        // It goes on if the caller hangs up, or else the next write could run beside it.
+        platform::spawn(async move { store.add(round, fates).await }).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_award_outlasts_later_rounds_and_only_its_refounding_ends_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("references.jsonl");
+        let mut store = Store::open(path.clone(), &[]).unwrap();
+        store.add(0, vec![(1, Fate::Awarded)]).await.unwrap();
+        let second = vec![(1, Fate::Unsold), (2, Fate::Awarded), (3, Fate::Cancelled)];
+        store.add(1, second).await.unwrap();
+
+        let mut store = Store::open(path.clone(), &[1]).unwrap();
+        assert_eq!(store.summary.unread_round, 1);
+        store.add(1, vec![(4, Fate::Awarded)]).await.unwrap();
+        let expected = BTreeMap::from([
+            (1, (0, Fate::Awarded)),
+            (3, (1, Fate::Cancelled)),
+            (4, (1, Fate::Awarded)),
+        ]);
+        assert_eq!(store.summary.fates, expected);
+        assert_eq!(Store::open(path, &[1]).unwrap().summary.fates, expected);
+    }
+}

@@ -1,0 +1,55 @@
+//! What every request must pass before its route sees it, so that no route can forget to ask.
+
+use crate::{orders, problem::Problem};
+use axum::{
+    body::Bytes,
+    extract::{FromRequest, MatchedPath, Query, Request, State},
+    http::{Method, StatusCode},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use serde_json::Value;
+use std::sync::Arc;
+
+/// A route that passed over an option, such as `dry_run`, would do what its caller has asked it not to. A route
+/// knows the options that the OpenAPI description gives it.
+pub async fn refuse_unknown_options(
+    State(description): State<Arc<Value>>,
+    path: MatchedPath,
+    Query(given): Query<Vec<(String, String)>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let method = match *request.method() {
+        Method::HEAD => "get".into(),
+        ref method => method.as_str().to_lowercase(),
+    };
+    let operation = &description["paths"][path.as_str()][method];
+    let parameters = operation["parameters"].as_array().into_iter().flatten();
+    let options = parameters.filter(|it| it["in"] == "query");
+    let known: Vec<_> = options.filter_map(|it| it["name"].as_str()).collect();
+    let Some((unknown, _)) = given.iter().find(|(name, _)| !known.contains(&&**name)) else {
+        return next.run(request).await;
+    };
+    let advice = if known.is_empty() {
+        "none".into()
+    } else {
+        format!("`{}`", known.join("`, `"))
+    };
+    let reason = format!(
+        "nothing was done, because this request has no option `{unknown:.64}`; it takes {advice}"
+    );
+    Problem::new(StatusCode::BAD_REQUEST, reason).into_response()
+}
+
+pub async fn refuse_too_many_values(request: Request, next: Next) -> Response {
+    let (head, body) = request.into_parts();
+    let body = match Bytes::from_request(Request::from_parts(head.clone(), body), &()).await {
+        Ok(body) => body,
+        Err(rejection) => return rejection.into_response(),
+    };
+    if let Err(problem) = orders::check_size(&body) {
+        return problem.into_response();
+    }
+    next.run(Request::from_parts(head, body.into())).await
+}

@@ -1,0 +1,210 @@
+//! Loads beside what changes around them: the rule, the party's standing, its quota and their own terms.
+
+use super::{Market, await_saved};
+use crate::{Expect, Turn, bulkhead};
+use serde_json::{Value as Json, json};
+use std::{fs, path::Path};
+
+#[test]
+fn accepting_a_successor_takes_the_next_rounds_postings_back() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let other = market.back_up("other");
+    let _running = market.shipper.start();
+    assert_eq!(market.add(1, "last_round=9").0, 200);
+    await_saved(&market.shipper, 1, 1);
+    market.accept_successor();
+    let load = market.shipper.ask("GET /v1/loads/1", "").1;
+    assert_eq!(load["cancel_requested"], true);
+    assert_cancelled_unlisted(&market, &other);
+}
+
+#[test]
+fn a_folder_that_is_moved_to_a_successor_cancels_its_loads() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let other = market.back_up("other");
+    let running = market.shipper.start();
+    assert_eq!(market.add(1, "last_round=9").0, 200);
+    await_saved(&market.shipper, 1, 1);
+    drop(running);
+    market.name_successor();
+    let init = "bidder {} init --deployment lane-2 --cluster {}";
+    bulkhead(
+        init,
+        &[&market.shipper.home, &market.cluster.join("cluster.toml")],
+    )
+    .succeeds();
+    let _running = market.shipper.start();
+    assert_cancelled_unlisted(&market, &other);
+}
+
+/// `other` is a folder that has stayed with the old version.
+fn assert_cancelled_unlisted(market: &Market, other: &Path) {
+    let postings = || bulkhead("bidder {} --round 1 postings", &[&other]).succeeds();
+    let is_withdrawn = (0..300).any(|_| {
+        let posting: Json = postings().parse().unwrap();
+        posting["withdrawn"] == true && posting["status"] == "saved"
+    });
+    assert!(is_withdrawn);
+    market.clear(0..1);
+    market.await_states(&["cancelled"]);
+}
+
+#[test]
+fn a_revoked_shippers_loads_end() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let _running = market.shipper.start();
+    for reference in [1, 2] {
+        assert_eq!(market.add(reference, "last_round=99").0, 200);
+    }
+    await_saved(&market.shipper, 1, 2);
+    market.admin("revoke lane shipper-0").succeeds();
+    market
+        .shipper
+        .until("/v1/status", |it| it["cluster"] == "revoked");
+    // What was saved before still runs.
+    market.clear(0..1);
+    market.await_states(&["open", "open"]);
+    market.bid(1, 1);
+    market.clear(1..3);
+    market.await_states(&["awarded", "expired"]);
+}
+
+#[test]
+fn a_load_that_has_run_does_not_starve_behind_new_ones() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    market.admin("limit lane shipper-0 --postings 1").succeeds();
+    market.clear(0..2);
+    let _running = market.shipper.start();
+    for (reference, round) in [(9, 3), (1, 4), (2, 5), (3, 6)] {
+        let span = format!("first_round={round}&last_round=99");
+        assert_eq!(market.add(reference, &span).0, 200);
+    }
+    for (round, listed) in [(3, 9), (4, 1), (5, 2), (6, 9)] {
+        market.list(round, &[listed]);
+    }
+}
+
+#[test]
+fn loads_with_one_key_of_state_take_turns() {
+    const RULE: &str = "committee 4 tolerating 1;
+        family Shipper;
+        family Carrier;
+        program lane(miles: u16, shipper: Shipper) posted by shipper {
+            state per shipper;
+            state runs: u8 = 0;
+            input loads: u8? from shipper {read: shipper, trust: shipper};
+            runs += 1;
+            output runs to all;
+            let sold = false;
+            output sold to all;
+        }";
+    let _turn = Turn::take();
+    let folder = tempfile::tempdir().unwrap();
+    let rule = folder.path().join("lane.bh");
+    fs::write(&rule, RULE).unwrap();
+    let market = Market::under(&rule);
+    let _running = market.shipper.start();
+    let file = "reference,miles\n1,1\n2,2\n3,3\n";
+    assert_eq!(
+        market
+            .shipper
+            .upload("POST /v1/loads?last_round=9&won_by=sold", file)
+            .0,
+        200
+    );
+    market.shipper.until("/v1/loads", |it| {
+        it["hindrance"].to_string().contains("key of state")
+    });
+    for (round, listed) in [(1, 1), (2, 2), (3, 3), (4, 1)] {
+        market.list(round, &[listed]);
+    }
+}
+
+#[test]
+fn one_sheet_a_round_is_enough_for_all_loads() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    market.admin("limit lane shipper-0 --sheets 1").succeeds();
+    market.clear(0..2);
+    let _running = market.shipper.start();
+    let file = "reference,miles,terms.reserve,terms.max_transit\n1,1,900,48\n2,2,900,48\n";
+    assert_eq!(
+        market.shipper.upload("POST /v1/loads?last_round=9", file).0,
+        200
+    );
+    market.list(3, &[1, 2]);
+
+    // Their terms have taken this round's sheet.
+    assert_eq!(market.add(3, "last_round=9").0, 200);
+    market.shipper.until("/v1/loads", |it| {
+        it["hindrance"].to_string().contains("quota of 1 sheets")
+    });
+    market.list(4, &[]);
+    market.list(5, &[1, 2, 3]);
+}
+
+#[test]
+fn a_load_does_not_run_again_with_terms_that_its_owner_has_changed() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let shipper = &market.shipper;
+    let other = market.back_up("other");
+    let _running = shipper.start();
+    for reference in [1, 2, 3] {
+        assert_eq!(market.add(reference, "last_round=9").0, 200);
+    }
+    market.list(1, &[1, 2, 3]);
+    market.await_states(&["open"; 3]);
+    let terms = r#"{"reserve":400,"max_transit":48}"#;
+    assert_eq!(shipper.ask("PUT /v1/rounds/1/bids/terms/0/0", terms).0, 422);
+    let withdraw = || shipper.ask("DELETE /v1/rounds/1/bids/terms/0/0", "").0;
+    assert_eq!([withdraw(), market.cancel(1), withdraw()], [422, 202, 200]);
+    market.await_withdrawals(2, 1);
+
+    bulkhead(
+        &format!("bidder {{}} --round 1 bid terms 1 {terms}"),
+        &[&other],
+    )
+    .succeeds();
+    market.list(2, &[]);
+    market.await_states(&["cancelled", "held", "waiting"]);
+    market.list(3, &[3]);
+}
+
+#[test]
+fn a_poster_is_told_that_a_retirement_has_dropped_its_posting() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let shipper = &market.shipper;
+    let running = shipper.start();
+    let post = || {
+        let body = r#"{"parameters": {"miles": 5}}"#;
+        shipper
+            .ask_with(
+                "PUT /v1/rounds/2/postings/17",
+                "\r\nIdempotency-Key: a",
+                body,
+            )
+            .0
+    };
+    assert_eq!(post(), 200);
+    market.admin("retire lane").succeeds();
+    shipper.until("/v1/status", |it| it["last_round"] == 1);
+    let brief = |it: &Json| json!([it["status"], it["outcome"]["fate"]]);
+    let listed = shipper.ask("GET /v1/rounds/2/postings", "").1;
+    assert_eq!(brief(&listed[0]), json!(["refused", "retired"]));
+    assert_eq!(post(), 409);
+    let event = &shipper.until("/v1/events", |it| it[0].is_object())[0];
+    assert_eq!(
+        json!([event["type"], event["data"]["reference"]]),
+        json!(["posting.dropped", 17])
+    );
+
+    drop(running);
+    let printed = bulkhead("bidder {} --round 2 postings", &[&shipper.home]).succeeds();
+    assert_eq!(brief(&printed.parse().unwrap()), brief(&listed[0]));
+}
