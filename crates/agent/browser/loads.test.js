@@ -1,6 +1,7 @@
 // A shipper's loads on the page, from the form and from a file to their end.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { askAgent, handsOn, openPage, run, start, until, visitAgain } from "./visit.js";
@@ -43,7 +44,7 @@ test("a shipper's load runs again until it is cancelled", async (context) => {
   await arePosted(4, "1");
 });
 
-test("a shipper whose agent was away finds its loads held, and resumes them", async (context) => {
+test("a shipper whose agent has missed a listing for good finds its loads held, and resumes them", async (context) => {
   const { browser, mistakes, folder, close, ask } = await visitAgain(context, "--auctions", "5");
   const home = join(folder, "away");
   const cluster = ["--cluster", join(folder, "cluster.toml")];
@@ -54,6 +55,12 @@ test("a shipper whose agent was away finds its loads held, and resumes them", as
     const lane = { origin: "Gary", destination: "Laredo", pickup: "2099-03-02", equipment: "Van", weight: 9 };
     const loads = Array.from({ length: 20 }, (_, it) => ({ reference: it, parameters: { ...lane, distance: 400 + it } }));
     await askAgent(home, "loads?first_round=90&last_round=99", "POST", loads);
+    // The records cannot tell a posting from its lookalike.
+    const posted = { ...lane, distance: 5 };
+    await askAgent(home, "rounds/2/postings/900", "PUT", { parameters: posted });
+    const lookalike = join(folder, "lookalike.csv");
+    writeFileSync(lookalike, `shipper,${Object.keys(posted)}\nshipper-900,${Object.values(posted)}\n`);
+    await run(["admin", ...cluster, "list", "freight", lookalike, "--round", "2"]);
     await agent.stop("SIGKILL");
     for (let round = 1; round < 11; round += 1) {
       await close();

@@ -123,7 +123,7 @@ export function handsOn(page) {
       buffer: Buffer.from(file.join("\n")),
     };
     await page.setInputFiles("input[type=file]:visible", contents || file);
-    await button(/^Send to round/).click();
+    await button(/^(Send to round|Post until they are awarded)/).click();
   };
   return {
     page,

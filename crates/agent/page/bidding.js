@@ -450,10 +450,13 @@ export class Bidding {
     const bids = rows.filter((it) => it.value !== null).map((it) => ({ ...it, parameters: listed.get(it.auction) }));
     const isHeld = ({ auction, slot }) =>
       this.#bids.get(auction)?.some((it) => it.input === input.name && it.slot === slot && !it.withdrawn);
+    const isWithdrawn = ({ auction, slot }) =>
+      this.#bids.get(auction)?.some((it) => it.input === input.name && it.slot === slot && it.withdrawn);
     const replaced = bids.filter(isHeld).length;
     const withdrawn = rows.length - bids.length;
     return {
       samples: bids,
+      revived: bids.filter(isWithdrawn),
       describe: (bid) => [
         `Auction ${bid.auction}: ${brief(bid.parameters, this.#program.parameters)}`,
         show(withUnits(bid.value, input.schema)),

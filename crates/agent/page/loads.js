@@ -20,10 +20,24 @@ const STATES = {
   cancelled: ["faint", "Cancelled"],
   unknown: ["bad", "It may be awarded: look among your awards"],
 };
-const WHY_HELD = "Your agent has missed some rounds, and cannot know what was cancelled in them.";
+const WHY_HELD = "Their terms were changed by hand, or the exchange has lost a round in which they may have been cancelled.";
+export const TO_BE_CANCELLED = "To be cancelled, unless it is awarded first";
 
-/** @param {Load} load */
-const isLive = ({ state }) => ["waiting", "open", "held"].includes(state);
+/** @param {Load["state"]} state */
+export const isLive = (state) => ["waiting", "open", "held"].includes(state);
+
+/**
+ * Asks first.
+ * @param {{reference: Load["reference"], parameters: Load["parameters"] | null}} load
+ * @param {RecordSchema} schema
+ * @param {HTMLElement} outcome
+ */
+export async function cancelLoad({ reference, parameters }, schema, outcome) {
+  const advice = "It may still be awarded until it shows as cancelled, which takes until the next close.";
+  if (!(await ask(`Cancel load ${reference}?`, [brief(parameters, schema), advice], "Cancel the load"))) return;
+  const what = `The cancellation of your load ${reference}`;
+  await send({ what, outcome, method: "DELETE", path: `loads/${reference}` });
+}
 
 // The part of a form that makes its postings loads.
 export class SpanFields {
@@ -45,6 +59,11 @@ export class SpanFields {
       make("label", "repeat until", this.#expires, make("small", "Leave it empty for one round.")),
       make("label", "from round", this.#firstRound, make("small", "Leave it empty for the next.")),
     );
+  }
+
+  clear() {
+    this.#expires.value = this.#firstRound.value = "";
+    this.element.dispatchEvent(new Event("input"));
   }
 
   /** @returns {Record<string, string> | null} */
@@ -155,23 +174,19 @@ export class Loads {
     const resume = state === "held" && action("Resume", () => this.#resume([load]));
     const cancel = action("Cancel", () => this.#cancel(load));
     const actions = load.cancel_requested
-      ? make("div.wait", "To be cancelled, unless it is awarded first")
+      ? make("div.wait", TO_BE_CANCELLED)
       : make("div.row", resume, cancel);
     const [tone, words] = STATES[state];
     const latest = run && make("div.faint", `Last listed in round ${run.round}, as auction ${run.auction}`);
     const cells = contents.map((it) => make("td", it));
-    cells.push(make("td.fate", make(`div.${tone}`, words), latest, isLive(load) && actions));
+    cells.push(make("td.fate", make(`div.${tone}`, words), latest, isLive(state) && actions));
     cells.forEach((cell, column) => (cell.dataset.label = this.#headings[column].textContent));
     return make("tr", cells);
   }
 
   /** @param {Load} load */
-  async #cancel({ reference, parameters }) {
-    const advice = "It may still be awarded until it shows as cancelled, which takes until the next close.";
-    const paragraphs = [brief(parameters, this.#program.posted_parameters), advice];
-    if (!(await ask(`Cancel load ${reference}?`, paragraphs, "Cancel the load"))) return;
-    const what = `The cancellation of your load ${reference}`;
-    await send({ what, outcome: this.#outcome, method: "DELETE", path: `loads/${reference}` });
+  async #cancel(load) {
+    await cancelLoad(load, this.#program.posted_parameters, this.#outcome);
     this.#shown = "";
   }
 

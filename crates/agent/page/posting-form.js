@@ -5,16 +5,20 @@
 import { stringify } from "./api.js";
 import { Fields, inWords } from "./fields.js";
 import { SpanFields } from "./loads.js";
-import { fill, make } from "./parts.js";
+import { fill, make, sentence, withCode } from "./parts.js";
 import { prefer, preferences } from "./preferences.js";
 import { ask, checkPrices } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
+
+/** @param {Posting} posting */
+const versionOf = ({ round, version }) => `${round} ${version}`;
 
 export class PostingForm {
   #program;
   #others;
   /** @type {number | null} */
   #round = null;
+  #isEarly = false;
   /**
    * The reference of the posting that the form is changing.
    * @type {string | null}
@@ -26,6 +30,15 @@ export class PostingForm {
   #reference = make("input", { name: "reference", required: true, pattern: "[0-9]+", inputMode: "numeric" });
   /** The reference that the form put into its box, unless the user has typed another. */
   #suggested = "";
+  /** Whether that was before the lists had loaded, and nothing has been sent under it. */
+  #isGuess = true;
+  /**
+   * What the form has last said will run, and the version of the withdrawal that this has undone, if any.
+   * @type {{reference: string, words: HTMLElement, undone?: string} | null}
+   */
+  #promised = null;
+  /** @type {Posting[]} */
+  #postings = [];
   #parameters;
   #terms;
   #span = new SpanFields(() => this.#label());
@@ -64,12 +77,17 @@ export class PostingForm {
       make("div.row", this.#button, make("button", { type: "button", onclick: () => this.#reset() }, "Clear")),
       this.#outcome,
     );
+    this.#suggest();
   }
 
-  /** @param {number | null} round The first that takes postings, or null if none does. */
-  open(round) {
+  /**
+   * @param {number | null} round The first that takes postings, or null if none does.
+   * @param {boolean} isEarly Whether only loads can be sent for it yet.
+   */
+  open(round, isEarly) {
     const lost = this.#changing;
     this.#round = round;
+    this.#isEarly = isEarly;
     this.element.hidden = round === null;
     this.#label();
     if (lost === null) return;
@@ -85,8 +103,9 @@ export class PostingForm {
    */
   noteTaken(references) {
     this.#noteUsed(references.reduce((highest, it) => (it > highest ? it : highest), 0n));
-    const isFree =
-      this.#reference.value === "" || (this.#reference.value === this.#suggested && this.#parameters.isEmpty);
+    const isUnused = this.#isGuess || this.#parameters.isEmpty;
+    this.#isGuess = false;
+    const isFree = this.#reference.value === "" || (this.#reference.value === this.#suggested && isUnused);
     if (isFree && this.#changing === null) this.#suggest();
   }
 
@@ -95,6 +114,9 @@ export class PostingForm {
    * @param {Posting[]} postings
    */
   follow(postings) {
+    const promised = postings.find((it) => String(it.reference) === this.#promised?.reference);
+    if (promised?.withdrawn && versionOf(promised) !== this.#promised?.undone) this.#promised?.words.remove();
+    this.#postings = postings;
     const posting = postings.find((it) => it.round === this.#round && String(it.reference) === this.#changing);
     if (posting?.withdrawn) {
       this.#reset();
@@ -119,6 +141,14 @@ export class PostingForm {
     this.#parameters.focus();
   }
 
+  /** @param {Posting} posting One of a load that has ended, and whose reference runs no more. */
+  copyAsNew(posting) {
+    this.copy(posting);
+    this.#suggest();
+    const words = `Load ${posting.reference} has ended, so this is a new one with the reference ${this.#suggested}.`;
+    fill(this.#outcome, make("p.wait", words));
+  }
+
   /** @param {Posting["reference"]} reference Of one that is being cancelled, and that a change must not bring back. */
   forget(reference) {
     if (this.#changing === String(reference)) this.#reset();
@@ -131,6 +161,7 @@ export class PostingForm {
     if (posting) this.#reference.value = posting.reference;
     this.#parameters.value = posting?.parameters;
     for (const { input, fields } of this.#terms) fields.value = posting?.inputs[input.name];
+    this.#span.clear();
     fill(this.#outcome);
     this.#label();
   }
@@ -150,7 +181,9 @@ export class PostingForm {
   #label() {
     const isChange = this.#changing !== null;
     fill(this.#title, isChange ? `Change posting ${this.#changing}` : "Post an auction");
-    const posting = this.#span.query ? "Post until it is awarded" : `Post for round ${this.#round}`;
+    const when = this.#isEarly ? " after this window" : "";
+    const posting = this.#span.query ? "Post until it is awarded" : `Post for round ${this.#round}${when}`;
+    this.#button.toggleAttribute("disabled", this.#isEarly && !this.#span.query);
     fill(this.#button, isChange ? "Send the change" : posting);
     this.#span.element.hidden = isChange;
     this.#reference.readOnly = isChange;
@@ -186,14 +219,29 @@ export class PostingForm {
   async #addLoad(reference, content, query) {
     const body = stringify([{ reference, ...content }]);
     const what = `Your load ${reference}`;
-    if (!(await send({ what, outcome: this.#outcome, method: "POST", path: "loads", query, body }))) return;
+    const added = await send({ what, outcome: this.#outcome, method: "POST", path: "loads", query, body });
+    if (!added) return;
+    const [ending] = added.notes;
+    if (ending) return void fill(this.#outcome, make("p.bad", withCode(sentence(ending)), " Use another reference."));
     this.#noteUsed(reference);
     if (stringify(this.#content()) === stringify(content)) this.#reset();
-    fill(this.#outcome, make("p.good", `Load ${reference} is under My loads. Keep your agent running to post it.`));
+    this.#promise(reference, make("p.good", `Load ${reference} is under My loads. Keep your agent running to post it.`));
+  }
+
+  /**
+   * @param {bigint} posted
+   * @param {HTMLElement} words They are shown until it is cancelled.
+   */
+  #promise(posted, words) {
+    const reference = String(posted);
+    const undone = this.#postings.find((it) => String(it.reference) === reference && it.withdrawn);
+    this.#promised = { reference, words, undone: undone && versionOf(undone) };
+    fill(this.#outcome, words);
     this.#outcome.scrollIntoView({ block: "nearest" });
   }
 
   async #post() {
+    this.#isGuess = false;
     const round = this.#round;
     const reference = BigInt(this.#reference.value);
     const content = this.#content();
@@ -211,7 +259,6 @@ export class PostingForm {
     if (stringify(this.#content()) === body) this.#reset();
     const saved = make("p.good", `Posting ${reference} is saved, and runs in round ${round}. You may go offline.`);
     const pending = make("p.wait", `Posting ${reference} is not saved yet. Keep your agent running until it is.`);
-    fill(this.#outcome, sent.status === "saved" ? saved : pending);
-    this.#outcome.scrollIntoView({ block: "nearest" });
+    this.#promise(reference, sent.status === "saved" ? saved : pending);
   }
 }

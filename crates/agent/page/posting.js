@@ -5,7 +5,7 @@
 import { call, stringify } from "./api.js";
 import { announceSetbacks } from "./failures.js";
 import { inWords } from "./fields.js";
-import { SpanFields } from "./loads.js";
+import { SpanFields, TO_BE_CANCELLED, cancelLoad, isLive } from "./loads.js";
 import { doubtsOfRows } from "./outliers.js";
 import { Listing, brief, cellsOf, columnsOf, count, fill, make, nameOf, receipts, sentence, show, withUnits } from "./parts.js";
 import { PostingForm } from "./posting-form.js";
@@ -18,6 +18,9 @@ const ROUNDS_SHOWN = 6;
 // Another folder of the party may post without the agent hearing of it.
 const RECHECK_MS = 15_000;
 
+const DOUBTS_OF_LOADS = { repost: true, unusual: true };
+const DOUBTS = { ...DOUBTS_OF_LOADS, replace: true, reaward: true, revive: true };
+
 /** @type {Record<string, string>} */
 const FATES = {
   withdrawn: "Cancelled",
@@ -25,6 +28,8 @@ const FATES = {
   equivocated: "Not listed: two versions were signed",
   too_many_keys: "Not listed: you may add no more keys of state",
   overdrawn: "Not listed: more than twice your quota was signed",
+  void: "Not listed: the exchange has lost it with its disks",
+  retired: "Not listed: the rule is retired",
   unknown: "It may have run: look among your awards",
 };
 
@@ -40,6 +45,9 @@ const FATES = {
 const isNoExpiryMark = ({ reference, withdrawn, parameters }) =>
   typeof reference === "number" || !withdrawn || parameters != null;
 
+/** @param {api.Load["state"]} state */
+const mayBeAwarded = (state) => state === "awarded" || state === "unknown";
+
 export class Posting {
   #program;
   #schema;
@@ -52,6 +60,10 @@ export class Posting {
    * @type {number | null | undefined}
    */
   #round;
+  /** Whether that round takes only loads until this window is over. */
+  #isEarly = false;
+  /** The round that takes bids or answers now. */
+  #openRound = 0;
   #revision = "";
   /** @type {Map<number, Row[]>} */
   #byRound = new Map();
@@ -85,6 +97,7 @@ export class Posting {
       noun: "posting",
       span: new SpanFields(),
       pathOf: (round) => `rounds/${round}/postings`,
+      doubts: (areLoads) => (areLoads ? DOUBTS_OF_LOADS : DOUBTS),
       review: (rows) => this.#review(rows),
     });
     const list = make("div.card", this.#listing.element);
@@ -95,17 +108,26 @@ export class Posting {
   }
 
   /** @param {api.Status} status */
-  async follow({ cluster, window, posting_round: round, bids_revision: bids, latest_results: latest }) {
-    if (round !== this.#round) {
+  async follow(status) {
+    const { cluster, window, posting_round: offered, last_round: lastRound, latest_results: latest } = status;
+    // Terms can be sent only for a round that has opened.
+    const later = window && window.stage > 0 && window.round + 2 <= (lastRound ?? Infinity) ? window.round + 2 : null;
+    const round = offered ?? later;
+    const isEarly = round !== offered;
+    if (round !== this.#round || isEarly !== this.#isEarly) {
       this.#round = round;
-      this.#form.open(round);
-      this.#upload.open(round);
+      this.#isEarly = isEarly;
+      this.#form.open(round, isEarly);
+      this.#upload.open(round, isEarly);
     }
-    const revision = stringify([cluster, round, bids, latest, Math.floor(performance.now() / RECHECK_MS)]);
+    this.#openRound = window?.round ?? Infinity;
+    const changes = [status.bids_revision, status.loads_revision, Math.floor(performance.now() / RECHECK_MS)];
+    const revision = stringify([cluster, round, window?.round, lastRound, latest, changes]);
     if (revision === this.#revision) return;
     const isChecked = cluster === "connected";
     this.#doubt.hidden = isChecked;
-    const last = round ?? window?.round ?? latest?.round ?? 0;
+    // A retirement drops the postings for the round after its last.
+    const last = lastRound === null ? (round ?? latest?.round ?? 0) : lastRound + 1;
     const first = Math.max(1, last - ROUNDS_SHOWN + 1);
     for (const old of this.#byRound.keys()) if (old < first) this.#byRound.delete(old);
     for (let number = last; number >= first; number -= 1) {
@@ -114,8 +136,10 @@ export class Posting {
       this.#draw();
     }
     this.#draw();
+    /** @type {api.LoadList} */
+    const { loads: highest } = await call("loads?limit=1");
     this.#revision = revision;
-    this.#form.noteTaken(this.#rows().map((it) => BigInt(it.reference)));
+    this.#form.noteTaken([...this.#rows(), ...highest].map((it) => BigInt(it.reference)));
   }
 
   /** The latest round's first. */
@@ -232,8 +256,13 @@ export class Posting {
 
   /** @param {Row} posting */
   #fate(posting) {
-    const { outcome, outputs, guilty, status, reason, earlier, withdrawn } = posting;
+    const { outcome, outputs, guilty, status, reason, earlier, withdrawn, load, round } = posting;
     if (guilty) return make("div.bad", `Aborted: ${guilty} is to blame.`);
+    // An auction of the round before may still award the load.
+    if (withdrawn && load && outcome?.fate !== "listed") {
+      if (isLive(load)) return make("div.wait", TO_BE_CANCELLED);
+      if (mayBeAwarded(load)) return make("div.bad", "Too late to cancel: look among your awards");
+    }
     if (outcome && outcome.fate !== "listed") return make("div", FATES[outcome.fate] ?? `Not listed: ${outcome.fate}`);
     const unsaved = status !== "saved" && [
       make("div", withdrawn && "To be cancelled: ", receipts(posting, this.#needed)),
@@ -243,6 +272,7 @@ export class Posting {
     if (!outcome) return unsaved || (withdrawn ? make("div", "Cancelled") : receipts(posting, this.#needed));
     if (this.#awaitsAnswer(posting))
       return make("div.wait", outputs.offered ? `Offered to ${nameOf(outputs.offered)}, to confirm` : "Offered to nobody");
+    if (round > this.#openRound) return [unsaved, make("div.wait", `Listed as auction ${outcome.auction}, after this window`)];
     if (!posting.isCleared) return [unsaved, make("div.good", `Open as auction ${outcome.auction}`)];
     const given = this.#program.outputs.filter(({ name }) => name in outputs);
     const lines = given.map(({ name, schema }) =>
@@ -253,14 +283,18 @@ export class Posting {
 
   /** @param {Row} posting */
   #actions(posting) {
-    const { round, reference, parameters, outcome, withdrawn, status, isCleared } = posting;
+    const { round, reference, parameters, outcome, withdrawn, status, isCleared, load } = posting;
     /**
      * @param {string} words
      * @param {() => void} onclick
      */
     const action = (words, onclick) =>
       make("button.link.writes", { ariaLabel: `${words} ${reference}`, onclick }, words);
-    const again = parameters && this.#round !== null && action("Post again", () => this.#form.copy(posting));
+    const again = parameters && this.#round !== null && action("Post again", () => this.#postAgain(posting));
+    const cancelsLoad = load && action("Cancel", () => cancelLoad(posting, this.#schema, this.#outcome));
+    if (load && !isLive(load)) return !mayBeAwarded(load) && again;
+    if (load && (withdrawn || isCleared)) return isCleared && again;
+    if (load && (!outcome || round > this.#openRound || this.#awaitsAnswer(posting))) return cancelsLoad;
     if (round === this.#round) {
       const cancel = action("Cancel", () => this.#cancel(posting));
       if (!withdrawn) return [action("Change", () => this.#form.change(posting)), cancel];
@@ -268,9 +302,24 @@ export class Posting {
     }
     const auction = outcome?.auction;
     if (isCleared || (outcome && auction == null)) return again;
-    if (this.#awaitsAnswer(posting)) return false;
+    if (this.#awaitsAnswer(posting) || round > this.#openRound) return false;
     const inputs = this.#inputs.map((it) => inWords(it.name)).join(" and ");
-    return auction != null && inputs !== "" && action(`Amend ${inputs}`, () => this.#showAuction({ round, auction }));
+    const mayAmend = auction != null && inputs !== "";
+    return [mayAmend && action(`Amend ${inputs}`, () => this.#showAuction({ round, auction })), cancelsLoad];
+  }
+
+  /** @param {Row} posting */
+  async #postAgain(posting) {
+    if (!posting.load) return this.#form.copy(posting);
+    // An old round's rows are not fetched again, and the load may have moved on.
+    const { reference } = posting;
+    const what = `Your load ${reference}`;
+    const load = await send({ what, outcome: this.#outcome, method: "GET", path: `loads/${reference}` });
+    if (!load) return;
+    if (isLive(load.state)) fill(this.#outcome, make("p.wait", `Load ${reference} has not ended: look under My loads.`));
+    else if (mayBeAwarded(load.state))
+      fill(this.#outcome, make("p.bad", `Load ${reference} is awarded, or may be: look among your awards.`));
+    else this.#form.copyAsNew(posting);
   }
 
   /** @param {Row} posting */

@@ -10,6 +10,7 @@ import {
   count,
   described,
   fill,
+  isAnswer,
   make,
   required,
   roundName,
@@ -75,6 +76,9 @@ export class Results {
   }
 
   #isMine(result) {
+    // Once the answers are in, to have been offered a load or to have dropped it is to have got nothing.
+    if (this.#program.confirming_stage !== null && result.stage >= this.#program.confirming_stage)
+      return isSomething(result.private) || result.public?.winner === this.#program.party;
     return isSomething(result.private) || Object.values(result.public ?? {}).includes(this.#program.party);
   }
 
@@ -95,7 +99,8 @@ export class Results {
     const results = merge(stages);
     const outputs = this.#program.outputs.filter((output) => output.stage <= last.stage);
     const isOfGroup = (bid) => this.#program.inputs.find((it) => it.name === bid.input).of_group;
-    const byAuction = Map.groupBy(bids.filter((bid) => !isOfGroup(bid)), (bid) => bid.auction);
+    const isBid = (bid) => !isOfGroup(bid) && !isAnswer(this.#program, { name: bid.input });
+    const byAuction = Map.groupBy(bids.filter(isBid), (bid) => bid.auction);
     const lost = bids.filter((bid) => bid.status !== "saved");
     fill(this.#heading, make("h2", count(results.length, "result")));
     this.#list(results, outputs, byAuction, bids.filter(isOfGroup));

@@ -16,6 +16,8 @@ const WRONG_VALUE = 422;
  */
 const QUESTIONS = {
   repost: ["You have posted this before. Post it again?", "Post again"],
+  reaward: ["This has been awarded already. Let it be awarded a second time?", "Post it for a second award"],
+  revive: ["You have cancelled this. Bring it back?", "Bring it back"],
   replace: ["Replace what you have posted?", "Replace"],
 };
 
@@ -72,8 +74,10 @@ export async function send(change) {
  * @param {string[]} flags
  */
 async function confirm(change, problem, flags) {
-  const only = flags.length === 1 ? QUESTIONS[flags[0]] : undefined;
-  const [question, yes] = only ?? ["Is this what you mean?", "Send it anyway"];
+  const only = flags.length === 1 ? flags[0] : "";
+  // Neither of these may hide behind a harmless question.
+  const grave = ["reaward", "revive"].find((it) => flags.includes(it));
+  const [question, yes] = QUESTIONS[grave ?? only] ?? ["Is this what you mean?", "Send it anyway"];
   const doubts = problem.rows?.length ? complaints(change, problem) : withCode(sentence(problem.error));
   if (await ask(question, [make("b", `${change.what} has not been sent yet.`), doubts], yes)) {
     const given = Object.fromEntries(flags.map((flag) => [flag, true]));

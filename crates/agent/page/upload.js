@@ -13,6 +13,7 @@ const SAMPLES_SHOWN = 3;
  * @property {Value[]} samples The rows that can be read back.
  * @property {(row: Value) => string[]} describe A row's subject, and what it says of that.
  * @property {(string | false)[]} warnings
+ * @property {Value[]} [revived] The rows that would undo a withdrawal.
  */
 
 /**
@@ -26,6 +27,7 @@ const SAMPLES_SHOWN = 3;
  * @property {(round: number) => string} pathOf
  * @property {(rows: Value[], file: File) => Review} review
  * @property {import("./loads.js").SpanFields} [span] If it is filled in, the rows are loads.
+ * @property {(areLoads: boolean) => Record<string, boolean>} [doubts] The flags that are asked for after the preview.
  * @property {() => Promise<boolean>} [mayGo] Asked first.
  */
 
@@ -33,6 +35,7 @@ export class Upload {
   #options;
   /** @type {number | null} */
   #round = null;
+  #isEarly = false;
   /** @type {HTMLInputElement} */
   #file = make("input", { type: "file", accept: ".csv,.tsv,.txt", required: true, ariaLabel: "CSV file" });
   #button = make("button");
@@ -46,6 +49,7 @@ export class Upload {
       event.preventDefault();
       this.#submit();
     };
+    options.span?.element.addEventListener("input", () => this.#label());
     const href = `data:text/csv;charset=utf-8,${encodeURIComponent(template)}`;
     const link = make("a", { href, download: fileName }, "Download an empty one");
     const words = make("div", make("h2", heading), make("p.faint", advice, " ", link, "."));
@@ -65,19 +69,30 @@ export class Upload {
   /**
    * A file that was chosen for one round is not sent to the next. Complaints stay, since they are still to be mended.
    * @param {number | null} round Null if none takes such a file now.
+   * @param {boolean} [isEarly] Whether only loads can be sent for it yet.
    */
-  open(round) {
+  open(round, isEarly = false) {
     const chosen = this.#file.files?.[0];
-    if (chosen) fill(this.#outcome, make("p.wait", `${chosen.name} was not sent before the close.`));
-    this.#file.value = "";
+    if (!this.#isEarly) {
+      if (chosen) fill(this.#outcome, make("p.wait", `${chosen.name} was not sent before the close.`));
+      this.#file.value = "";
+    }
     this.#round = round;
-    fill(this.#button, `Send to round ${round}`);
+    this.#isEarly = isEarly;
+    this.#label();
     this.#file.hidden = this.#button.hidden = round === null;
     this.element.hidden = round === null && !this.#outcome.hasChildNodes();
   }
 
+  #label() {
+    const areLoads = Boolean(this.#options.span?.query);
+    const when = this.#isEarly ? " after this window" : "";
+    fill(this.#button, areLoads ? "Post until they are awarded" : `Send to round ${this.#round}${when}`);
+    this.#button.toggleAttribute("disabled", this.#isEarly && !areLoads);
+  }
+
   async #submit() {
-    const { noun, pathOf, mayGo } = this.#options;
+    const { noun, pathOf, mayGo, doubts } = this.#options;
     const round = this.#round;
     const file = this.#file.files?.[0];
     if (round === null || !file || (mayGo && !(await mayGo()))) return;
@@ -86,14 +101,19 @@ export class Upload {
     const outcome = this.#outcome;
     const span = this.#options.span?.query;
     const path = span ? "loads" : pathOf(round);
-    const change = { what: `Your upload to round ${round}`, outcome, method: "POST", path, body: file };
-    const reading = await send({ ...change, query: { dry_run: true } });
+    const what = span ? "Your upload of loads" : `Your upload to round ${round}`;
+    const change = { what, outcome, method: "POST", path, body: file };
+    const reading = await send({ ...change, query: { ...span, ...doubts?.(Boolean(span)), dry_run: true } });
     if (!reading) return;
     if (round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
     if (!(await this.#confirm(round, file, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
-    if (!(await send({ ...change, query: span ?? { wait_ms: 0 } }))) return;
-    if (span) fill(outcome, `My loads has ${count(reading.rows.length, "load")} of this file. Keep your agent running.`);
-    else fill(outcome, `${count(reading.rows.length, noun)} signed for round ${round}. The table shows what is saved.`);
+    const sent = await send({ ...change, query: span ?? { wait_ms: 0 } });
+    if (!sent) return;
+    const rows = reading.rows.length;
+    if (!span) return fill(outcome, `${count(rows, noun)} signed for round ${round}. The table shows what is saved.`);
+    this.#options.span?.clear();
+    const old = rows > sent.new && make("p.wait", `It had ${count(rows - sent.new, "load")} already, which stay as they are.`);
+    fill(outcome, make("p", `My loads has ${count(sent.new, "new load")} of this file. Keep your agent running.`), old);
   }
 
   /**
@@ -101,8 +121,8 @@ export class Upload {
    * @param {File} file
    * @param {{rows: Value[], notes?: string[]}} reading
    */
-  #confirm(round, file, { rows, notes = [] }) {
-    const { samples, describe, warnings } = this.#options.review(rows, file);
+  async #confirm(round, file, { rows, notes = [] }) {
+    const { samples, describe, warnings, revived = [] } = this.#options.review(rows, file);
     const shown = samples.slice(0, SAMPLES_SHOWN).map(describe);
     const paragraphs = [
       ...warnings.map((it) => it && make("b.wait", it)),
@@ -113,6 +133,10 @@ export class Upload {
     const question = this.#options.span?.query
       ? `Post ${count(rows.length, "load")} until awarded?`
       : `Send ${count(rows.length, this.#options.noun)} to round ${round}?`;
-    return ask(question, paragraphs, "Send the file");
+    if (!(await ask(question, paragraphs, "Send the file"))) return false;
+    if (revived.length === 0) return true;
+    const lines = revived.map((it) => make("li", make("b", `Line ${it.row}: `), describe(it)[0]));
+    const heading = `Bring back ${count(revived.length, this.#options.noun)} that you have withdrawn?`;
+    return ask(heading, [make("ul.complaints", lines)], "Bring it back");
   }
 }
