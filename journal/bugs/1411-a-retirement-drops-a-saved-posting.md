@@ -1,0 +1,13 @@
+# A retirement drops a saved posting
+
+**Found by** a review of the documented limits.
+
+**How it showed.** A posting that is saved two rounds ahead does not run if the rule is retired meanwhile. The limit said that the poster is told, and it was not.
+
+**Cause.** A retirement makes the open rounds the last, and the second of those takes postings for one more.
+
+**Mend.** [The poster is told](1309-a-retired-posting-stayed-saved.md), and the posting is no longer called saved. It still does not run.
+
+**Other ways.** To run one more round would break the promise that the open rounds are the last. To take no postings for the round after the next would break programs that post there, and all posting between a close and its agreement. Neither was built.
+
+**Test.** `loads::changes::a_poster_is_told_that_a_retirement_has_dropped_its_posting` (cli).
