@@ -295,7 +295,9 @@ impl Sender {
             let Writing { work, task } = &mut *writing.lock();
             task.clone_from(context.waker());
             ready!(work.poll_unpin(context));
-            Poll::Ready(Pin::new(work).take_output().unwrap_or(Ok(())))
+            // A sender on another thread may still poll it, which an emptied one answers with a panic.
+            let mut ended = std::mem::replace(work, MaybeDone::Done(Ok(())));
+            Poll::Ready(Pin::new(&mut ended).take_output().unwrap_or(Ok(())))
         })
         .await
     }
@@ -372,5 +374,32 @@ mod tests {
         sender.abort();
         assert_ne!(wakes.0.load(Ordering::Relaxed), 0);
         assert!(end.poll_unpin(&mut context).is_ready());
+    }
+
+    #[test]
+    fn a_sender_may_come_to_the_writers_work_just_after_its_end() {
+        struct Sink;
+        impl Writer for Sink {
+            fn write(&mut self, _: Vec<Bytes>) -> crate::backend::Attempt<'_, ()> {
+                Box::pin(async { Ok(()) })
+            }
+        }
+        let runtime = crate::real::Runtime::new(Default::default()).unwrap();
+        let host = runtime.host_without_disk();
+        let sender = Sender::new(1024);
+        let mut draining = sender.drain_into(Box::new(Sink), &host).boxed();
+        assert!((&mut draining).now_or_never().is_none());
+        // Another thread is so far into `send_now` when the link ends.
+        let waker = sender.0.filled.take().unwrap();
+        let _writing = sender.0.queue.lock().writing.upgrade().unwrap();
+        sender.close();
+        assert!(
+            draining
+                .now_or_never()
+                .is_some_and(|outcome| outcome.is_ok())
+        );
+        sender.0.filled.register(&waker);
+        sender.send_now([Bytes::from_static(b"vote")]);
+        assert_eq!(sender.unwritten_bytes(), 0);
     }
 }
