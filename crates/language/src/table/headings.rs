@@ -47,19 +47,11 @@ const CHOOSING_WORDS: [&str; 12] = [
     "selected", "ok",
 ];
 /// In a title, such a word may give the columns below it another unit.
-const UNIT_WORDS: [&str; 20] = [
+const UNIT_WORDS: [&str; 12] = [
     "%",
-    "€",
-    "£",
     "percent",
     "cents",
     "thousands",
-    "cad",
-    "eur",
-    "euros",
-    "gbp",
-    "mxn",
-    "pesos",
     "kg",
     "kgs",
     "tons",
@@ -69,6 +61,10 @@ const UNIT_WORDS: [&str; 20] = [
     "days",
     "minutes",
 ];
+/// So may these, even if the rule names no units.
+const CURRENCY_WORDS: [&str; 8] = ["€", "£", "cad", "eur", "euros", "gbp", "mxn", "pesos"];
+/// The columns whose numbers only say which row is which.
+const ROW_NUMBERS: [&str; 6] = ["auction", "slot", "reference", "round", "version", "at_ms"];
 
 /// A column that a file may have.
 #[derive(Clone)]
@@ -125,6 +121,19 @@ fn giving_values(wanted: &[Wanted]) -> impl Iterator<Item = &Field> {
         .iter()
         .filter(|it| !it.is_compared())
         .map(|it| &it.field)
+}
+
+/// Whether it holds a number of the program's, with a unit or without.
+fn is_amount(field: &Field) -> bool {
+    let shape = match &field.shape {
+        Shape::Optional(value) => value,
+        shape => shape,
+    };
+    match shape {
+        Shape::Quantity(..) => true,
+        Shape::Scalar(scalar) => scalar.is_integer() && !ROW_NUMBERS.contains(&&*field.name),
+        _ => false,
+    }
 }
 
 /// Where a wanted column is.
@@ -253,7 +262,7 @@ impl OwnColumn {
         let own = words(heading);
         let is_named = |field: &&Field| {
             let name = field.name.rsplit('.').next().unwrap_or_default();
-            unit_of(&field.shape).is_some() && words(name).iter().all(|it| own.contains(it))
+            is_amount(field) && words(name).iter().all(|it| own.contains(it))
         };
         let rival = giving_values(wanted).find(is_named);
         Self {
@@ -278,20 +287,20 @@ impl OwnColumn {
     }
 }
 
-/// A unit that a title names, if the wanted columns have units and it is none of theirs.
+/// A unit that a title names, if it is none of the wanted columns'.
 pub fn foreign_unit(title: &str, wanted: &[Wanted]) -> Option<&'static str> {
     let units = Vec::from_iter(giving_values(wanted).filter_map(|it| unit_of(&it.shape)));
-    if units.is_empty() {
-        return None;
-    }
+    let other_words: &[&str] = if units.is_empty() { &[] } else { &UNIT_WORDS };
     let title = title.to_lowercase();
     let is_named = |unit: &str| {
         let is_sign = !unit.starts_with(char::is_alphabetic);
         let mut words = title.split(|it: char| !it.is_alphabetic());
         (is_sign && title.contains(unit)) || words.any(|word| word == unit)
     };
-    UNIT_WORDS
-        .into_iter()
+    CURRENCY_WORDS
+        .iter()
+        .chain(other_words)
+        .copied()
         .find(|word| is_named(word) && !units.iter().any(|unit| unit.is_spelt(word)))
 }
 
