@@ -120,6 +120,9 @@ fn parties_prove_their_results_and_anyone_admitted_audits_the_live_cluster() {
         .succeeds();
     let said = verify(&award).arg("--record").arg(&early_record).fails();
     assert!(said.contains("does not have this voucher"), "{said}");
+    let twice = award.replace(r#""round":"#, r#""round": 99, "round":"#);
+    assert_ne!(twice, award);
+    assert!(verify(&twice).fails().contains("other than what it proves"));
     let said = verify(&award.replace(": 1402", ": 1403")).fails();
     assert!(said.contains("other than what it proves"), "{said}");
 }

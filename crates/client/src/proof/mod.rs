@@ -6,6 +6,7 @@
 //! that out again, and refuses a file that says anything else.
 
 mod export;
+mod unique_keys;
 
 use bulkhead_engine::{Engine, Participant};
 use bulkhead_primitives::{AuctionId, Certificate, Outcome, PublicKey, Roster, Window, codec};
@@ -20,6 +21,7 @@ use bulkhead_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
+use unique_keys::UniqueKeys;
 
 /// Names the file's layout. A later release that writes another must still read this one.
 const FILE_FORMAT: &str = "bulkhead proof 1";
@@ -129,7 +131,8 @@ pub fn verify_file(text: &str, operators: &[PublicKey]) -> Result<Json, Unproven
     let (proof, stated) = Proof::from_file(text).map_err(|cause| name_release(text, cause))?;
     let proves = proof.verify(operators);
     let proves = proves.map_err(|cause| name_release(text, cause))?;
-    if proves != stated {
+    // Of two equal keys we have read the last, and a person would read the first.
+    if proves != stated || serde_json::from_str::<UniqueKeys>(text).is_err() {
         return Err(Unproven::Misstated);
     }
     Ok(proves)
