@@ -3,7 +3,12 @@
 use crate::{A_WHILE, exchange::*, test};
 use bulkhead_client::{Client, Fate};
 use bulkhead_host::backend::Connection;
+use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{
+    limits::Quota,
+    motion::{Bidder, Change, Schedule},
+};
 use bulkhead_simulator::tap::{self, Dial, Tap};
 use parking_lot::Mutex;
 use std::{
@@ -103,5 +108,51 @@ fn an_operator_that_has_long_been_away_is_dialled_rarely_until_it_is_needed() {
         let sent = exchange.world.now();
         assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
         assert!(exchange.world.now().since(sent) < Duration::from_secs(3));
+    });
+}
+
+#[test]
+fn eight_devices_under_two_rules_do_not_evict_each_other() {
+    test(|exchange| async move {
+        let program = bulkhead_deployment::describe(
+            "second",
+            Setup::default().source,
+            &exchange.engine,
+            1,
+            TripleLayout::SMALL,
+        );
+        let bidder = Bidder {
+            party: CARRIER,
+            key: party_key(CARRIER).public().clone(),
+            quota: Quota::UNLIMITED,
+        };
+        let deploy = Change::Deploy {
+            program: program.into(),
+            schedule: Schedule::BY_HAND,
+        };
+        let admit = Change::Admit {
+            deployment: 1,
+            bidders: vec![bidder],
+        };
+        for change in [deploy, admit] {
+            exchange.admin.change(change).await.unwrap();
+        }
+        let calls = Calls::default();
+        let mut clients = Vec::new();
+        for number in 0..16 {
+            let host = exchange.world.machine(&format!("device-{number}")).boot();
+            let mut config = exchange.config(CARRIER);
+            config.deployment = ["lane", "second"][number % 2].into();
+            config.cluster.operators[0].gateways.truncate(1);
+            clients.push(
+                Client::start(tap::install(&host, calls.clone()), config)
+                    .await
+                    .unwrap(),
+            );
+        }
+        exchange.world.sleep(A_WHILE).await;
+        calls.take();
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(calls.take().len(), 0, "they keep dialling");
     });
 }

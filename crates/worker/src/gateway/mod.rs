@@ -35,6 +35,7 @@ use std::{
     sync::Arc,
 };
 
+/// For each deployment that has admitted the key, since an agent attends every version of its rule.
 const BIDDER_LINKS_MAX: usize = 8;
 const STRANGER_LINKS_MAX: usize = 256;
 /// Links from siblings, or another operator's that have not yet said what they are for.
@@ -134,13 +135,11 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         } else {
             let view = worker.view();
             let is_about_accounts = incoming.kind() == LinkKind::Registry;
+            let deployments = view.ledger.deployments().iter();
+            let admissions = deployments.filter_map(|it| it.party_with_key(&key)).count();
             let is_admitted = is_audit
                 || (is_about_accounts && view.ledger.is_in_registry(&key))
-                || view
-                    .ledger
-                    .deployments()
-                    .iter()
-                    .any(|it| it.party_with_key(&key).is_some());
+                || admissions > 0;
             if is_admitted {
                 incoming.recognise();
             }
@@ -152,14 +151,14 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
                 worker.host.spawn(bidder::attend(gateway.clone(), incoming))
             };
             if is_admitted {
-                (Some(key), BIDDER_LINKS_MAX, task)
+                (Some(key), BIDDER_LINKS_MAX * admissions.max(1), task)
             } else {
                 (None, STRANGER_LINKS_MAX, task)
             }
         };
         let tasks = links.entry((owner, is_audit)).or_default();
         tasks.retain(|task| !task.is_finished());
-        if tasks.len() == links_max {
+        while tasks.len() >= links_max {
             tasks.pop_front();
         }
         tasks.push_back(task);
