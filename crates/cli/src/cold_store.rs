@@ -6,14 +6,19 @@ use bulkhead_cold_store::{Retention, real};
 use bulkhead_protocol::operator::{ColdStore, Operator};
 use std::{fs::File, path::Path, time::Duration};
 
-pub fn retention(operator: &Operator) -> Result<Option<Retention>> {
-    let opened = operator.cold_store.as_ref().map(open).transpose();
+/// For the node that has this data folder.
+pub fn retention(operator: &Operator, data: &Path) -> Result<Option<Retention>> {
+    let opened = operator
+        .cold_store
+        .as_ref()
+        .map(|cold| open(cold, data))
+        .transpose();
     opened.context("the operator's file has a [cold_store] that is of no use")
 }
 
-fn open(cold: &ColdStore) -> Result<Retention> {
+fn open(cold: &ColdStore, data: &Path) -> Result<Retention> {
     let store = match (&cold.folder, &cold.s3) {
-        (Some(folder), None) => real::folder(folder)?,
+        (Some(folder), None) => real::folder(folder, data)?,
         (None, Some(s3)) => real::bucket(
             &s3.endpoint,
             &s3.region,

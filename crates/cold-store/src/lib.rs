@@ -9,16 +9,18 @@
 //! up. A *note* has a name of the caller's choice, and says which pieces belong together. Nothing
 //! is ever deleted or listed.
 //!
-//! A [`ColdSeries`] keeps numbered volumes of such objects, and a [`Scrub`] has all that is stored
-//! read in turn.
+//! A [`ColdSeries`] keeps numbered volumes of such objects. A [`Scrub`] has all that is stored read in
+//! turn, and [`Losses`] remembers what was found missing.
 
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
+mod losses;
 #[cfg(feature = "real")]
 pub mod real;
 mod scrub;
 mod series;
 
+pub use losses::Losses;
 pub use scrub::{Checks, Scrub};
 pub use series::{ColdSeries, Contents, Part};
 
@@ -154,6 +156,16 @@ impl ColdStore {
                 codec::decode(&note).or(Err(Failure::Lost))
             }
             _ => Err(Failure::Lost),
+        }
+    }
+
+    async fn note_or_default<T: DeserializeOwned + Default>(
+        &self,
+        name: &str,
+    ) -> Result<T, Failure> {
+        match self.note(name).await {
+            Err(Failure::Lost) => Ok(T::default()),
+            outcome => outcome,
         }
     }
 

@@ -1,13 +1,12 @@
 //! Numbered volumes in a store: rules F1, F2 and F5.
 
-use crate::{ColdStore, Failure, Retention, Scrub};
+use crate::{ColdStore, Failure, Losses, Retention, Scrub};
 use bulkhead_primitives::{Digest, Instant, codec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeSet, marker::PhantomData};
+use std::marker::PhantomData;
 
 const HORIZON: &str = "horizon";
-const LOST: &str = "lost";
 const CONTENTS: &str = "contents";
 const PIECE_BYTES: usize = 1 << 20;
 
@@ -19,15 +18,9 @@ const PIECE_BYTES: usize = 1 << 20;
 pub struct ColdSeries<Label> {
     store: ColdStore,
     scrub: Scrub,
-    seen: Mutex<Seen>,
+    losses: Losses,
+    horizon: Mutex<Option<u64>>,
     label: PhantomData<Label>,
-}
-
-#[derive(Debug, Default)]
-struct Seen {
-    /// `None` until the store has answered.
-    horizon: Option<u64>,
-    lost: BTreeSet<u64>,
 }
 
 /// What a volume is made of.
@@ -47,20 +40,21 @@ impl<Label: Serialize + DeserializeOwned> ColdSeries<Label> {
         let store = retention.store.within(folder);
         Self {
             scrub: Scrub::new(store.clone(), retention.scrub_time),
+            losses: Losses::new(store.clone()),
             store,
-            seen: Mutex::default(),
+            horizon: Mutex::default(),
             label: PhantomData,
         }
     }
 
     /// As it was last seen. `None` until the store has answered.
     pub fn horizon(&self) -> Option<u64> {
-        self.seen.lock().horizon
+        *self.horizon.lock()
     }
 
     /// The first volume before the horizon that has to be [written](Self::finish) again.
     pub fn first_lost(&self) -> Option<u64> {
-        self.seen.lock().lost.first().copied()
+        self.losses.numbers().first().copied()
     }
 
     /// Whether the store is known to lack one of the first `count` volumes.
@@ -71,25 +65,19 @@ impl<Label: Serialize + DeserializeOwned> ColdSeries<Label> {
 
     /// Asks the store what it has, and checks the volumes whose turn it is.
     pub async fn look(&self, now: Instant) -> Result<(), Failure> {
-        let horizon: u64 = self.note_or_default(HORIZON).await?;
-        let noted: BTreeSet<u64> = self.note_or_default(LOST).await?;
-        let is_first_look = self.horizon().is_none();
-        // A store that lets objects expire loses the oldest first.
-        if is_first_look && horizon > 0 {
+        let horizon: u64 = self.store.note_or_default(HORIZON).await?;
+        if self.horizon().is_none() && horizon > 0 {
+            // A store that lets objects expire loses the oldest first.
             self.check(0).await?;
-        }
-        let lost = {
-            let mut seen = self.seen.lock();
-            if is_first_look {
-                seen.lost.extend(&noted);
+            // A copy that was made while the node ran lacks the newest.
+            for number in (1..horizon).rev() {
+                if self.check(number).await? {
+                    break;
+                }
             }
-            seen.horizon = Some(horizon);
-            seen.lost.retain(|number| *number < horizon);
-            seen.lost.clone()
-        };
-        if lost != noted {
-            self.store.put_note(LOST, &lost).await?;
         }
+        self.losses.reconcile(horizon).await?;
+        *self.horizon.lock() = Some(horizon);
         if let Some(checks) = self.scrub.due(horizon, now).await? {
             for number in checks.numbers.clone() {
                 self.check(number).await?;
@@ -123,7 +111,7 @@ impl<Label: Serialize + DeserializeOwned> ColdSeries<Label> {
     pub async fn finish(&self, number: u64, contents: &Contents<Label>) -> Result<(), Failure> {
         self.folder(number).put_note(CONTENTS, contents).await?;
         // The store may have been emptied since the last look, and must not claim what it lacks.
-        let mut horizon: u64 = self.note_or_default(HORIZON).await?;
+        let mut horizon: u64 = self.store.note_or_default(HORIZON).await?;
         if number == horizon {
             horizon += 1;
             self.store.put_note(HORIZON, &horizon).await?;
@@ -131,9 +119,9 @@ impl<Label: Serialize + DeserializeOwned> ColdSeries<Label> {
             // Losses come in runs.
             self.check(number + 1).await?;
         }
-        let mut seen = self.seen.lock();
-        seen.horizon = Some(horizon);
-        seen.lost.retain(|lost| *lost != number && *lost < horizon);
+        self.losses.remove(number);
+        self.losses.reconcile(horizon).await?;
+        *self.horizon.lock() = Some(horizon);
         Ok(())
     }
 
@@ -161,48 +149,31 @@ impl<Label: Serialize + DeserializeOwned> ColdSeries<Label> {
         Ok(bytes)
     }
 
-    async fn check(&self, number: u64) -> Result<(), Failure> {
+    /// Says whether the volume is whole.
+    async fn check(&self, number: u64) -> Result<bool, Failure> {
         let reading = async {
             for part in self.contents(number).await?.parts {
                 self.bytes_of(number, &part).await?;
             }
-            Ok(())
+            Ok(true)
         };
         match reading.await {
-            Err(Failure::Lost) => Ok(()),
+            Err(Failure::Lost) => Ok(false),
             outcome => outcome,
         }
     }
 
     async fn lose(&self, number: u64) {
-        let lost = {
-            let mut seen = self.seen.lock();
-            let is_claimed = seen.horizon.is_none_or(|horizon| number < horizon);
-            if !is_claimed || !seen.lost.insert(number) {
-                return;
-            }
-            seen.horizon.map(|_| seen.lost.clone())
-        };
+        let is_claimed = self.horizon().is_none_or(|horizon| number < horizon);
+        if !is_claimed || !self.losses.add(number).await {
+            return;
+        }
         self.store.count_loss();
         tracing::warn!(
             path = "cold-volume-lost",
             folder = self.folder(number).prefix,
             "the cold store has lost a volume, which will be fetched again"
         );
-        // Or a restart would hide the loss until the next pass. If this fails, the next look does it.
-        if let Some(lost) = lost {
-            self.store.put_note(LOST, &lost).await.ok();
-        }
-    }
-
-    async fn note_or_default<T: DeserializeOwned + Default>(
-        &self,
-        name: &str,
-    ) -> Result<T, Failure> {
-        match self.store.note(name).await {
-            Err(Failure::Lost) => Ok(T::default()),
-            outcome => outcome,
-        }
     }
 
     fn folder(&self, number: u64) -> ColdStore {
@@ -259,6 +230,20 @@ mod tests {
                 put(&series, number).await;
             }
             assert!(!series.lacks_any_of(9));
+        });
+    }
+
+    #[test]
+    fn a_copy_that_lacks_the_newest_volumes_is_found_out_at_the_start() {
+        block_on(async {
+            let memory = Arc::new(Memory::default());
+            let series = open(&memory).await;
+            for number in 0..5 {
+                put(&series, number).await;
+            }
+            memory.remove("a/000000000003/");
+            memory.remove("a/000000000004/");
+            assert_eq!(open(&memory).await.first_lost(), Some(3));
         });
     }
 }

@@ -7,8 +7,9 @@ use crate::{
     test_with,
     vouchers::{assert_price_is_proved, serving, workers},
 };
+use bulkhead_client::Focus;
 use bulkhead_cold_store::fixtures::{Conduct, Memory};
-use bulkhead_primitives::{Committee, OperatorId};
+use bulkhead_primitives::{Committee, OperatorId, Window};
 use std::{sync::Arc, time::Duration};
 
 /// Long enough for every worker to look at its store twice.
@@ -163,5 +164,61 @@ fn an_outage_of_the_stores_holds_up_no_restart_and_no_round() {
         *memory.conduct.lock() = Conduct::Works;
         assert_price_is_proved(&exchange).await;
         assert_eq!(took(&exchange, "cold-store-lost"), 0);
+    });
+}
+
+/// Its objects were copied while the node ran, and its horizon afterwards.
+#[test]
+fn a_copy_of_a_store_that_lacks_the_newest_windows_is_filled() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        let count = || {
+            memory
+                .objects
+                .lock()
+                .keys()
+                .filter(|it| it.ends_with("contents"))
+                .count()
+        };
+        let whole = count();
+        memory.remove("/3/d0-0/r000000000001");
+        memory.remove("/3/d0-0/r000000000002");
+        exchange.restart_operator(OperatorId(3));
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(count(), whole, "the loss is unnoticed");
+    });
+}
+
+#[test]
+fn a_known_loss_outlasts_a_restart() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        // No peer has it either, so it stays lost.
+        memory.remove("/d0-0/r000000000001");
+        let carrier = exchange.client(CARRIER).await;
+        let window = Window {
+            round: 1,
+            ..Window::first(0)
+        };
+        let reading = carrier.results(window, &Focus::OWN);
+        assert!(
+            exchange
+                .world
+                .host()
+                .timeout(A_WHILE, reading)
+                .await
+                .is_none()
+        );
+        exchange.machine(CARRIER).kill();
+        let noticed = took(&exchange, "cold-window-lost");
+        assert!(noticed > 0);
+
+        for operator in Committee::Seven.operators() {
+            exchange.restart_operator(operator);
+        }
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(
+            took(&exchange, "cold-window-lost"),
+            2 * noticed,
+            "the loss is forgotten"
+        );
     });
 }

@@ -19,7 +19,7 @@ pub struct Disaster<'a> {
 impl<'a> Disaster<'a> {
     pub fn open(runtime: &'a Runtime, operator: &Operator, key: SecretKey) -> Result<Self> {
         let cluster = files::read_toml(&operator.cluster)?;
-        let cold = cold_store::retention(operator)?;
+        let cold = cold_store::retention(operator, &operator.control.folder)?;
         let site = Site::open(runtime, operator, &cluster, key, cold)?;
         Ok(Self { cluster, site })
     }

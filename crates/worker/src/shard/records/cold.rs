@@ -23,7 +23,7 @@ use crate::{
         },
     },
 };
-use bulkhead_cold_store::{ColdStore, Failure, LOOK_PERIOD, Scrub};
+use bulkhead_cold_store::{ColdStore, Failure, LOOK_PERIOD, Losses, Scrub};
 use bulkhead_host::{DiskError, Task};
 use bulkhead_primitives::{Digest, OperatorId, Window, codec};
 use bulkhead_protocol::timing;
@@ -110,6 +110,7 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
     let keeper = Keeper {
         server: server.clone(),
         scrub: Scrub::new(store.clone(), retention.scrub_time),
+        losses: Losses::new(store.clone()),
         store,
         ancestors: ancestors
             .map(|it| (it.genesis, store_of(&it.genesis)))
@@ -119,7 +120,7 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
         unfinished: unfinished.collect(),
         thawed: VecDeque::new(),
         allowances: BTreeMap::new(),
-        has_checked_oldest: false,
+        has_checked_suspects: false,
     };
     if let Some(horizon) = remembered {
         keeper.believe(horizon);
@@ -141,7 +142,8 @@ struct Keeper {
     thawed: VecDeque<Window>,
     allowances: BTreeMap<OperatorId, TokenBucket>,
     scrub: Scrub,
-    has_checked_oldest: bool,
+    losses: Losses,
+    has_checked_suspects: bool,
 }
 
 impl Keeper {
@@ -172,7 +174,11 @@ impl Keeper {
         let server = self.server.clone();
         let horizon = self.stored_horizon().await?;
         self.set_horizon(horizon).await?;
-        self.scrub_if_due(horizon).await?;
+        self.losses.reconcile(self.number_of(horizon)).await?;
+        // One object that cannot be read must not keep the disk from being relieved.
+        if let Err(failure) = self.scrub_if_due(horizon).await {
+            failure.report();
+        }
 
         // An intake journal goes when its window's record is stored, and nobody fetches a cold one.
         // An old disk has such journals, and so has one that crashed in a thaw.
@@ -191,6 +197,7 @@ impl Keeper {
         if let Some(&window) = leftovers.first() {
             let is_cold = self.is_whole(window).await? || self.upload(window).await?;
             if is_cold {
+                self.losses.remove(self.number_of(window));
                 self.evict(window).await?;
             }
             return Ok(is_cold);
@@ -341,45 +348,71 @@ impl Keeper {
         };
         match reading.await {
             Ok(false) | Err(Failure::Lost) => {
-                self.lose(window);
+                self.lose(window).await;
                 Ok(false)
             }
             outcome => outcome,
         }
     }
 
-    fn lose(&self, window: Window) {
+    async fn lose(&self, window: Window) {
         let server = &self.server;
         if server.archive.is_cold(window) {
             self.store.count_loss();
             tracing::warn!(path = "cold-window-lost", shard = %server.shard(window), "the cold store has lost a window, which will be fetched again");
             server.archive.lose_cold(window);
             server.vouchers.want(window, Need::Owed);
+            self.losses.add(self.number_of(window)).await;
         }
     }
 
-    /// It begins with the oldest, which a store that expires objects loses first.
     async fn scrub_if_due(&mut self, horizon: Window) -> Result<(), Failure> {
-        if !self.has_checked_oldest {
-            self.check_from(Window::first(horizon.deployment), horizon)
-                .await?;
-            self.has_checked_oldest = true;
+        if !self.has_checked_suspects {
+            self.check_suspects(horizon).await?;
+            self.has_checked_suspects = true;
         }
-        let stages = u64::from(self.server.program.form.stages);
-        let count = horizon.round * stages + u64::from(horizon.stage);
         let now = self.server.worker.host.now();
-        let Some(checks) = self.scrub.due(count, now).await? else {
+        let Some(checks) = self.scrub.due(self.number_of(horizon), now).await? else {
             return Ok(());
         };
         for number in checks.numbers.clone() {
-            let window = Window {
-                round: number / stages,
-                stage: (number % stages) as u8,
-                ..horizon
-            };
-            self.check_from(window, horizon).await?;
+            self.check_from(self.window_numbered(number), horizon)
+                .await?;
         }
         self.scrub.done(checks).await
+    }
+
+    /// Checks the windows that are the likeliest to be lost.
+    async fn check_suspects(&self, horizon: Window) -> Result<(), Failure> {
+        for number in self.losses.numbers() {
+            if self.is_whole(self.window_numbered(number)).await? {
+                self.losses.remove(number);
+            }
+        }
+        // A store that lets objects expire loses the oldest first.
+        self.check_from(Window::first(horizon.deployment), horizon)
+            .await?;
+        // A copy that was made while the node ran lacks the newest.
+        for number in (0..self.number_of(horizon)).rev() {
+            let window = self.window_numbered(number);
+            if self.has_shard(window) && self.is_whole(window).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn number_of(&self, window: Window) -> u64 {
+        window.round * u64::from(self.server.program.form.stages) + u64::from(window.stage)
+    }
+
+    fn window_numbered(&self, number: u64) -> Window {
+        let stages = u64::from(self.server.program.form.stages);
+        Window {
+            deployment: self.server.deployment,
+            round: number / stages,
+            stage: (number % stages) as u8,
+        }
     }
 
     /// Losses come in runs, so the window after a lost one is checked at once.
@@ -412,7 +445,7 @@ impl Keeper {
             }
             let thawing = self.thaw(window).await;
             if let Err(Trouble::Store(Failure::Lost)) = thawing {
-                self.lose(window);
+                self.lose(window).await;
                 return Ok(());
             }
             let bytes = thawing?;

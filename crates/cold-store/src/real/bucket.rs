@@ -1,5 +1,6 @@
-//! Folders and buckets, by Apache's `object_store`. All of it needs a Tokio runtime.
+//! An S3-compatible bucket as a store.
 
+use super::{OBJECT_BYTES_MAX, get, in_time, put, unreachable};
 use crate::{ColdStore, Failure, Objects};
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -10,35 +11,22 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use object_store::{
-    ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::AmazonS3Builder,
+    ClientOptions, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
         HttpResponse, HttpService,
     },
-    local::LocalFileSystem,
 };
 use serde::Deserialize;
-use std::{path::Path, sync::Arc, time::Duration};
-
-/// For one object, which is about a megabyte at most.
-const TIMEOUT: Duration = Duration::from_secs(60);
-/// A broken store cannot make us hold more.
-const OBJECT_BYTES_MAX: usize = 16 << 20;
+use std::sync::Arc;
 
 /// What a bucket's credentials file holds. It is secret, so it cannot be printed.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Credentials {
-    access_key_id: String,
-    secret_access_key: String,
-}
-
-/// The folder must exist.
-pub fn folder(path: &Path) -> Result<ColdStore, Failure> {
-    let files = LocalFileSystem::new_with_prefix(path).map_err(unreachable)?;
-    // By default it syncs nothing, and we delete our own copy of what it has taken.
-    Ok(ColdStore::new(Arc::new(Real(files.with_fsync(true)))))
+    pub(super) access_key_id: String,
+    pub(super) secret_access_key: String,
 }
 
 /// It reads nothing from the environment, and calls no address but `endpoint`.
@@ -69,7 +57,7 @@ pub fn bucket(
             ));
         }
     };
-    Ok(ColdStore::new(Arc::new(Real(
+    Ok(ColdStore::new(Arc::new(Bucket(
         builder.build().map_err(unreachable)?,
     ))))
 }
@@ -84,41 +72,22 @@ fn tls() -> Result<HttpsConnector<connect::HttpConnector>, Failure> {
         .build())
 }
 
-fn unreachable(reason: impl ToString) -> Failure {
-    Failure::Unreachable(reason.to_string())
-}
-
 #[derive(Debug)]
-struct Real<Store>(Store);
+struct Bucket(AmazonS3);
 
-impl<Store: ObjectStore> Objects for Real<Store> {
+impl Objects for Bucket {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<(), Failure>> {
-        in_time(async move {
-            let outcome = self.0.put(&name.into(), bytes.into()).await;
-            outcome.map(drop).map_err(unreachable)
-        })
+        in_time(put(&self.0, name, bytes))
     }
 
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Bytes, Failure>> {
         in_time(async move {
-            match self.0.get(&name.into()).await {
-                Ok(object) if object.meta.size > OBJECT_BYTES_MAX as u64 => Err(Failure::Lost),
-                Ok(object) => object.bytes().await.map_err(unreachable),
-                Err(object_store::Error::NotFound { .. }) => Err(Failure::Lost),
-                Err(error) => Err(unreachable(error)),
-            }
+            get(&self.0, name)
+                .await
+                .map_err(unreachable)?
+                .ok_or(Failure::Lost)
         })
     }
-}
-
-fn in_time<'a, T>(
-    call: impl Future<Output = Result<T, Failure>> + Send + 'a,
-) -> BoxFuture<'a, Result<T, Failure>> {
-    Box::pin(async {
-        tokio::time::timeout(TIMEOUT, call)
-            .await
-            .map_err(unreachable)?
-    })
 }
 
 /// Takes the place of the library's own client, which follows redirects and the environment's
@@ -148,6 +117,13 @@ where
         let (head, body) = response.map_err(failed)?.into_parts();
         let body = Limited::new(body, OBJECT_BYTES_MAX).collect().await;
         let body = body.map_err(|error| HttpError::new_boxed(HttpErrorKind::Interrupted, error))?;
-        Ok(HttpResponse::from_parts(head, body.to_bytes().into()))
+        let body = body.to_bytes();
+        // The library takes any 404 for a missing object, be it a proxy's or that of a missing bucket.
+        if head.status == 404 && !String::from_utf8_lossy(&body).contains("NoSuchKey") {
+            let reason =
+                "the endpoint answers 404, and not for a missing object; check it and the bucket";
+            return Err(HttpError::new_boxed(HttpErrorKind::Unknown, reason.into()));
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }

@@ -1,0 +1,128 @@
+//! An absent store is not an emptied one.
+
+use super::{folder::*, *};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+};
+use tempfile::tempdir;
+
+fn is_unreachable<T>(outcome: Result<T, Failure>) -> bool {
+    matches!(outcome, Err(Failure::Unreachable(_)))
+}
+
+#[tokio::test]
+async fn a_folder_that_has_gone_is_not_made_again_and_stops_no_start() {
+    let data = tempdir().unwrap();
+    let path = data.path().join("store");
+    assert!(folder(&path, data.path()).is_err());
+    fs::create_dir(&path).unwrap();
+    let store = folder(&path, data.path()).unwrap();
+    store.put_note("note", &1u8).await.unwrap();
+
+    fs::remove_dir_all(&path).unwrap();
+    for store in [store, folder(&path, data.path()).unwrap()] {
+        assert!(is_unreachable(store.note::<u8>("note").await));
+        assert!(is_unreachable(store.put_note("note", &1u8).await));
+        assert!(!path.exists());
+    }
+
+    fs::create_dir(&path).unwrap();
+    let emptied = folder(&path, data.path()).unwrap();
+    assert_eq!(emptied.note::<u8>("note").await, Err(Failure::Lost));
+}
+
+#[tokio::test]
+async fn a_folder_that_is_no_longer_mounted_is_not_filled() {
+    let (data, mount) = (tempdir().unwrap(), tempdir().unwrap());
+    let note = data.path().join(MOUNT_NOTE);
+    let path = mount.path().canonicalize().unwrap();
+    fs::write(&note, format!("{0}\n{0}\n", path.display())).unwrap();
+    let store = folder(&path, data.path()).unwrap();
+    assert!(is_unreachable(store.note::<u8>("note").await));
+    assert!(is_unreachable(store.put_note("note", &1u8).await));
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+
+    fs::remove_file(note).unwrap();
+    store.put_note("note", &1u8).await.unwrap();
+}
+
+#[tokio::test]
+async fn of_the_errors_of_a_read_only_damage_is_a_loss() {
+    let data = tempdir().unwrap();
+    let store = folder(data.path(), data.path()).unwrap();
+    // A loop of links fails too, and says nothing of the object.
+    std::os::unix::fs::symlink("loop", data.path().join("loop")).unwrap();
+    assert!(is_unreachable(store.note::<u8>("loop").await));
+    let of_a_bad_sector = object_store::Error::Generic {
+        store: "folder",
+        source: Box::new(std::io::Error::from(rustix::io::Errno::IO)),
+    };
+    assert!(is_damage(&of_a_bad_sector));
+}
+
+#[test]
+fn calls_that_hang_keep_only_so_many_threads() {
+    let data = tempdir().unwrap();
+    // To open a pipe for reading hangs until somebody opens it for writing.
+    let pipe = data.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let store = folder(data.path(), data.path()).unwrap();
+    let threads = Arc::new(AtomicUsize::new(0));
+    let started = threads.clone();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .on_thread_start(move || _ = started.fetch_add(1, Ordering::Relaxed))
+        .build()
+        .unwrap();
+    runtime.block_on(async {
+        for _ in 0..8 * CALLS_MAX {
+            let call = tokio::time::timeout(Duration::from_millis(2), store.note::<u8>("pipe"));
+            assert!(call.await.is_err());
+        }
+    });
+    let threads = threads.load(Ordering::Relaxed);
+    runtime.shutdown_background();
+    drop(fs::File::options().read(true).write(true).open(pipe));
+    // A call may start a second thread before its first is idle.
+    assert!(threads <= 2 * CALLS_MAX, "{threads} threads");
+}
+
+#[tokio::test]
+async fn only_a_missing_key_is_a_lost_object() {
+    for (body, is_lost) in [
+        ("<Error><Code>NoSuchKey</Code></Error>", true),
+        ("<Error><Code>NoSuchBucket</Code></Error>", false),
+        ("<html>A proxy's page</html>", false),
+    ] {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", server.local_addr().unwrap());
+        thread::spawn(move || {
+            for mut link in server.incoming().map(Result::unwrap) {
+                BufReader::new(&link)
+                    .lines()
+                    .map_while(Result::ok)
+                    .find(String::is_empty);
+                let length = body.len();
+                write!(link, "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}").unwrap();
+            }
+        });
+        let credentials = Credentials {
+            access_key_id: "id".into(),
+            secret_access_key: "key".into(),
+        };
+        let store = bucket(&endpoint, "here", "records", credentials).unwrap();
+        let outcome = store.note::<u8>("note").await;
+        assert_eq!(
+            outcome == Err(Failure::Lost),
+            is_lost,
+            "{body}: {outcome:?}"
+        );
+    }
+}
