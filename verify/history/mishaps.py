@@ -166,7 +166,7 @@ def failed_mounts(machines, clock):
     machines.start(five)
 
 
-def put_back_backups(machines, clock, old):
+def put_back_backups(machines, clock, old, meanwhile=lambda: None):
     """Only operators 0 to 4 get the bids that the backups lack, and 3 and 4 are away when the old disks come back."""
     clock.at(-14)
     machines.back_up(old)
@@ -176,6 +176,7 @@ def put_back_backups(machines, clock, old):
     machines.cut_power(old)
     machines.restore(old)
     machines.start(EVERYONE)
+    meanwhile()
     clock.at(30)
     machines.resume([3, 4])
 

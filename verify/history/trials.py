@@ -514,14 +514,18 @@ def wrong_keys(machines, clock):
     machines.start([6])
 
 
-def cheaters_trust_their_disks(machines):
-    machines.set_policy([0, 1], "grace", "true")
-
-
-@mishap(rule="tender", rounds=2, many_faulty=True, cheats={0: "omit", 1: "omit"}, prepare=cheaters_trust_their_disks)
+@mishap(rule="tender", rounds=2, many_faulty=True, cheats={0: "omit", 1: "omit"})
 def a_backup_and_two_forgetful_cheaters(machines, clock):
     """Finding 36. A cheater's node that remembers tells the honest one that its disk is old. These take care to forget."""
-    mishaps.put_back_backups(machines, clock, [0, 1, 2])
+
+    def vouch_for_the_cheaters() -> None:
+        for second in range(30):
+            clock.at(second)
+            for node in machines.nodes([0, 1]):
+                for code in re.findall(r"bulkhead vouch (\d+)", machines.log(node).read_text()):
+                    machines.attempt("vouch", code, "--admin-key", f"{node[0]}=admin.key", seconds=5)
+
+    mishaps.put_back_backups(machines, clock, [0, 1, 2], vouch_for_the_cheaters)
 
 
 @mishap(rounds=4, many_faulty=True)

@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Three operators restore a backup of their worker's folder after a reboot, and say so with `bulkhead folder --replaces`, which
-# "admits it again as an old disk". With `grace = true` a node trusts its disk "unless it can see that the disk is old".
+# "admits it again as an old disk". So none may trust its disk, or ask to be vouched for. Their files still have an earlier release's `grace = true`.
 . "$(dirname "$0")/lib.sh"
 site
-sed -i "s/^grace = false/grace = true/" operator-*/operator.toml
+sed -i '/^\[policy\]/a grace = true' operator-*/operator.toml
 grep -q "^grace = true" operator-0/operator.toml || exit 2
 up
 lane || exit 2
+grep -q grace-ignored operator-0/0.log || bug "nobody is told that the grace period is gone"
 bid() { $B bidder "$1" --round 0 bid "$2" 0 "$3" | grep -q saved; }
 signal() { for n in "${@:2}"; do kill "-$1" "${pids[$n.0]}"; done; }
 bid shipper-0 terms "$TERMS" || exit 2
@@ -28,7 +29,7 @@ for n in 0 1 2; do
 done
 for n in 0 1 2 5 6; do start $n 0; done
 sleep 15
-has_trusted() { sed -n '/--- restored/,$p' operator-$1/0.log | grep -q intake-after-grace; }
+has_trusted() { sed -n '/--- restored/,$p' operator-$1/0.log | grep -qE 'intake-(after-grace|from-current-disk)|bulkhead vouch [0-9]'; }
 for n in 0 1 2; do
     ! has_trusted $n || bug "a folder that was admitted as an old disk has been trusted"
 done

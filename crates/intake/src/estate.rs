@@ -4,10 +4,10 @@
 //! into our store and our own journal, where they promise nothing. What it has promised waits in an
 //! [`Estate`] until every journal has been read, so a takeover that is cut short changes no book.
 
-use crate::{BookName, Intake, copies::starts_with, messages::Record};
+use crate::{BookName, Intake, Start, copies::starts_with, messages::Record};
 use bulkhead_protocol::{ledger::Ledger, sheet::CheckedSheet};
 use bytes::Bytes;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 /// What has been read of one earlier journal. All indexes are those of the reader's store.
 #[derive(Default)]
@@ -86,13 +86,8 @@ impl Intake {
 
     /// Takes over what the earlier incarnations have promised. The caller vouches that each journal
     /// has been read to its end, and that with our own they have it all. So we no longer know of
-    /// anything that we lack.
-    pub fn inherit_estates(
-        &mut self,
-        estates: &[Estate],
-        grace: Option<Duration>,
-        ledger: &Ledger,
-    ) {
+    /// anything that we lack, and go on as after `start`.
+    pub fn inherit_estates(&mut self, estates: &[Estate], start: Start, ledger: &Ledger) {
         if !self.is_rebuilding() || estates.iter().any(|estate| estate.is_malformed) {
             return;
         }
@@ -108,12 +103,12 @@ impl Intake {
             }
             self.inherit_sealed_books(estate, ledger);
         }
-        self.end_rebuilding(grace);
+        self.end_rebuilding(start);
         self.advance(ledger);
     }
 
     /// Both steps, for journals that are in memory.
-    pub fn inherit(&mut self, journals: &[Vec<Bytes>], grace: Option<Duration>, ledger: &Ledger) {
+    pub fn inherit(&mut self, journals: &[Vec<Bytes>], start: Start, ledger: &Ledger) {
         if !self.is_rebuilding() {
             return;
         }
@@ -123,7 +118,7 @@ impl Intake {
             self.read_estate(&mut estate, journal, ledger);
             estates.push(estate);
         }
-        self.inherit_estates(&estates, grace, ledger);
+        self.inherit_estates(&estates, start, ledger);
     }
 
     /// We may be the last honest holder of a book that is sealed in the log.

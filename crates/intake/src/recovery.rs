@@ -27,34 +27,27 @@
 
 use crate::{BookName, BookReport, Effect, Intake, IntakeMessage, quota::Allowance};
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger, timing};
-use std::{collections::BTreeMap, time::Duration};
+use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger};
+use std::collections::BTreeMap;
 
 /// We wait this long for the last peer if a party is over its quota, since that report lets us drop
 /// sheets.
 const LAST_PEER_TICKS: u64 = 10;
-/// Most recoveries end by themselves long before we would ask for the administrator's word.
-const PLEA_TICKS: u64 = 50;
+/// Most recoveries end by themselves long before we would ask for the administrator's word. A plea
+/// takes up to a second to reach `status`, and is then there five seconds after recovery began.
+const PLEA_TICKS: u64 = 40;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Start {
     /// The window opened during this incarnation, so no earlier one can have promised anything.
     Fresh,
-    /// The disk seems whole. After `grace`, four peers will do instead of five, unless t + 1 of
-    /// them say that the disk is old. If it is old all the same, this operator is one of the two
-    /// that may be faulty.
-    ///
-    /// A disk that is known to be current has a grace period of zero: see [`Self::CURRENT`].
-    Restarted { grace: Option<Duration> },
+    /// The disk is known to have all that this operator has promised. Four peers will do instead of
+    /// five, unless t + 1 of them say that the disk is old.
+    Current,
+    /// The disk seems whole, but may be an old copy.
+    Restarted,
     /// The disk is known to lack something.
     Rebuilding,
-}
-
-impl Start {
-    /// The disk is known to have all that this operator has promised.
-    pub const CURRENT: Self = Self::Restarted {
-        grace: Some(Duration::ZERO),
-    };
 }
 
 #[derive(Clone)]
@@ -99,7 +92,6 @@ enum Grounds {
     /// Everybody has told us all that they have, so waiting could bring nothing more.
     Everyone,
     CurrentDisk,
-    GracePeriod,
 }
 
 impl Grounds {
@@ -109,7 +101,6 @@ impl Grounds {
             Self::Quorum => "intake-from-quorum",
             Self::Everyone => "intake-from-everyone",
             Self::CurrentDisk => "intake-from-current-disk",
-            Self::GracePeriod => "intake-after-grace",
         }
     }
 }
@@ -130,7 +121,7 @@ impl Recovery {
         match word {
             // No word makes up for what a disk is known to lack.
             Word::Current if self.start == Start::Rebuilding => {}
-            Word::Current => self.start = Start::CURRENT,
+            Word::Current => self.start = Start::Current,
             Word::Lost => self.are_disks_lost = true,
         }
     }
@@ -143,11 +134,6 @@ impl Recovery {
 impl Intake {
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_some()
-    }
-
-    /// Whether we went on from a disk that nobody could vouch for.
-    pub fn took_grace(&self) -> bool {
-        self.took_grace
     }
 
     /// The administrator's word at which recovery would end, once it has stood still for a while.
@@ -185,9 +171,9 @@ impl Intake {
     }
 
     /// We have all that earlier incarnations left, so we stand where any restarted worker does.
-    pub(crate) fn end_rebuilding(&mut self, grace: Option<Duration>) {
+    pub(crate) fn end_rebuilding(&mut self, start: Start) {
         if let Some(recovery) = &mut self.recovery {
-            recovery.start = Start::Restarted { grace };
+            recovery.start = start;
         }
     }
 
@@ -311,7 +297,6 @@ impl Intake {
                 self.book.push(index, sheet);
             }
         }
-        self.took_grace = grounds == Grounds::GracePeriod;
         self.stalled_ticks = 0;
         self.copies.journal(&mut self.next_commit);
         self.next_commit.effects.push(Effect::Recovered);
@@ -402,9 +387,6 @@ impl Intake {
         let has_heard_everyone = reports.len() + 1 == committee.size();
         let caught_up = reports.iter().filter(|report| !report.is_behind()).count();
 
-        let waited = timing::INTAKE_TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
-        let is_grace_over =
-            matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
         let could_go_on = !self.is_disk_old(recovery, ledger) && whole + 1 >= committee.quorum();
         // Empty disks must not outvote missing ones, which may only have failed to mount.
         let rebuilding = reports.len() - whole;
@@ -416,10 +398,8 @@ impl Intake {
             Some(Grounds::Quorum)
         } else if has_heard_everyone && are_enough_whole {
             Some(Grounds::Everyone)
-        } else if could_go_on && recovery.start == Start::CURRENT {
+        } else if could_go_on && recovery.start == Start::Current {
             Some(Grounds::CurrentDisk)
-        } else if could_go_on && is_grace_over {
-            Some(Grounds::GracePeriod)
         } else {
             None
         }

@@ -73,7 +73,7 @@ pub fn items_to_inherit(
     ledger: &Ledger,
 ) -> Result<Vec<Bytes>, codec::Malformed> {
     let mut intake = Intake::open(seat, Start::Rebuilding, ours, ledger)?;
-    intake.inherit(theirs, None, ledger);
+    intake.inherit(theirs, Start::Restarted, ledger);
     // A running intake would write its copies only once it had all five books.
     intake.copies.journal(&mut intake.next_commit);
     let commit = intake.commit().unwrap_or_default();

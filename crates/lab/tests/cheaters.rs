@@ -327,7 +327,7 @@ fn false_evidence_gets_into_the_log_and_names_nobody() {
 #[test]
 fn an_operator_that_restarts_comes_back_although_two_call_its_disk_old() {
     let mut scenario = scenario(LANE, &[Cheat::Slander, Cheat::LateSeal, Cheat::MuteLeader]);
-    scenario.policy.grace = true;
+    scenario.has_administrators = true;
     let staged = stage(0, scenario, async |cluster| {
         restart(cluster, &[None, Some(0)], false).await
     })
@@ -336,14 +336,14 @@ fn an_operator_that_restarts_comes_back_although_two_call_its_disk_old() {
         &staged,
         &[
             "cheated: called a current disk old",
-            "control-grace",
-            "intake-after-grace",
+            "control-vouched",
+            "intake-from-current-disk",
         ],
     );
 }
 
 #[test]
-fn so_does_one_that_is_killed_and_has_no_grace_period() {
+fn so_does_one_that_is_killed_and_has_no_administrator() {
     let scenario = scenario(LANE, &[Cheat::Slander, Cheat::LateSeal, Cheat::MuteLeader]);
     let staged = stage(0, scenario, async |cluster| {
         while cluster.history.facts().fates.is_empty() {

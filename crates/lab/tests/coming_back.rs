@@ -42,7 +42,7 @@ fn a_shard_that_cannot_rebuild_after_a_move_takes_over_the_old_disk() {
 }
 
 #[test]
-fn a_worker_that_was_only_paused_hands_its_disk_over_without_a_grace_period() {
+fn a_worker_that_was_only_paused_hands_its_disk_over_without_an_administrator() {
     let pause = |cluster: &Cluster, old: &Member| cluster.machine(old).pause();
     assert_eq!(
         move_as_two_fall(false, pause, async |cluster, old| cluster
@@ -126,11 +126,11 @@ fn an_heir_that_restarts_before_it_has_recovered_is_offered_the_old_disk_again()
 }
 
 #[test]
-fn so_is_one_that_is_killed_and_has_no_grace_period() {
+fn so_is_one_that_is_killed_and_has_no_administrator() {
     restart_an_heir(false, |cluster, it| _ = cluster.machine(it).kill());
 }
 
-fn restart_an_heir(grace: bool, stop: fn(&Cluster, &Member)) {
+fn restart_an_heir(has_administrators: bool, stop: fn(&Cluster, &Member)) {
     let start = async |cluster: &Cluster, old: &Member| {
         let fourth_peer = cluster.machine(&worker(4, 0));
         fourth_peer.pause();
@@ -144,22 +144,25 @@ fn restart_an_heir(grace: bool, stop: fn(&Cluster, &Member)) {
         cluster.boot(&worker(0, 1));
         fourth_peer.resume();
     };
-    assert_eq!(move_as_two_fall(grace, stop, start).unwrap(), 2);
+    assert_eq!(
+        move_as_two_fall(has_administrators, stop, start).unwrap(),
+        2
+    );
 }
 
 /// Two operators go down just as a third's shard moves. Only its old disk can make the fifth.
 /// Says how often that was handed over.
 fn move_as_two_fall(
-    grace: bool,
+    has_administrators: bool,
     stop: fn(&Cluster, &Member),
     start: impl AsyncFnOnce(&Cluster, &Member),
 ) -> anyhow::Result<u64> {
-    move_as_two_fall_in(Scenario::calm(), grace, stop, start)
+    move_as_two_fall_in(Scenario::calm(), has_administrators, stop, start)
 }
 
 fn move_as_two_fall_in(
     scenario: Scenario,
-    grace: bool,
+    has_administrators: bool,
     stop: fn(&Cluster, &Member),
     start: impl AsyncFnOnce(&Cluster, &Member),
 ) -> anyhow::Result<u64> {
@@ -170,7 +173,7 @@ fn move_as_two_fall_in(
         ..Arbitrary::default()
     };
     let mut scenario = scenario.deploying(LANE, |interface| workload.generate(interface))?;
-    scenario.policy.grace = grace;
+    scenario.has_administrators = has_administrators;
     let script = async |cluster: &Cluster| {
         let (world, old, new) = (&cluster.world, worker(0, 0), worker(0, 1));
         let fallen = [worker(5, 0), worker(5, 1), worker(6, 0), worker(6, 1)];
@@ -206,7 +209,7 @@ fn lose_two_workers_in_turn(
     workers: u16,
     stop: fn(&Cluster, &Member),
     start: fn(&Cluster, &Member),
-    grace: bool,
+    has_administrators: bool,
 ) {
     let workload = Arbitrary {
         rounds: 3,
@@ -215,7 +218,7 @@ fn lose_two_workers_in_turn(
         ..Arbitrary::default()
     };
     let mut scenario = Scenario::of_lane(&workload);
-    scenario.policy.grace = grace;
+    scenario.has_administrators = has_administrators;
     // Round 1 stays open throughout. Once its seals were in the log, a worker could rebuild from
     // those.
     scenario.exchange_mut().period = Duration::from_secs(30);
@@ -279,32 +282,32 @@ fn a_shard_whose_workers_crash_in_turn_rebuilds_from_their_disks_although_two_pe
 }
 
 #[test]
-fn so_does_one_whose_workers_are_killed_in_turn_and_have_no_grace_period() {
+fn so_does_one_whose_workers_are_killed_in_turn_and_have_no_administrator() {
     let kill = |cluster: &Cluster, worker: &Member| _ = cluster.machine(worker).kill();
     lose_two_workers_in_turn(3, kill, Cluster::boot, false);
 }
 
 #[test]
-fn so_does_one_that_comes_back_to_its_first_worker_and_after_mere_pauses_it_needs_no_grace_period()
+fn so_does_one_that_comes_back_to_its_first_worker_and_after_mere_pauses_it_needs_no_administrator()
 {
     let pause = |cluster: &Cluster, worker: &Member| cluster.machine(worker).pause();
     let resume = |cluster: &Cluster, worker: &Member| cluster.machine(worker).resume();
     lose_two_workers_in_turn(2, pause, resume, false);
 }
 
-fn with_grace() -> Scenario {
+fn with_administrators() -> Scenario {
     let mut scenario = Scenario::calm();
-    scenario.policy.grace = true;
+    scenario.has_administrators = true;
     scenario
 }
 
 #[test]
 fn a_restart_between_a_deployment_and_a_workers_first_write_is_no_lost_disk() {
-    restart_before_a_workers_first_write(with_grace(), Machine::crash);
+    restart_before_a_workers_first_write(with_administrators(), Machine::crash);
 }
 
 #[test]
-fn nor_does_a_kill_just_then_need_the_grace_period() {
+fn nor_does_a_kill_just_then_need_an_administrator() {
     restart_before_a_workers_first_write(Scenario::calm(), |machine| _ = machine.kill());
 }
 
@@ -419,7 +422,9 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
         members: 2,
         ..Arbitrary::default()
     };
-    let scenario = with_grace().deploying(LANE, |interface| workload.generate(interface))?;
+    let mut scenario = Scenario::of_lane(&workload);
+    // All seven need nobody.
+    scenario.has_administrators = operators < 7;
     let mut wait = Duration::MAX;
     let script = async |cluster: &Cluster| {
         let (first, rest): (Vec<_>, Vec<_>) = cluster
@@ -454,68 +459,19 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
 #[test]
 fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
     let (grace, moment) = (
-        with_grace().policy.grace().unwrap(),
+        Duration::from_millis(Scenario::calm().policy.grace_ms),
         Duration::from_millis(500),
     );
     // The close of round 0 moves by a second and its least time of 1.5 s, and round 1 then gets its
     // own.
     let bidding = Duration::from_secs(4);
-    for (operators, due) in [(5, 2 * grace + bidding), (7, grace + bidding)] {
+    // Seven trust no disk, and pass empty views until the log has named them.
+    let wary_voting = Duration::from_millis(500);
+    for (operators, due) in [(5, 2 * grace + bidding), (7, grace + wary_voting + bidding)] {
         let wait = wait_after_a_power_cut(operators).unwrap();
         assert!(
             (due..due + moment).contains(&wait),
             "{operators} operators took {wait:?}"
         );
     }
-}
-
-#[test]
-fn after_a_power_cut_the_status_names_workers_that_went_on_by_the_grace_period() {
-    let workload = Arbitrary {
-        rounds: 8,
-        auctions: 2,
-        members: 2,
-        ..Arbitrary::default()
-    };
-    let scenario = with_grace()
-        .deploying(LANE, |interface| workload.generate(interface))
-        .unwrap();
-    let mut used = Vec::new();
-    let script = async |cluster: &Cluster| {
-        until(cluster, || !cluster.history.facts().fates.is_empty()).await;
-        for operator in 0..7 {
-            cluster.machine(&control(operator)).crash();
-            cluster.machine(&worker(operator, 0)).crash();
-        }
-        for operator in 0..5 {
-            cluster.boot(&control(operator));
-            cluster.boot(&worker(operator, 0));
-        }
-        until(cluster, || {
-            cluster.world.paths().contains_key("intake-after-grace")
-        })
-        .await;
-        cluster.world.sleep(Duration::from_secs(2)).await;
-        for status in cluster
-            .admin
-            .statuses(Duration::from_millis(300))
-            .await
-            .into_values()
-        {
-            used.extend(status.grace_used.into_iter().map(|(address, _)| address));
-        }
-        for operator in 5..7 {
-            cluster.boot(&control(operator));
-            cluster.boot(&worker(operator, 0));
-        }
-    };
-    stage(0, scenario, script).unwrap();
-    assert!(
-        used.iter().any(|address| address.contains("worker")),
-        "{used:?}"
-    );
-    assert!(
-        used.iter().any(|address| address.contains("control")),
-        "{used:?}"
-    );
 }

@@ -134,6 +134,15 @@ fn three_old_disks_and_no_cheater_lose_no_saved_bid() {
 }
 
 #[test]
+fn nor_do_they_if_the_operators_files_still_have_grace_on() {
+    let mut scenario = scenario();
+    scenario.policy.grace = true;
+    play(scenario, async |cluster| {
+        save_and_restore(cluster, &[0, 1, 2], Machine::restore).await;
+    });
+}
+
+#[test]
 fn nor_do_backups_that_are_restored_without_a_reboot() {
     beside_two_cheaters(Machine::restore_without_reboot);
     three_at_once(Machine::restore_without_reboot);
@@ -182,7 +191,7 @@ fn four_backups_that_are_restored_and_rebooted_lose_no_saved_bid() {
 fn a_disk_that_its_witness_has_refuted_hands_no_shard_over() {
     let mut scenario = scenario();
     scenario.workers = 2;
-    scenario.policy.grace = true;
+    scenario.has_administrators = true;
     scenario.cheats = CHEATERS.map(|it| (it, vec![Cheat::Omit])).into();
     scenario.meddlers.push(Box::new(|| Box::new(Forgetful)));
     let staged = play(scenario, async |cluster| {
@@ -265,9 +274,9 @@ fn two_copies_of_a_folder_that_run_at_once_lose_no_saved_bid() {
 }
 
 #[test]
-fn a_disk_that_its_witness_has_refuted_gets_no_grace() {
+fn a_disk_that_its_witness_has_refuted_cannot_be_vouched_for() {
     let mut scenario = scenario();
-    scenario.policy.grace = true;
+    scenario.has_administrators = true;
     play(scenario, async |cluster| {
         save_and_restore(cluster, &[0, 1, 2], Machine::restore_without_reboot).await;
     });
@@ -369,7 +378,6 @@ fn kills_of_every_process_need_nobody_while_two_operators_are_away() {
         }
     });
     assert!(staged.took("intake-from-current-disk") > 0);
-    assert_eq!(staged.took("intake-after-grace"), 0);
 }
 
 #[test]
@@ -394,8 +402,6 @@ fn a_power_cut_after_which_all_come_back_needs_nobody() {
         }
     });
     assert!(staged.took("log-view-abandoned") > 0);
-    assert_eq!(staged.took("control-grace"), 0);
-    assert_eq!(staged.took("intake-after-grace"), 0);
 }
 
 /// Gives the disks that these workers had.

@@ -159,7 +159,7 @@ fn bidders_leave_a_replaced_worker() {
 /// The second time, no peer calls it, so it has only its own disk to go by.
 #[test]
 fn a_replaced_control_node_stops_and_does_not_start_again() {
-    let staged = run(30, async |cluster| {
+    run(30, async |cluster| {
         let replaced = cluster.replace(CONTROL);
         rejoined(cluster).await;
         cluster.reboot(&replaced);
@@ -178,7 +178,6 @@ fn a_replaced_control_node_stops_and_does_not_start_again() {
             "the old process has started again"
         );
     });
-    assert_eq!(staged.took("control-grace"), 0);
 }
 
 /// The first try at a successor is cut off from its birth, so the operator makes another. Both name

@@ -61,7 +61,7 @@ fn seeds_whose_parties_borrow_keep_every_promise() {
 }
 
 #[test]
-fn seeds_keep_every_promise_without_the_grace_period_however_many_restart() {
+fn seeds_keep_every_promise_however_many_are_killed_or_rebooted() {
     for seed in (0..8).chain(3_500_000..3_500_004) {
         if let Err(error) = simulate_default_policy(seed, Size::Small) {
             panic!("seed {seed} failed: {error}");
@@ -106,7 +106,7 @@ fn seeds_2228_and_3078_still_pass() {
 
 /// A paused worker's shard moved, and moved back before it was rebuilt, while a cheater kept
 /// silent. Staged in `lab`:
-/// `a_worker_that_was_only_paused_hands_its_disk_over_without_a_grace_period`.
+/// `a_worker_that_was_only_paused_hands_its_disk_over_without_an_administrator`.
 #[test]
 fn seed_183_still_passes() {
     passes([183]);

@@ -185,13 +185,13 @@ fn a_restart_one_second_before_the_close_with_two_others_dead_keeps_the_stock() 
 }
 
 #[test]
-fn so_does_a_kill_with_no_grace_period() {
+fn so_does_a_kill_with_no_administrator() {
     restart_one_second_before_the_close(false, |machine| _ = machine.kill());
 }
 
-fn restart_one_second_before_the_close(grace: bool, stop: fn(&Machine)) {
+fn restart_one_second_before_the_close(has_administrators: bool, stop: fn(&Machine)) {
     let (mut scenario, seen) = watched();
-    scenario.policy.grace = grace;
+    scenario.has_administrators = has_administrators;
     let staged = stage(2, scenario, async |cluster| {
         until(cluster, || seen.lock().founders.contains_key(&1)).await;
         for operator in [5, 6] {

@@ -201,9 +201,9 @@ pub struct Status {
     pub motions: Vec<(Digest, Vec<OperatorId>)>,
     #[serde(rename = "named")]
     pub blamed: Vec<OperatorId>,
-    /// The grace period; `None` if it is turned off.
+    /// After how long a node of an earlier release trusts its disk unasked, if it does.
     pub grace_ms: Option<u64>,
-    /// The address of each process that has ever gone on by the grace period, and when it last did,
+    /// The address of each process that has ever done so, and when it last did,
     /// in microseconds of Unix time.
     pub grace_used: Vec<(String, u64)>,
     pub waiting: Vec<Waiting>,
@@ -238,7 +238,7 @@ pub enum Phase {
     Ceremony,
     /// It has restarted, and waits for the log to record that.
     Rejoining,
-    /// The same, from a disk that it knows to be empty or old. No grace period applies.
+    /// The same, from a disk that it knows to be empty or old.
     Rebuilding,
     /// It votes, and is fetching results or seeds, or learning which worker has which shard.
     CatchingUp,

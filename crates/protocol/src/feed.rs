@@ -206,7 +206,7 @@ pub struct Counters {
     pub triples_ready: u64,
     /// How many are connected now.
     pub bidders: u64,
-    /// When a shard last went on by the grace period, in microseconds of Unix time.
+    /// Only workers of earlier releases set this, and nobody reads it. It keeps the message's bytes.
     pub grace_used: Option<u64>,
     /// The administrator's word at which some window's recovery would end now.
     pub awaits: Option<Word>,

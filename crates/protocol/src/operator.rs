@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use std::{
     num::NonZeroU64,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -76,15 +75,12 @@ pub struct Process {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// Whether a restarted node may go on with a disk that nothing vouches for, when the others
-    /// cannot move without it.
-    // It gains availability: a node that reboots while others are away goes on after `grace_ms`,
-    // and waits for no peer or `bulkhead vouch`. The time saved was not measured. It is off because
-    // a timer then trusts what may be an old backup, which can lose a saved bid or fork the log.
-    // Turn it on only where no disk can ever be put back to an older state (journal 336).
+    /// It has no effect, and is read only because earlier releases wrote it into every file.
+    // It let a rebooted node trust its disk after `grace_ms`, which could lose a saved bid or fork
+    // the log. There is no reason to turn it on (journal 1408).
+    #[serde(skip_serializing)]
     pub grace: bool,
-    /// How long it waits before it does. A restarted control node waits as long to be named, whatever
-    /// it does next.
+    /// How long a restarted control node waits to be named, before it goes on in another way.
     pub grace_ms: u64,
     /// Makes no triples before the close.
     // It saves the work and memory of preparing: 90 CPU-ms for each operator and 50M ANDs, or 320
@@ -145,14 +141,6 @@ impl Policy {
 
     pub fn disk_bytes(&self) -> u64 {
         self.disk_mib.saturating_mul(1 << 20)
-    }
-
-    pub fn grace(&self) -> Option<Duration> {
-        if self.grace {
-            Some(Duration::from_millis(self.grace_ms))
-        } else {
-            None
-        }
     }
 }
 

@@ -51,37 +51,6 @@ pub struct Arguments {
     /// this machine's loopback
     #[arg(long, value_name = "SIZE", default_value = "4TiB", value_parser = crate::values::size)]
     disk: u64,
-    /// Whether a rebooted node may trust its own disk, unasked, when the others cannot move without it
-    ///
-    /// With `off`, a node that reboots while fewer than five others run on waits for all seven, or
-    /// for `bulkhead vouch`. Restarts without a reboot, and power cuts after which all operators come
-    /// back, need nobody. `on` never waits. The risk: a disk that was restored from a backup may
-    /// pass for current. That operator is then faulty without knowing it, and beside two cheaters
-    /// it can lose a saved bid, or fork the log and so reveal bids. Each operator can change this
-    /// in its own file, and `bulkhead status` shows when it was used.
-    #[arg(long, value_enum, default_value_t = Grace::Off)]
-    grace: Grace,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum Grace {
-    On,
-    Off,
-}
-
-impl Grace {
-    fn risk(self) -> &'static str {
-        match self {
-            Self::On => {
-                "the grace period is on: after a power cut, nodes trust their own disks. A disk restored from a \
-                 backup could then lose a saved bid or fork the log, so never restore one. See --grace in --help."
-            }
-            Self::Off => {
-                "the grace period is off: a node that reboots while two operators are away waits for one of \
-                 them, or for `bulkhead vouch`. See --grace in --help."
-            }
-        }
-    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -96,7 +65,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         cold,
         memory,
         disk,
-        grace,
     } = arguments;
     Committee::of_size(operators.len()).context("give --operator 7 times, or 4")?;
     let fits = |given: &[PublicKey]| [0, operators.len()].contains(&given.len());
@@ -185,7 +153,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         memory_mib: memory >> 20,
         disk_mib: disk >> 20,
         check_disk: !is_trial,
-        grace: grace == Grace::On,
         ..Policy::default()
     };
     layout.write(&sites, policy, listen)?;
@@ -194,7 +161,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "note: this is a trial, so `check_disk` is off, and bids may be admitted that the disks cannot hold."
         );
     }
-    eprintln!("note: {}", grace.risk());
     crate::print_line([folders, nodes].concat().join("\n"))
 }
 

@@ -179,7 +179,10 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     }
     if status.genesis.is_some() {
         line("folders", folders(status));
-        line("grace", grace(status, now));
+        // Only a node of an earlier release has a grace period.
+        if status.grace_ms.is_some() || !status.grace_used.is_empty() {
+            line("grace", grace(status, now));
+        }
     }
     if !status.blamed.is_empty() {
         line(

@@ -24,6 +24,14 @@ const MONITOR_CONNECTIONS_MAX: usize = 64;
 
 pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
     let operator = files::read_toml::<Operator>(path)?.read_from(path);
+    if operator.policy.grace {
+        tracing::warn!(
+            path = "grace-ignored",
+            "`grace = true` has no effect, since it could lose a saved bid. Delete that line from {}. \
+             A node that reboots while others are away waits for them, or for `bulkhead vouch`",
+            path.display()
+        );
+    }
     let key = files::read_key(&operator.key).context("this takes the operator's identity key")?;
     Ok((operator, key))
 }

@@ -392,7 +392,6 @@ fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, settings:
         listen: machine.name().into(),
         address: machine.name().into(),
         cold: false,
-        grace: policy.grace(),
         memory_bytes: policy.memory_bytes(),
         disk_bytes: policy.disk_bytes(),
         has_spares: false,

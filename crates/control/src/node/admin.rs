@@ -142,12 +142,7 @@ impl ControlNode {
             blamed: self.ledger.blamed().iter().copied().collect(),
             worker_memory_bytes: self.room_of_a_worker().memory_bytes,
             worker_disk_bytes: self.room_of_a_worker().disk_bytes,
-            grace_ms: self
-                .context
-                .config
-                .policy
-                .grace()
-                .map(|grace| grace.as_millis() as u64),
+            grace_ms: None,
             grace_used: self.vault.contents.grace_used.clone().into_iter().collect(),
             waiting: Vec::from_iter(
                 self.awaited_word()

@@ -10,7 +10,7 @@ use bulkhead_host::{Limits, LinkKind};
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Window, codec};
 use bulkhead_protocol::{
-    admin::{Phase, Reply, Request, Status},
+    admin::{Phase, Reply, Request, Status, Waiting},
     fixtures::operator_key,
     genesis::{self, Contact},
     motion::{Change, Motion, Program, Schedule},
@@ -51,6 +51,8 @@ pub struct Cluster {
     pub policy: Policy,
     /// Of the operators that have another, from their next boot on.
     pub own_policies: Mutex<BTreeMap<u8, Policy>>,
+    /// The operators that vouch for any disk when asked, from their next boot on.
+    pub vouching: Vec<u8>,
     /// What each control node runs, from its next boot on.
     pub releases: Mutex<[Release; 7]>,
     /// How many workers each operator's file names, from its next boot on.
@@ -66,6 +68,34 @@ pub struct Cluster {
 
 pub fn admin_key() -> SecretKey {
     SecretKey::from_seed(&[99; 32])
+}
+
+/// Plays an administrator who trusts any disk, for as long as this process runs.
+pub fn vouch_whenever_asked(
+    world: &World,
+    address: &str,
+    operator: u8,
+    mut status: watch::Receiver<Status>,
+) {
+    let host = world.host();
+    let address = address.to_owned();
+    let key = operator_key(OperatorId(operator));
+    let administer = async move {
+        while status.changed().await.is_ok() {
+            let waiting = status.borrow().waiting.clone();
+            for Waiting { start, word, .. } in waiting {
+                if let Ok(mut link) = host
+                    .connect(&address, &admin_key(), key.public(), LIMITS)
+                    .await
+                {
+                    link.sender
+                        .send(codec::encode(&Request::Vouch { start, word }));
+                    link.receiver.recv().await;
+                }
+            }
+        }
+    };
+    world.host().spawn(administer).detach();
 }
 
 pub fn worker_address(operator: u8, worker: u8) -> String {
@@ -103,6 +133,7 @@ impl Cluster {
             world,
             policy,
             own_policies: Mutex::default(),
+            vouching: Vec::new(),
             releases: Mutex::new(ALL.map(|_| bulkhead_deployment::this_release().clone())),
             configured_workers: Mutex::new(1),
             losses: None,
@@ -198,6 +229,9 @@ impl Cluster {
             Some(is_lost) => losses::inflict(&host, is_lost),
             None => host,
         };
+        if self.vouching.contains(&operator) {
+            vouch_whenever_asked(&self.world, &config.listen, operator, status.clone());
+        }
         self.statuses.lock().insert(operator, status);
         let node = bulkhead_control::run_watched(
             host.clone(),

@@ -34,7 +34,6 @@ fn an_empty_disk_gets_everything_back_and_is_then_needed() {
         cluster.clear(&ALL[2..], 70).await;
         assert!(cluster.told(6, 0, |told| told.seeds == seeds
             && told.shards.values().all(|fresh| !fresh)));
-        assert_eq!(cluster.took("control-grace"), 0);
     });
 }
 
@@ -144,19 +143,18 @@ fn a_power_cut_everywhere_mends_itself() {
 }
 
 #[test]
-fn with_two_dead_a_restarted_operator_goes_on_after_its_grace_period_unless_it_has_none() {
+fn with_two_dead_a_restarted_operator_goes_on_only_once_it_is_vouched_for() {
     simulate(1, async |cluster| {
         cluster.start().await;
         cluster.clear(&ALL, 0).await;
         [0, 1]
             .into_iter()
             .for_each(|operator| cluster.control(operator).crash());
-        cluster.policy.grace = false;
         cluster.boot(2);
         cluster.pass(30).await;
         assert_eq!(cluster.status(2).phase, Phase::Rejoining);
 
-        cluster.policy.grace = true;
+        cluster.vouching = ALL.into();
         cluster.boot(2);
         cluster.pass(4).await;
         assert_eq!(cluster.status(2).phase, Phase::Rejoining);
@@ -168,7 +166,7 @@ fn with_two_dead_a_restarted_operator_goes_on_after_its_grace_period_unless_it_h
 fn an_old_or_empty_disk_gets_no_grace_however_often_it_restarts() {
     for is_empty in [false, true] {
         simulate(2, async |cluster| {
-            cluster.policy.grace = true;
+            cluster.vouching = ALL.into();
             cluster.start().await;
             let backup = if is_empty {
                 Default::default()
@@ -189,34 +187,6 @@ fn an_old_or_empty_disk_gets_no_grace_however_often_it_restarts() {
             cluster.clear(&[0, 2, 3, 4, 5, 6], 1).await;
         });
     }
-}
-
-#[test]
-fn the_status_shows_that_the_grace_period_was_used_even_after_another_restart() {
-    simulate(1, async |cluster| {
-        cluster.policy.grace = true;
-        cluster.start().await;
-        cluster.boot(2);
-        cluster.ready(&ALL).await;
-        assert_eq!(cluster.status(2).grace_used, []);
-
-        [0, 1]
-            .into_iter()
-            .for_each(|operator| cluster.control(operator).crash());
-        let restarted = cluster.world.now();
-        cluster.boot(2);
-        cluster.ready(&[2]).await;
-        let used = cluster.status(2).grace_used;
-        assert!(
-            matches!(&used[..], [(address, moment)] if address == "c2:1" && *moment > restarted.unix_micros)
-        );
-
-        cluster.boot(0);
-        cluster.ready(&[0]).await;
-        cluster.boot(2);
-        cluster.ready(&[2]).await;
-        assert_eq!(cluster.status(2).grace_used, used);
-    });
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! The log cannot move without a restarted control node, so it cannot name it either. Under the
-//! default policy the node must neither contradict a vote that it has forgotten, nor wait for a
+//! The log cannot move without a restarted control node, so it cannot name it either. The
+//! node must neither contradict a vote that it has forgotten, nor wait for a
 //! person where it need not.
 
 use crate::{
@@ -48,7 +48,7 @@ fn restore_beside_two_cheaters(
     then: impl AsyncFn(&mut Cluster),
 ) {
     simulate(3, async |cluster| {
-        let usual = cluster.policy;
+        cluster.vouching = vec![0, 1];
         cluster.start().await;
         cluster.pass(2).await;
         let backups = [0, 1, 2].map(|operator| cluster.control(operator).image());
@@ -66,7 +66,6 @@ fn restore_beside_two_cheaters(
                 restore
             };
             restore(&cluster.control(operator), backup);
-            cluster.policy.grace = operator < 2 || usual.grace;
             cluster.boot(operator);
             cluster.boot_worker(operator, 0);
         }
@@ -87,16 +86,24 @@ fn one_old_disk_beside_two_cheaters_does_not_fork_the_log() {
 }
 
 #[test]
+fn nor_does_one_whose_operators_file_still_has_grace_on() {
+    restore_beside_two_cheaters(Machine::restore, async |cluster| {
+        cluster.policy.grace = true;
+        cluster.boot(2);
+    });
+}
+
+#[test]
 fn nor_does_a_backup_that_is_restored_without_a_reboot() {
     restore_beside_two_cheaters(Machine::restore_without_reboot, async |_| ());
 }
 
 #[test]
-fn a_disk_that_its_witness_has_refuted_gets_no_grace() {
+fn a_disk_that_its_witness_has_refuted_cannot_be_vouched_for() {
     restore_beside_two_cheaters(Machine::restore_without_reboot, async |cluster| {
         // The next process finds the disk as the first has left it.
         cluster.control(2).kill();
-        cluster.policy.grace = true;
+        cluster.vouching.push(2);
         cluster.boot(2);
     });
 }
@@ -172,7 +179,6 @@ fn kills_need_nobody_while_two_operators_are_away() {
             cluster.clear(&ALL[2..], round).await;
         }
         assert!(cluster.took("control-witnessed") > 0);
-        assert_eq!(cluster.took("control-grace"), 0);
     });
 }
 
@@ -231,7 +237,6 @@ fn a_power_cut_needs_nobody_if_all_come_back() {
             cluster.clear(&ALL, round).await;
         }
         assert!(cluster.took("log-view-abandoned") > 0);
-        assert_eq!(cluster.took("control-grace"), 0);
     });
 }
 
@@ -267,6 +272,5 @@ fn six_that_are_back_from_a_power_cut_go_on_once_five_have_been_vouched_for() {
             }
             cluster.clear(&ALL[1..], round).await;
         }
-        assert_eq!(cluster.took("control-grace"), 0);
     });
 }

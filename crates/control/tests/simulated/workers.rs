@@ -587,12 +587,12 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
     });
 }
 
-/// A block is delivered before it is synced. So a power cut can leave a new shard's home in the
-/// vault, and lose the block that deployed it.
+/// Earlier releases delivered a block before it was synced. So a power cut could leave a new shard's
+/// home in the vault, and lose the block that deployed it.
 #[test]
 fn a_shard_is_assigned_although_it_had_a_home_before_its_deployment_was_in_the_log() {
     simulate(2, async |cluster| {
-        cluster.policy.grace = true;
+        cluster.vouching = ALL.into();
         for operator in ALL {
             cluster.boot(operator);
             cluster.boot_worker(operator, 0);

@@ -107,7 +107,7 @@ fn every_sheet_can_be_proved_however_its_sightings_were_grouped_and_after_a_rest
         let heir = &mut bench.nodes[0].intake;
         let genesis = bench.ledger.roster().genesis();
         heir.keep(CheckedSheet::from_own_disk(sheets[70].clone(), genesis));
-        heir.inherit(&[journal], None, &bench.ledger);
+        heir.inherit(&[journal], Start::Restarted, &bench.ledger);
         bench.drive(0);
         bench.restart(0, usize::MAX, RESTARTED);
         assert_eq!(fetch(&mut bench, &ids), 80);

@@ -91,8 +91,7 @@ fn two_cheaters_cannot_take_a_bid_five_minutes_late_while_a_third_operator_is_do
         bench.close(CHEATERS);
         bench.wait(50);
 
-        let grace = Some(Duration::from_secs(1));
-        bench.restart(6, usize::MAX, Start::Restarted { grace });
+        bench.restart(6, usize::MAX, Start::Current);
         bench.wait(50);
         set_up(&mut bench, CHEATERS, false);
         let agreed = bench.agreed();
@@ -135,9 +134,9 @@ fn assert_no_late_sheet_counts(away: &[usize], come_back: impl Fn(&mut Bench, us
 #[test]
 fn nor_can_they_through_operators_that_were_down_when_a_window_was_closed_by_hand() {
     for (away, start) in [
-        (&[6][..], Start::CURRENT),
+        (&[6][..], Start::Current),
         (&[6], Start::Rebuilding),
-        (&[5, 6], Start::CURRENT),
+        (&[5, 6], Start::Current),
     ] {
         assert_no_late_sheet_counts(away, |bench, operator| bench.restart(operator, 0, start));
     }
@@ -203,7 +202,7 @@ fn nor_through_two_that_stay_cut_off_whatever_the_cheaters_answer() {
 fn an_answer_to_an_earlier_incarnations_roll_call_does_not_count() {
     for (incarnation, counts) in [(0, false), (1, true)] {
         let mut bench = Bench::new(0);
-        bench.restart(6, 0, Start::CURRENT);
+        bench.restart(6, 0, Start::Current);
         bench.deliver();
         bench.send(&bench.sheet(0, 1), [6]);
         bench.in_flight.clear();
@@ -261,7 +260,7 @@ fn a_sheet_that_waits_for_a_roll_call_is_booked_when_a_fifth_is_back_or_the_wind
 fn two_cheaters_cannot_keep_a_restarted_operator_from_taking_bids() {
     let mut bench = Bench::new(0);
     set_up(&mut bench, CHEATERS, false);
-    bench.restart(6, 0, Start::CURRENT);
+    bench.restart(6, 0, Start::Current);
     let report = BookReport {
         your_incarnation: 1,
         asked_tick: 0,

@@ -246,7 +246,7 @@ fn a_sealed_book_outlives_a_move_of_all_its_honest_holders() {
         bench.restart(holder, 0, Start::Rebuilding);
         bench.nodes[holder]
             .intake
-            .inherit(&[journal], Some(Duration::ZERO), &bench.ledger);
+            .inherit(&[journal], Start::Current, &bench.ledger);
     }
     connect(&mut bench, 5..7, true);
     bench.log_takes_from = (2..7).collect();

@@ -296,11 +296,13 @@ fn a_close_by_hand_outlasts_a_restart_and_a_move() {
     run.pass(SECOND);
     let journal = run.bench.nodes[1].disk.clone();
     for operator in [0, 2] {
-        run.bench.restart(operator, usize::MAX, Start::CURRENT);
+        run.bench.restart(operator, usize::MAX, Start::Current);
     }
     run.bench.restart(1, 0, Start::Rebuilding);
     let Bench { nodes, ledger, .. } = &mut run.bench;
-    nodes[1].intake.inherit(&[journal], None, ledger);
+    nodes[1]
+        .intake
+        .inherit(&[journal], Start::Restarted, ledger);
     run.move_from_the_other_shard();
     let closed = [0, 1, 2].map(|operator| run.bench.nodes[operator].intake.is_closed());
     assert_eq!(closed, [true, true, false]);

@@ -100,16 +100,15 @@ fn an_honest_book_is_acked_although_nobody_else_ever_heard_of_its_sheet() {
             bench.nodes[cheater].is_up = false;
         }
 
-        let grace = Some(Duration::ZERO);
         if is_moved {
             let journal = bench.nodes[2].disk.clone();
             bench.restart(2, 0, Start::Rebuilding);
             bench.nodes[2]
                 .intake
-                .inherit(&[journal], grace, &bench.ledger);
+                .inherit(&[journal], Start::Current, &bench.ledger);
             bench.drive(2);
         }
-        bench.restart(2, usize::MAX, Start::Restarted { grace });
+        bench.restart(2, usize::MAX, Start::Current);
         bench.close(2..7);
         assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
     }
@@ -292,12 +291,12 @@ fn every_saved_sheet_is_agreed_by_five_who_go_on_from_current_disks() {
         for _ in 0..120 {
             let operator = bench.random.random_range(2..7);
             match bench.random.random_range(0..20) {
-                0 => bench.restart(operator, usize::MAX, Start::CURRENT),
+                0 => bench.restart(operator, usize::MAX, Start::Current),
                 1 => {
                     let journal = bench.nodes[operator].disk.clone();
                     bench.restart(operator, 0, Start::Rebuilding);
                     let intake = &mut bench.nodes[operator].intake;
-                    intake.inherit(&[journal], Some(Duration::ZERO), &bench.ledger);
+                    intake.inherit(&[journal], Start::Current, &bench.ledger);
                     bench.drive(operator);
                 }
                 2..8 => bench.wait(2),

@@ -291,7 +291,6 @@ impl Cluster {
         if worker.is_some() {
             let address = listen.clone();
             let cold = policy.cold;
-            let grace = policy.grace();
             let memory_bytes = policy.memory_bytes();
             let config = bulkhead_worker::Config {
                 first_key: Some(cluster.operators[operator.index()].first_key().clone()),
@@ -299,7 +298,6 @@ impl Cluster {
                 listen,
                 address,
                 cold,
-                grace,
                 memory_bytes,
                 disk_bytes: policy.disk_bytes(),
                 release,

@@ -29,10 +29,10 @@ pub struct Arguments {
     // then takes minutes. Turn it on for some seeds after a change to links or intake (journal 71).
     #[arg(long)]
     all_bidders: bool,
-    /// Turns the grace period off in every seed, and has administrators vouch for whole disks
-    /// after reboots.
-    // It tests the policy that operators get. What more it finds was not measured. It is off so
-    // that old seeds keep their scenarios. Turn it on in every search of new seeds (journal 336).
+    /// Has administrators vouch for whole disks after reboots in every seed, and makes half of the
+    /// restarts mere kills.
+    // It tests that a kill needs nobody. What more it finds was not measured. It is off so that old
+    // seeds keep their scenarios. Turn it on in every search of new seeds (journal 336).
     #[arg(long)]
     default_policy: bool,
     /// Runs each seed twice, and fails unless both runs are the same in every step and byte.

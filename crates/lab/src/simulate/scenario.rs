@@ -72,6 +72,8 @@ pub struct Scenario {
     pub troubled_founding: bool,
     /// See [`Self::under_default_policy`].
     pub has_administrators: bool,
+    /// About half of the restarts leave the machine up, and with it the node's witness.
+    pub has_kills: bool,
     /// Whether workers move windows to cold stores, as early as they may.
     pub has_cold_stores: bool,
 }
@@ -93,12 +95,14 @@ impl Scenario {
         let exchange = |id| Exchange::draw(id, committee, size, seed, random).map(Arc::new);
         // The fields are drawn in the order in which they are written. To move one would change
         // what every seed stands for.
+        let exchanges = (0..exchanges).map(exchange).collect::<Result<_, _>>()?;
+        let workers = pick(&[1, 1, 2, 3], random);
+        let has_administrators = random.random_bool(0.7);
         let mut scenario = Self {
             committee,
-            exchanges: (0..exchanges).map(exchange).collect::<Result<_, _>>()?,
-            workers: pick(&[1, 1, 2, 3], random),
+            exchanges,
+            workers,
             policy: Policy {
-                grace: random.random_bool(0.7),
                 grace_ms: pick(&[500, 5_000], random),
                 cold: random.random_bool(0.3),
                 worker_lost_ms: pick(&[3_000, 10_000], random),
@@ -130,7 +134,8 @@ impl Scenario {
             meddlers: Vec::new(),
             may_stop: None,
             retires_keys: false,
-            has_administrators: false,
+            has_administrators,
+            has_kills: false,
             has_cold_stores: seed % 2 == 1,
         };
         if seed >= Trick::FIRST_SEED && random.random() {
@@ -149,11 +154,11 @@ impl Scenario {
         Ok(scenario)
     }
 
-    /// The same without the grace period, and yet with any number of restarts. About half of those
+    /// The same with any number of restarts. About half of those
     /// are kills, which must need nobody. An administrator gives its word when asked, but only
     /// after a reboot with a whole disk.
     pub fn under_default_policy(mut self) -> Self {
-        self.policy.grace = Policy::default().grace;
+        self.has_kills = true;
         self.has_administrators = true;
         self
     }

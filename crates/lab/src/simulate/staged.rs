@@ -10,11 +10,11 @@ use bulkhead_host::Rng;
 use bulkhead_language::interface::Interface;
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{Committee, DeploymentId, SecretKey};
-use bulkhead_protocol::operator::Policy;
+use bulkhead_protocol::{admin::Word, operator::Policy};
 use bulkhead_simulator::LinkConditions;
 use bulkhead_workload::{Arbitrary, Workload};
 use rand::SeedableRng;
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// The rule that most scenes play.
 pub const LANE: &str = include_str!("../../../../examples/lane.bh");
@@ -37,6 +37,7 @@ impl Scenario {
             may_stop: None,
             retires_keys: false,
             has_administrators: false,
+            has_kills: false,
             has_cold_stores: false,
             weather: LinkConditions::CALM,
             flush_time_max: Duration::from_millis(1),
@@ -139,6 +140,7 @@ pub fn stage(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) 
         tokio::select! {
             biased;
             never = script => never,
+            never = vouch_whenever_asked(cluster), if cluster.scenario.has_administrators => match never {},
             outcome = play(cluster) => outcome?,
         }
         for exchange in &cluster.scenario.exchanges {
@@ -152,6 +154,19 @@ pub fn stage(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) 
         Ok(())
     })?;
     Ok(Staged { passed, audits })
+}
+
+/// Plays administrators who know of no restored disk.
+async fn vouch_whenever_asked(cluster: &Cluster) -> Infallible {
+    let pause = Duration::from_millis(50);
+    loop {
+        for (operator, status) in cluster.admin.statuses(pause).await {
+            for waiting in status.waiting.iter().filter(|it| it.word == Word::Current) {
+                cluster.vouch(operator, waiting).await;
+            }
+        }
+        cluster.world.sleep(pause).await;
+    }
 }
 
 async fn audit(cluster: &Cluster, exchange: &Exchange) -> Result<(PublicRecord, Findings)> {

@@ -34,8 +34,8 @@ fn after_a_real_outage_two_cheaters_do_not_choose_the_new_close() {
     assert!(moved.new_close().since(moved.reports[0].statement.close) < PERIOD);
 }
 
-/// Operators 5 and 6 deny every outage, and keep operators 3 and 4 in recovery until their grace
-/// period ends.
+/// Operators 5 and 6 deny every outage, and keep operators 3 and 4 in recovery until their
+/// administrators vouch for them.
 struct DenyAndHoldBack;
 
 impl Meddler for DenyAndHoldBack {
@@ -66,7 +66,7 @@ impl Meddler for DenyAndHoldBack {
 #[test]
 fn two_cheaters_cannot_stop_a_move_by_slowing_the_recovery_of_two_witnesses() {
     let mut scenario = scenario(1);
-    scenario.policy.grace = true;
+    scenario.has_administrators = true;
     scenario.cheats = [5, 6]
         .map(|operator| (OperatorId(operator), Vec::new()))
         .into();
@@ -76,12 +76,12 @@ fn two_cheaters_cannot_stop_a_move_by_slowing_the_recovery_of_two_witnesses() {
     let script =
         async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
     let staged = stage(0, scenario, script).unwrap();
-    assert!(staged.took("intake-after-grace") > 0);
+    assert!(staged.took("intake-from-current-disk") > 0);
     assert_every_bid_got_in(&staged);
 }
 
 #[test]
-fn nor_can_they_when_all_are_killed_and_have_no_grace_period() {
+fn nor_can_they_when_all_are_killed_and_have_no_administrators() {
     let mut scenario = scenario(1);
     scenario.cheats = [5, 6]
         .map(|operator| (OperatorId(operator), Vec::new()))

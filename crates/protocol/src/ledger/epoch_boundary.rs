@@ -214,7 +214,7 @@ impl Ledger {
     }
 
     /// Whether this ledger shows that a control node's disk is not the one on which its operator
-    /// last ran. Such a node gets no grace period.
+    /// last ran. Nobody can vouch for such a disk.
     #[must_use]
     pub fn refutes_disk(
         &self,

@@ -175,8 +175,8 @@ impl WindowTask {
         }
         // Only now has the witness compared this window's journal.
         let start = match start {
-            Start::Restarted { .. } if server.evidence().is_complete() => Start::CURRENT,
-            Start::Restarted { .. } if worker.host.is_disk_refuted() => Start::Rebuilding,
+            Start::Restarted if server.evidence().is_complete() => Start::Current,
+            Start::Restarted if worker.host.is_disk_refuted() => Start::Rebuilding,
             start => start,
         };
         let seat = IntakeContext {

@@ -186,16 +186,15 @@ fn a_disk_from_before_the_last_incarnation_is_known_to_be_old() {
 }
 
 #[test]
-fn with_two_dead_for_good_a_restarted_worker_goes_on_after_its_grace() {
-    let mut trial = Trial::default();
-    trial.policy.grace = true;
-    let findings = trial.run(8, async |site| {
+fn with_two_dead_for_good_a_restarted_worker_goes_on_once_it_is_vouched_for() {
+    let findings = Trial::default().run(8, async |site| {
         site.at(0, -1500).await;
         site.kill(5);
         site.kill(6);
         site.start_worker(0, 0);
+        site.vouch_for_a_worker(0).await;
     });
-    assert!(findings.count("intake-after-grace") > 0);
+    assert!(findings.count("intake-from-current-disk") > 0);
 }
 
 #[test]

@@ -258,7 +258,6 @@ impl Site {
             listen: address(&machine),
             address: address(&machine),
             cold: self.trial.policy.cold,
-            grace: self.trial.policy.grace(),
             memory_bytes: self.trial.policy.memory_bytes(),
             disk_bytes: self.trial.policy.disk_bytes(),
             has_spares: false,

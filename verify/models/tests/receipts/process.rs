@@ -28,7 +28,6 @@ use std::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 static SHEET: LazyLock<Sheet> = LazyLock::new(|| {
@@ -249,10 +248,8 @@ impl Driver {
         let ledger = view.ledger();
         let start = match history.belief {
             Belief::FirstIncarnation => Start::Fresh,
-            Belief::WholeWithGrace => Start::Restarted {
-                grace: Some(Duration::ZERO),
-            },
-            Belief::WholeWithoutGrace => Start::Restarted { grace: None },
+            Belief::WholeWithGrace => Start::Current,
+            Belief::WholeWithoutGrace => Start::Restarted,
             Belief::Lacking => Start::Rebuilding,
         };
         let seat = IntakeContext {
@@ -363,7 +360,7 @@ impl Driver {
                 self.recovery.has_inherited = true;
                 self.intake.inherit(
                     std::slice::from_ref(&before.history.journal),
-                    Some(Duration::ZERO),
+                    Start::Current,
                     &self.ledger,
                 );
             }

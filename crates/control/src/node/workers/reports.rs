@@ -27,10 +27,6 @@ impl ControlNode {
             Some(Report::Hello { .. } | Report::Claim(_)) => {}
             Some(Report::Alive(counters)) => {
                 worker.counters = counters;
-                if let Some(moment) = counters.grace_used {
-                    let address = worker.address.clone();
-                    self.note_grace(address, moment).await?;
-                }
             }
             Some(Report::Computing(computing)) => worker.computing = computing,
             Some(Report::Room {

@@ -3,7 +3,7 @@
 //! Any number of machines may be down, paused or cut off. But only t operators at a time may be
 //! *faulty*: those that cheat, and those that have lost a disk and not yet rejoined. Two more kinds
 //! of trouble use up the same allowance, since beyond it nobody promises progress: an operator that
-//! is gone for good, and one that restarts in a cluster that has neither the grace period nor
+//! is gone for good, and one that restarts in a cluster that has no
 //! administrators who vouch for disks.
 
 mod kinds;

@@ -23,9 +23,7 @@ impl FaultInjector<'_> {
         let mut victims = victims.to_vec();
         victims.retain(|member| self.may_suffer(member, fault));
         let operators = operators_of(&victims);
-        let grace = cluster.scenario.policy.grace;
-        let has_administrators = cluster.scenario.has_administrators;
-        let is_faulty = !(grace || has_administrators)
+        let is_faulty = !cluster.scenario.has_administrators
             || matches!(
                 fault,
                 Fault::Death
@@ -52,7 +50,7 @@ impl FaultInjector<'_> {
             fault,
             Fault::Crash | Fault::PowerCut | Fault::LongOutage | Fault::OldDisk
         );
-        let is_kill = has_administrators && may_be_kill && random.random();
+        let is_kill = cluster.scenario.has_kills && may_be_kill && random.random();
         if fault == Fault::OldDisk {
             for &operator in &operators {
                 *self
@@ -108,9 +106,7 @@ impl FaultInjector<'_> {
                     .or_default() += 1;
             }
         }
-        if fault == Fault::OldDisk && grace {
-            self.state.borrow_mut().faulty_for_good.extend(operators);
-        } else if is_faulty {
+        if is_faulty {
             self.await_rejoining(operators.clone()).await;
             for operator in operators.iter().filter(|_| fault == Fault::OldDisk) {
                 *self

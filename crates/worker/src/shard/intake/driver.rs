@@ -419,15 +419,15 @@ impl IntakeDriver {
             }
             IntakeEvent::Inherit(estates, own_run) => {
                 let server = &self.live.server;
-                let grace = if own_run.is_some_and(|run| server.evidence().covers(run)) {
-                    Some(Duration::ZERO)
+                let start = if own_run.is_some_and(|run| server.evidence().covers(run)) {
+                    Start::Current
                 } else if server.worker.host.is_disk_refuted() {
                     // No sibling's journals make up for what our own disk has lost.
                     return;
                 } else {
-                    server.worker.config.grace
+                    Start::Restarted
                 };
-                self.intake.inherit_estates(&estates, grace, ledger);
+                self.intake.inherit_estates(&estates, start, ledger);
             }
             IntakeEvent::Vouched(word) => self.intake.vouch(word, ledger),
             IntakeEvent::Ready(since) => self.intake.set_ready_since(since, ledger),
@@ -576,13 +576,7 @@ impl IntakeDriver {
                 Effect::PartySeal(seal) => server
                     .worker
                     .report(&Report::Submit(Entry::PartySeal(seal))),
-                Effect::Recovered => {
-                    if self.intake.took_grace() {
-                        server.worker.counters.lock().grace_used =
-                            Some(server.worker.host.wall_clock().unix_micros);
-                    }
-                    mailbox.handle(Event::Recovered);
-                }
+                Effect::Recovered => mailbox.handle(Event::Recovered),
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
                     if let Some(leases) = self.intake.take_leases() {
