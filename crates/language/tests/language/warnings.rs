@@ -70,3 +70,22 @@ fn the_examples_have_no_warnings() {
         }
     }
 }
+
+#[test]
+fn no_example_would_be_refused_for_a_wrap() {
+    let mut refused = Vec::new();
+    let mut all = 0;
+    for folder in ["", "business", "viaduct"] {
+        for entry in std::fs::read_dir(examples_folder().join(folder)).unwrap() {
+            let path = entry.unwrap().path();
+            let text = std::fs::read_to_string(&path).unwrap_or_default();
+            if let Ok(program) = bulkhead_language::lower(&text) {
+                all += 1;
+                if !warnings(&program).is_empty() {
+                    refused.push(path.file_name().unwrap().to_owned());
+                }
+            }
+        }
+    }
+    assert!(refused.is_empty(), "{} of {all}: {refused:?}", refused.len());
+}
