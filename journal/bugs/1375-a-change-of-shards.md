@@ -13,3 +13,5 @@
 
 ## The leases, which are open
 A party that borrowed in round 0 finds nothing kept for it in round 2, if that round has another number of shards. Leases stay in one shard's server, and the party's intake shard has changed. They would have to go to a sibling worker, in a new message. That has not been tried. No saved sheet is lost.
+
+`verify/scenarios/1375-a-lease-through-a-change-of-shards.sh` is expected to fail.

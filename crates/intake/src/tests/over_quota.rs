@@ -322,3 +322,22 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
     bench.close(0..7);
     assert_eq!(bench.agreed().len(), sheets.len());
 }
+
+#[test]
+#[should_panic(expected = "a saved bid cannot be withdrawn")]
+fn each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own() {
+    let bench = Bench::new(0);
+    let summary = |only_withdraws, bids: u64| Summary {
+        only_withdraws,
+        bids: [(0, bids as u16)].into(),
+        ..Summary::of(&bench.sheet(0, 0), 1)
+    };
+    let mut usage = Usage::default();
+    usage.add(&summary(false, QUOTA.bids));
+    let withdrawal = summary(true, 1);
+    for _ in 0..QUOTA.bids {
+        let has_room = usage.has_room(&withdrawal, Allowance::RECEIPTS, &bench.ledger);
+        assert!(has_room, "a saved bid cannot be withdrawn");
+        usage.add(&withdrawal);
+    }
+}

@@ -70,3 +70,10 @@ fn the_examples_have_no_warnings() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "it wraps in silence")]
+fn a_difference_of_plain_integers_does_not_wrap_in_silence() {
+    let shown = warned(&["output net to all = offers.map(|offer| offer.price - 100);"]);
+    assert_ne!(shown, "", "it wraps in silence");
+}
