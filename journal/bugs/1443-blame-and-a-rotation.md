@@ -1,0 +1,7 @@
+# Blame outlasts a rotation, and evidence does not (finding 1443, open)
+
+**How it showed.** The documents admitted it. An operator stays blamed if its key's thief has cheated. Evidence stops counting once a signer's key is retired.
+
+**Why it is not mended.** A signature does not show whether the thief or the owner made it, so a rotation that cleared blame would clear every cheater's. If retired keys counted in evidence, their thieves could help to frame an honest operator.
+
+**Test.** None. It has not been reproduced.
