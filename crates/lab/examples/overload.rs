@@ -12,8 +12,8 @@ use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Scenario, Staged, stage},
 };
-use bulkhead_primitives::{Committee, OperatorId, Window};
-use bulkhead_protocol::{feed::Feed, limits::Quota};
+use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_protocol::feed::Feed;
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -145,16 +145,20 @@ fn a_flood_of_large_frames_leaves_the_control_nodes_most_of_their_time() {
     assert_floods_cost_little(1, 1, Duration::from_millis(1), Duration::from_millis(300));
 }
 
-/// `bulkhead-lab run` gives such quotas. Four operators do a fraction of the work of seven.
+/// `bulkhead-lab run` gives such quotas, for postings too. Four operators do a fraction of the work of seven.
 #[test]
 fn every_flood_is_sent_on_every_link_even_if_quotas_are_unlimited() {
+    use bulkhead_lab::simulate::LANE;
+    use bulkhead_primitives::Committee;
+    use bulkhead_protocol::limits::Quota;
+
     let workload = Arbitrary {
         rounds: OVERLOAD_KINDS,
         auctions: 3,
         members: 3,
         ..Arbitrary::default()
     };
-    let source = BUDGET.replace("committee 7 tolerating 2", "committee 4 tolerating 1");
+    let source = LANE.replace("committee 7 tolerating 2", "committee 4 tolerating 1");
     let mut scenario = Scenario::calm()
         .deploying(&source, |interface| workload.generate(interface))
         .unwrap();
