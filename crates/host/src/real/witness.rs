@@ -14,6 +14,8 @@ use std::{
         fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    sync::Once,
+    thread,
     time::Duration,
 };
 
@@ -39,8 +41,18 @@ pub fn open(name: [u8; 32], data_folder: &Path) -> io::Result<(Box<dyn WitnessFi
     if opened.is_err() {
         fs::remove_file(&path).ok();
     }
-    remove_unused(|folder, age| age >= ORPHAN_AGE && !folder.exists());
+    remove_orphans();
     opened
+}
+
+/// This reads every witness on the machine, so no start waits for it.
+fn remove_orphans() {
+    static STARTED: Once = Once::new();
+    STARTED.call_once(|| {
+        let sweep = || remove_unused(|folder, age| age >= ORPHAN_AGE && !folder.exists());
+        // Without a thread, it is left to the next process.
+        thread::Builder::new().spawn(sweep).ok();
+    });
 }
 
 fn open_at(path: &Path, data_folder: &Path) -> io::Result<(Box<dyn WitnessFile>, Vec<u8>)> {
@@ -123,6 +135,27 @@ impl WitnessFile for SharedFile {
 mod tests {
     use super::*;
     use std::os::unix::fs::{PermissionsExt, symlink};
+
+    /// How many calls to read this thread has made.
+    fn reads() -> u64 {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        let count = counts.lines().find_map(|it| it.strip_prefix("syscr: "));
+        count.unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn a_node_that_starts_does_not_wait_to_read_the_witnesses_of_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let reads_to_open = |number: u64| {
+            let name = blake3::hash(format!("{folder:?} {number}").as_bytes());
+            let before = reads();
+            open(name.into(), folder.path()).unwrap();
+            reads() - before
+        };
+        let most = (0..100).map(reads_to_open).max().unwrap();
+        remove_witnesses(folder.path());
+        assert!(most < 50, "{most} reads");
+    }
 
     #[test]
     fn a_file_that_another_user_could_have_written_is_no_witness() {
