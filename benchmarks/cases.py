@@ -58,6 +58,9 @@ def all_cases():
     seven_rounds = "--window 20 --rtt-ms 60 --mbit 1000"
     cases["60ms-7-rounds"] = Case("lane", seven_rounds, "--rounds 7")
     cases["60ms-7-rounds-overload"] = Case("lane", f"{seven_rounds} --fault overload:0 --fault overload:1", "--rounds 7")
+    # These see the six later kinds too.
+    cases["60ms-13-rounds"] = Case("lane", seven_rounds, "--rounds 13")
+    cases["60ms-13-rounds-overload"] = Case("lane", f"{seven_rounds} --fault overload:0 --fault overload:1", "--rounds 13")
     for burst, traffic in BURSTS.items():
         for fault, options in FAULTS.items():
             cases[f"60ms-{burst}-{fault}"] = Case("lane", f"{APART} --cold {options}", traffic)
