@@ -121,7 +121,8 @@ impl Playground {
             let folder = self.folder.display();
             format!(
                 "cannot set the demo up; if {folder} was first used with another --rule, \
-                 --auctions or --workers, give those again, or give --out a new folder"
+                 --auctions or --workers, give those again; if another build of bulkhead made it, \
+                 use that build; or give --out a new folder"
             )
         })?;
         let start = async |party| {

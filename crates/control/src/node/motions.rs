@@ -223,9 +223,11 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
     // The compiler has judged the program's secrecy for that many operators and no other number.
     if declared != committee {
         return Err(format!(
-            "the program is for {} operators, not {}",
+            "the program is for {} operators, not {size}, so no honest operator approves it; \
+             change its line to `committee {size} tolerating {};`",
             declared.size(),
-            committee.size()
+            committee.faults(),
+            size = committee.size()
         ));
     }
     Ok(())

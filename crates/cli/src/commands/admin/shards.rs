@@ -4,7 +4,7 @@ use super::{
     AdminSession,
     limits::{check_fit, resized},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
 use bulkhead_protocol::{ledger::Deployment, limits::Capacity, motion::Change};
 
 impl AdminSession {
@@ -18,7 +18,7 @@ impl AdminSession {
         let changed = deployment.resharded(shards, capacity);
         // Each shard keeps its memory and its disk, of which more siblings take a little more.
         if capacity != Capacity::UNLIMITED {
-            capacity = resized(&changed, None, None)?;
+            capacity = resized(&changed, None, None).map_err(with_advice)?;
         }
         check_fit(&changed, capacity, &[])?;
         let change = Change::Reshard {
@@ -26,13 +26,25 @@ impl AdminSession {
             shards,
             capacity,
         };
-        let deployment = self.enact(&deployment, change).await?;
+        let deployment = self.enact(&deployment, change).await.map_err(with_advice)?;
         ensure!(
             deployment.next_sharding().count() == shards,
             "the number of shards was set, and has been changed again since"
         );
         Ok(show(&deployment))
     }
+}
+
+/// The refusals for want of room are shared with commands that have these options.
+fn with_advice(error: Error) -> Error {
+    let reason = format!("{error:#}");
+    if !reason.contains("--disk") && !reason.contains("--memory") {
+        return error;
+    }
+    error.context(
+        "each shard keeps its memory and its disk, so ask for fewer shards, add workers, \
+         or first change --memory or --disk with `admin limit`",
+    )
 }
 
 fn show(deployment: &Deployment) -> String {
