@@ -1,9 +1,9 @@
 // The auctions that are offered to this party, to confirm or drop, and those for which it can stand by.
 
-/** @import { OfferedAuction, Program, Status } from "./types.js" */
+/** @import { Bid, OfferedAuction, Program, Schema, Status } from "./types.js" */
 
 import { call } from "./api.js";
-import { Listing, cellsOf, columnsOf, count, fill, make, receipts, refill, summary, withSchemas } from "./parts.js";
+import { Listing, cellsOf, columnsOf, count, fill, make, receipts, refill, showBid, withSchemas } from "./parts.js";
 import { learnNames, showProfile } from "./profiles.js";
 import { ask } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
@@ -12,6 +12,17 @@ import { outcomeBox, send } from "./sending.js";
 const RECHECK_MS = 15_000;
 const OURS = { yes: "Confirm", no: "Drop", said: ["Dropping", "Confirmed"], silent: "Offered to you" };
 const OTHERS = { yes: "Stand by", no: "Pass", said: ["Passed", "Standing by"], silent: "Offered to another" };
+
+/**
+ * What an offer's row says of its answer. Only one that is saved is called given.
+ * @param {OfferedAuction} offer
+ * @param {typeof OURS} words
+ */
+function describeAnswer({ answer }, words) {
+  if (!answer || (answer.withdrawn && answer.status === "saved")) return words.silent;
+  if (answer.status !== "saved") return answer.status === "pending" ? "Your answer is not saved yet" : "Answer again";
+  return answer.value == null ? "Answered on another device" : words.said[Number(answer.value)];
+}
 
 export class Confirming {
   #program;
@@ -25,6 +36,8 @@ export class Confirming {
   #round = null;
   /** @type {OfferedAuction[] | null} */
   #offers = null;
+  // A device was removed from the account while the round was open.
+  #isShutOut = false;
   #shown = "";
   #recheckAt = 0;
   #heading = make("div");
@@ -50,10 +63,11 @@ export class Confirming {
   }
 
   /** @param {Status} status */
-  keepUp({ window }) {
+  keepUp({ window, sends_from_round: firstRound }) {
     const round = window && window.stage === this.#program.confirming_stage ? window.round : null;
     if (round === this.#round) return;
     this.#round = round;
+    this.#isShutOut = round !== null && round < firstRound;
     this.#offers = null;
     this.#shown = "";
     fill(this.#outcome);
@@ -80,14 +94,25 @@ export class Confirming {
     return offered === this.#program.party;
   }
 
+  /**
+   * @param {OfferedAuction[]} ours
+   * @param {OfferedAuction[]} due Those of them that have no answer.
+   */
+  #warning(ours, due) {
+    const dropped = `${count(due.length, "auction")} offered to you will be dropped at the close`;
+    if (due.length > 0 && this.#isShutOut) return `${dropped}. You cannot answer, since a device was removed in this round.`;
+    if (due.length > 0) return `${dropped}, unless you confirm.`;
+    const unsaved = ours.filter((it) => it.answer?.status !== "saved").length;
+    return unsaved > 0 ? `Not saved yet: ${count(unsaved, "answer")}.` : "You have answered every offer.";
+  }
+
   #draw() {
     const offers = this.#offers ?? [];
     const open = offers.filter((it) => !it.answer || it.answer.withdrawn || it.answer.status === "refused");
     const due = open.filter((it) => this.#isOurs(it));
     const ours = offers.filter((it) => this.#isOurs(it));
-    const warning = `${count(due.length, "auction")} offered to you will be dropped at the close, unless you confirm.`;
     // It stays after the last answer, or the rows would jump under the pointer.
-    fill(this.#noticeWords, due.length > 0 ? warning : "You have answered every offer.");
+    fill(this.#noticeWords, this.#warning(ours, due));
     this.#notice.hidden = ours.length === 0;
     fill(
       this.#heading,
@@ -120,7 +145,7 @@ export class Confirming {
       const warning = "You may win every one of them, whatever the search shows.";
       if (await ask(`${label}?`, [warning], yes)) this.#answer(round, offers, "confirm");
     };
-    return make("button.writes", { onclick, disabled: offers.length === 0 }, label);
+    return make("button.writes", { onclick, disabled: offers.length === 0 || this.#isShutOut }, label);
   }
 
   /** @param {OfferedAuction} offer */
@@ -131,20 +156,25 @@ export class Confirming {
     /** @type {(label: string, verb: string) => HTMLElement} */
     const button = (label, verb) => {
       const onclick = () => this.#answer(round, [offer], verb);
-      return make("button.writes", { ariaLabel: `${label} ${auction}`, onclick }, label);
+      return make("button.writes", { ariaLabel: `${label} ${auction}`, onclick, disabled: this.#isShutOut }, label);
     };
-    const said = answer?.value == null ? "Answered on another device" : words.said[Number(answer.value)];
-    const status = answer && [make("div", answer.withdrawn ? words.silent : said), receipts(answer, this.#needed)];
+    const status = [make("div", describeAnswer(offer, words)), answer && receipts(answer, this.#needed)];
+    // Only the rule knows which of them counts, so each is shown in full.
+    const offered = withSchemas(this.#program, bids).flatMap((/** @type {Bid & { schema: Schema }} */ bid) => {
+      const versions = [bid, ...(bid.undecided ?? []), ...(bid.earlier ? [bid.earlier] : [])];
+      const counting = versions.filter((it) => !it.withdrawn && it.status !== "refused");
+      return counting.map((it) => make("div", showBid({ ...bid, ...it })));
+    });
     const cells = [
       String(auction),
       ...cellsOf(parameters, this.#program.parameters),
-      bids.length > 0 && summary(withSchemas(this.#program, bids), this.#needed)[0],
+      offered.length > 0 && make("div.offers", offered),
       Object.entries(profiles).flatMap((it) => (it[0] === this.#program.party ? [] : showProfile(it))),
     ];
     return make(
       this.#isOurs(offer) ? "tr.marked" : "tr",
       cells.map((cell) => make("td", cell)),
-      make("td.answer", status ?? words.silent),
+      make("td.answer", status),
       make("td.answer", make("div.row", button(words.yes, "confirm"), button(words.no, "drop"))),
     );
   }

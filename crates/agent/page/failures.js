@@ -3,11 +3,13 @@
 /** @import { Bid, Posting } from "./types.js" */
 
 import { count, make, sentence } from "./parts.js";
+import { recall, remember } from "./preferences.js";
 
 const SETBACKS = new Map([
   ["refused", "is refused"],
   ["contested", "may not count"],
   ["unknown", "may not have counted"],
+  ["pending", "is not saved"],
 ]);
 
 /**
@@ -24,7 +26,8 @@ export function announce(failure) {
 
 /**
  * Tells of what the agent signed and the operators then did not save. Its request has long been answered, and its row
- * may be on another page. What had happened before the page first looked is only in the list.
+ * may be on another page. A bid's setback is told once in each tab, however long ago it was. A posting's from before
+ * the page first looked is only in the list.
  * @param {"bid" | "posting"} noun
  * @param {number} round
  * @param {(Bid | Posting)[]} list
@@ -34,8 +37,17 @@ export function announceSetbacks(noun, round, list) {
   const nameOf = (it) => ("slot" in it ? `in auction ${it.auction} (${it.input}, slot ${it.slot})` : `${it.reference}`);
   /** @param {Bid | Posting} it */
   const keyOf = (it) => `${nameOf(it)} ${it.version} ${it.status}`;
-  const setbacks = list.filter((it) => SETBACKS.has(it.status));
-  const known = told.get(`${noun} ${round}`);
+  const setbacks = list.filter((it) => (it.status === "pending" ? "is_objected_to" in it : SETBACKS.has(it.status)));
+  let known = told.get(`${noun} ${round}`);
+  if (noun === "bid" && setbacks.length > 0) {
+    // A tab has too little room to list them all across a reload.
+    const mark = `${setbacks.length} ${keyOf(setbacks[0])}`;
+    const marks = recall("setbacks") ?? {};
+    if (marks[round] !== mark) {
+      known ??= new Set();
+      remember("setbacks", { ...marks, [round]: mark });
+    }
+  }
   told.set(`${noun} ${round}`, new Set([...(known ?? []), ...setbacks.map(keyOf)]));
   const [first, ...others] = known ? setbacks.filter((it) => !known.has(keyOf(it))) : [];
   if (!first) return;

@@ -15,6 +15,7 @@ import { showRule } from "./rule.js";
 import { standingInputs } from "./standing-form.js";
 import { Standing } from "./standing.js";
 import { Successor } from "./successor.js";
+import { Unsaved } from "./unsaved.js";
 
 const PAUSE_MS = 250;
 const STATUS_PATIENCE_MS = 5_000;
@@ -23,6 +24,10 @@ const URGENT_SECONDS = 10;
 const byId = (id) => document.getElementById(id);
 const tabOf = (view) => document.querySelector(`[data-view=${view}]`);
 let program, views, starting;
+// All that the page shows is of the cluster after so many refoundings.
+let refoundings;
+// The one view that needs no operator. It serves until the others can start.
+let storedAwards;
 // On the page's own clock. Null if there is no set time, and undefined if nothing is known.
 let closesAt;
 
@@ -37,7 +42,7 @@ function showView(name) {
 
 async function start(needed, colleague) {
   program = await call("program");
-  keepTo(program.deployment);
+  keepTo(program.deployment, refoundings);
   await loadPreferences(program.deployment);
   document.title = `${program.name} · ${program.party} · Bulkhead`;
   fill(byId("title"), program.name);
@@ -46,6 +51,7 @@ async function start(needed, colleague) {
   const onNews = () => (byId("news").hidden = !byId("results").hidden);
   views = [
     ...tradingViews(needed),
+    new Unsaved(byId("unsaved")),
     new Results(byId("results"), program, needed, onNews),
     new Awards(byId("awards"), program),
     new OwnAccount(byId("account"), tabOf("account")),
@@ -58,6 +64,12 @@ async function start(needed, colleague) {
     if (name) showView(name);
   };
   showView(recall("tab") ?? (program.posted_parameters ? "posting" : "bidding"));
+}
+
+function showStoredAwards() {
+  if (storedAwards) return;
+  storedAwards = new Awards(byId("awards"), { deployment: null, party: "stored" });
+  byId("awards").hidden = false;
 }
 
 // The board, and those of its neighbours that this party has a use for.
@@ -151,10 +163,14 @@ async function look() {
     const status = await call("status", { patienceMs: STATUS_PATIENCE_MS });
     // The owner has accepted a new version of the rule, and all that is shown is of the old one.
     if (program && status.deployment && status.deployment !== program.deployment) return location.reload();
+    // The rounds that a refounding has made void run again, with other auctions under the same numbers.
+    refoundings ??= status.refoundings;
+    if (status.refoundings !== null && status.refoundings !== refoundings) return location.reload();
     showStatus(status);
     const isWelcomed = status.window || status.last_round !== null;
     if (isWelcomed) starting ??= start(status.operators.needed, status.colleague).catch(() => (starting = null));
-    for (const view of views ?? []) {
+    if (!isWelcomed && !program && status.latest_award > 0 && status.cluster === "unreachable") showStoredAwards();
+    for (const view of views ?? (storedAwards ? [storedAwards] : [])) {
       view.keepUp?.(status);
       view.following ??= view
         .follow(status)

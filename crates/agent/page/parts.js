@@ -129,9 +129,9 @@ export function cellsOf(parameters, { properties }) {
 export const brief = (record, schema) => show(Object.values(withUnits(record, schema) ?? {}));
 
 // A bid, with or without its fields' names.
-export function showBid({ withdrawn, value: raw, schema }, isBrief = false) {
+export function showBid({ withdrawn, status, value: raw, schema }, isBrief = false) {
   const value = withUnits(raw, schema);
-  if (withdrawn) return "withdrawn";
+  if (withdrawn) return { pending: "not withdrawn yet", refused: "not withdrawn" }[status] ?? "withdrawn";
   if (value === null) return "no value on this disk";
   if (!isBrief || typeof value !== "object") return show(value);
   const fields = Object.values(value);

@@ -55,6 +55,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("standing-form.js"),
     page_file!("standing.js"),
     page_file!("successor.js"),
+    page_file!("unsaved.js"),
     page_file!("upload.js"),
 ];
 

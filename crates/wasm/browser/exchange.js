@@ -102,14 +102,22 @@ export async function openExchange(context, rule, loads, { misleads = false } = 
       await page.goto(origin);
       return handsOn(page);
     }
-    async function kill() {
+    // It leads a group of its own. A helper that outlived it could still have the profile open.
+    async function group() {
       const session = await browser.browser().newBrowserCDPSession();
       const { processInfo } = await session.send("SystemInfo.getProcessInfo");
-      // It leads a group of its own. A helper that outlived it could still have the profile open.
-      process.kill(-processInfo.find((it) => it.type === "browser").id, "SIGKILL");
+      return -processInfo.find((it) => it.type === "browser").id;
+    }
+    async function kill() {
+      process.kill(await group(), "SIGKILL");
       await browser.waitForEvent("close");
     }
-    return { openTab, kill };
+    async function whileLocked(act) {
+      const all = await group();
+      process.kill(all, "SIGSTOP");
+      await act().finally(() => process.kill(all, "SIGCONT"));
+    }
+    return { openTab, kill, whileLocked };
   }
   return { cwd, origin, joining, proxy, site, mistakes, type, withCode, admin, admit, publish, openPhone };
 }

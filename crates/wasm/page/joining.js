@@ -4,6 +4,7 @@
 /** @import { Store, Vault } from "./store.js" */
 
 import { make } from "./parts.js";
+import { ask } from "./questions.js";
 import { field, form, showScreen } from "./screens.js";
 
 const nameField = () => field("A name for this device", { name: "device", required: true, maxLength: 64 });
@@ -41,9 +42,9 @@ export function unlock(vault) {
  */
 export async function join(device, registrar) {
   const account = () => JSON.parse(device.account() ?? "null");
-  if (!account()) await new Promise((resolve) => offerWays(device, () => resolve(null)));
-  const { application } = account();
-  if (application) await awaitRegistrar(device, application, registrar);
+  const choose = () => new Promise((resolve) => offerWays(device, () => resolve(null)));
+  if (!account()) await choose();
+  while (account().application && !(await awaitRegistrar(device, account(), registrar))) await choose();
   return account();
 }
 
@@ -77,6 +78,12 @@ function offerEnrolment(device, back, onDone) {
   ];
   /** @param {Record<string, string>} values */
   const enrol = async ({ code, device: name, alone }) => {
+    const warnings = [
+      "What is saved in this round and the next stands. In those two, no device of yours can bid, post, confirm or withdraw.",
+      "A load that is offered to you, and that you have not confirmed yet, is then dropped for all to see. To confirm " +
+        "first, go back, add this device without the tick, and remove the others later under “Account”.",
+    ];
+    if (alone !== undefined && !(await ask("Shut out all other devices?", warnings, "Shut them out"))) return;
     await device.enrol(code, name.trim(), alone !== undefined);
     onDone();
   };
@@ -125,15 +132,20 @@ function showCode(device, draft, onDone) {
 /**
  * It asks only when it is opened or told to, since the operators have little room for strangers.
  * @param {Device} device
- * @param {string} application
+ * @param {Account & { application: string }} account
  * @param {string} registrar
+ * @returns {Promise<boolean>} False if the owner wants to apply anew.
  */
-function awaitRegistrar(device, application, registrar) {
+function awaitRegistrar(device, { application, roles }, registrar) {
   return new Promise((resolve) => {
     const check = form([], "Check again", async () => {
       if (!(await device.refresh())) throw new Error("the registrar has not accepted it yet");
-      resolve(null);
+      resolve(true);
     });
+    const applyAnew = async () => {
+      const warning = "A new application has a new recovery code. Keep the old code if the registrar may accept this one.";
+      if (await ask("Apply anew?", [warning], "Apply anew")) resolve(false);
+    };
     const href = URL.createObjectURL(new Blob([application], { type: "text/plain" }));
     showScreen(
       "Send your application",
@@ -145,6 +157,8 @@ function awaitRegistrar(device, application, registrar) {
         make("a", { href, download: "application.txt" }, "Save as a file"),
       ),
       check,
+      `You have asked for the role “${roles.join("”, “")}”. The registrar can accept only a role that the exchange has.`,
+      make("button.link", { onclick: applyAnew }, "Change the application"),
     );
     check.requestSubmit();
   });

@@ -18,6 +18,8 @@ import { Vault } from "./store.js";
 const NAME = `bulkhead ${new URL(".", location.href).pathname}`;
 // It is there once the owner has been asked what to follow.
 const ASKED_FILE = "page/asked";
+// The name of the rule under which this device was first welcomed. The agent keeps which successors its owner has accepted.
+const DEPLOYMENT_FILE = "page/deployment";
 const RETRY_MS = 1_000;
 
 const reload = () => location.reload();
@@ -139,6 +141,36 @@ async function askWhatToFollow(store) {
 }
 
 /**
+ * A name that no operator knows may be a slip, which the site's host must be able to mend.
+ * @param {Store} store
+ * @param {string} deployment
+ */
+async function keepOnceWelcomed(store, deployment) {
+  while (!(await call("status")).deployment) await new Promise((resolve) => setTimeout(resolve, RETRY_MS / 20));
+  await store.put(DEPLOYMENT_FILE, new TextEncoder().encode(deployment));
+}
+
+/**
+ * For a rule that is no successor of this device's. A successor is offered by the board, with what it changes.
+ * @param {Store} store
+ * @param {string} name
+ */
+function offerOtherRule(store, name) {
+  const onclick = async () => {
+    const warning = "It is another rule, and may tell others more of your bids. Your standing bids stay behind.";
+    if (!(await ask(`Move this device to “${name}”?`, [warning], "Move"))) return;
+    await store.put(DEPLOYMENT_FILE, new TextEncoder().encode(name));
+    reload();
+  };
+  const offer = make("button.link", { onclick, hidden: true }, `Move to “${name}”, which this site now names`);
+  footer.prepend(offer);
+  setInterval(async () => {
+    const { cluster, deployment, successor } = await call("status");
+    offer.hidden = deployment === name || successor !== null || !["connected", "not_admitted"].includes(cluster);
+  }, RETRY_MS);
+}
+
+/**
  * @param {Account} account
  * @param {string} role
  */
@@ -162,7 +194,10 @@ async function start() {
   vault = await Vault.open(NAME, reload);
   footer.append(make("button.link", { onclick: forget }, "Erase this device's data"));
   const store = await unlock(vault);
-  const device = await Device.open(store, exchange.cluster, exchange.deployment, exchange.urlOf);
+  // Only the owner moves a device to another rule, whichever the site names by now.
+  const kept = await store.get(DEPLOYMENT_FILE);
+  const deployment = kept ? new TextDecoder().decode(kept) : exchange.deployment;
+  const device = await Device.open(store, exchange.cluster, deployment, exchange.urlOf);
   const account = await join(device, exchange.registrar);
   const role = account.roles.find((it) => it === new URLSearchParams(location.search).get("role")) ?? account.roles[0];
   describe(account, role);
@@ -171,6 +206,8 @@ async function start() {
   const agent = await device.agent(role);
   connectPageTo(agent);
   run(agent, device).catch(fail);
+  if (!kept) keepOnceWelcomed(store, deployment).catch(fail);
+  if (deployment !== exchange.deployment) offerOtherRule(store, exchange.deployment);
   await askWhatToFollow(store);
   if (hasStopped) return;
   showBoard();
