@@ -93,9 +93,9 @@ let lastQuestion = Promise.resolve();
 const QUESTION_PATIENCE_MS = 5_000;
 const QUESTION_TRIES = 18;
 
-// The version of the rule that this page shows. What it sends is meant for no other.
-let deployment;
-export const keepTo = (name) => (deployment = name);
+// The version of the rule that this page shows, and after how many refoundings. What it sends is meant for no other.
+let meant;
+export const keepTo = (deployment, refoundings) => (meant = { deployment, refoundings });
 
 // Set if the agent runs inside this page. It takes a request's head and body, and gives the answer.
 let ownAgent;
@@ -148,7 +148,7 @@ async function hearAgent(run) {
 
 async function exchange(run, path, { method = "GET", body = "", type = "application/json", patienceMs = 90_000, after, click }) {
   if (new Blob([body]).size > BODY_BYTES_MAX) throw { status: 413, error: "nothing was sent, because that is over 16 MiB" };
-  const head = { method, path: `/v1/${path}`, content_type: type, deployment: click && deployment, after, click };
+  const head = { method, path: `/v1/${path}`, content_type: type, ...(click && meant), after, click };
   if (ownAgent) return ownAgent(head, body);
   if (token === undefined) throw { status: 401, error: "this page has not been told where the agent is" };
   run.key ??= await fetchKey(AbortSignal.timeout(patienceMs)).catch(({ status = 0 }) => {

@@ -4,7 +4,7 @@
 
 import { call } from "./api.js";
 import { covers, describeScope } from "./limits.js";
-import { count, fill, make, refill } from "./parts.js";
+import { count, fill, make, refill, sentence } from "./parts.js";
 import { ask } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
 import { StandingForm, describeValue, pathOf } from "./standing-form.js";
@@ -59,7 +59,7 @@ export class Standing {
 
   /** @param {StandingBid} standing */
   #card(standing) {
-    const { name, terms, won, state } = standing;
+    const { name, terms, won, state, hindrance } = standing;
     const [tone, words] = STATES[state];
     const covered = this.#board.auctions.filter((it) => covers(this.#program, terms, it.parameters));
     const open = covered.filter((it) => this.#board.hasBidIn(it)).length;
@@ -67,6 +67,7 @@ export class Standing {
     return make(
       "div.held",
       make("div.row", make("h3.grow.verbatim", name), make(`span.status.${tone}`, words)),
+      hindrance && make("p.bad", sentence(hindrance)),
       make("p", describeScope(this.#program, terms) || "Every auction"),
       make("p.faint", describeValue(this.#program, terms)),
       make("p", `Won ${won} of ${terms.wins_max} · ${count(open, "open bid")} · until ${expiry}`),

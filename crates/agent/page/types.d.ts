@@ -67,6 +67,9 @@ export interface Status {
   window: Window | null;
   posting_round: number | null;
   latest_results: Window | null;
+  last_round: number | null;
+  sends_from_round: number;
+  last_signed_round: number | null;
   bids_revision: number;
   latest_award: number;
   has_all_awards: boolean;
@@ -116,6 +119,8 @@ export interface Bid extends Signed {
   input: string;
   slot: number;
   value: Value;
+  earlier: (Signed & { value: Value }) | null;
+  undecided?: (Signed & { value: Value })[];
 }
 
 /** A bid's value, with the parameters of its auction. */
@@ -222,7 +227,8 @@ export interface StandingBid {
   name: string;
   terms: StandingTerms;
   won: number;
-  state: "bidding" | "awaiting_results" | "full" | "expired";
+  state: "bidding" | "hindered" | "awaiting_results" | "full" | "expired";
+  hindrance: string | null;
 }
 
 /** What a standing bid would do. */

@@ -4,7 +4,7 @@ use crate::{
     arrivals::Click,
     caller::Caller,
     problem::Problem,
-    routes::{IDEMPOTENCY_KEY, IF_DEPLOYMENT},
+    routes::{IDEMPOTENCY_KEY, IF_DEPLOYMENT, IF_REFOUNDINGS},
 };
 use axum::{
     body::Body,
@@ -24,6 +24,8 @@ pub struct Head {
     pub click: Option<Click>,
     /// The header `If-Deployment`.
     deployment: Option<String>,
+    /// The header `If-Refoundings`.
+    refoundings: Option<usize>,
     /// The header `Idempotency-Key`.
     idempotency_key: Option<String>,
 }
@@ -37,6 +39,9 @@ impl Head {
             .extension(caller);
         if let Some(deployment) = &self.deployment {
             request = request.header(IF_DEPLOYMENT, deployment);
+        }
+        if let Some(refoundings) = self.refoundings {
+            request = request.header(IF_REFOUNDINGS, refoundings);
         }
         if let Some(key) = &self.idempotency_key {
             request = request.header(IDEMPOTENCY_KEY, key);

@@ -46,6 +46,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 pub const BODY_BYTES_MAX: usize = 16 << 20;
 
 pub const IF_DEPLOYMENT: &str = "if-deployment";
+pub const IF_REFOUNDINGS: &str = "if-refoundings";
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 type Shared = State<Arc<AgentContext>>;

@@ -27,6 +27,11 @@ pub struct Status {
     /// Null unless the operators have just refounded their cluster after losing disks. Whatever was bid, posted or
     /// awarded before that for this round or a later one is void, and must be sent again.
     void_from_round: Option<u64>,
+    /// How often they have done so. A request with the header `If-Refoundings` gets 412 if that has another number.
+    /// Null until the operators have answered.
+    refoundings: Option<usize>,
+    /// The latest round in which this folder has signed. Null if all of that was settled before the agent started.
+    last_signed_round: Option<u64>,
     /// The last window whose results can be asked for.
     latest_results: Option<PastWindow>,
     /// Changes whenever the status of some bid may have, and when a link to an operator is new. News of
@@ -79,7 +84,7 @@ struct Operators {
 struct OpenWindow {
     round: u64,
     stage: u8,
-    /// By this machine's clock. Null if the operators close windows by hand.
+    /// By the operators' clocks. Null if the operators close windows by hand.
     closes_in_ms: Option<u64>,
     /// How much later than by the schedule that is. It is 0 unless an outage has moved the close.
     close_moved_ms: u64,
@@ -114,6 +119,8 @@ impl AgentContext {
             sends_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_of_key()),
             last_round: bidder.and_then(Bidder::last_round),
             void_from_round: bidder.and_then(Bidder::void_from_round),
+            refoundings: bidder.map(Bidder::refoundings),
+            last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),
             latest_results: bidder
                 .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
@@ -137,6 +144,10 @@ impl AgentContext {
 }
 
 impl Bidder {
+    pub fn refoundings(&self) -> usize {
+        self.client.roster().lineage().0.len()
+    }
+
     fn void_from_round(&self) -> Option<u64> {
         let round = self.client.first_void_round()?;
         (self.calendar().open.round < round + OPEN_ROUNDS).then_some(round)
@@ -155,7 +166,7 @@ impl Bidder {
         let closes_in_ms = if close == Time::NEVER {
             None
         } else {
-            Some(close.since(self.host.wall_clock()).as_millis() as u64)
+            Some(close.since(self.client.exchange_time()).as_millis() as u64)
         };
         let close_moved_ms = self.delay_of(window).as_millis() as u64;
         Some(OpenWindow {

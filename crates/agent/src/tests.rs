@@ -3,6 +3,7 @@
 #[expect(dead_code, reason = "the client's tests use the rest")]
 #[path = "../../client/tests/bidder/exchange.rs"]
 mod exchange;
+mod clock;
 mod signing;
 mod standing;
 
@@ -16,8 +17,9 @@ use crate::{
 };
 use axum::response::IntoResponse;
 use bulkhead_client::{Client, Fate, Focus};
+use bulkhead_host::Host;
 use bulkhead_primitives::Window;
-use bulkhead_protocol::motion::{Change, Schedule};
+use bulkhead_protocol::{bidder::Reply, motion::{Change, Schedule}};
 use bulkhead_simulator::{Machine, Simulation};
 use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
 use futures::future::join3;
@@ -30,7 +32,27 @@ async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
 }
 
 fn launch(exchange: &Exchange, home: &Path) -> Arc<AgentContext> {
-    let host = exchange.machine(CARRIER).boot();
+    launch_on(exchange.machine(CARRIER).boot(), exchange, home)
+}
+
+/// Starts an agent of the carrier that hears only what `hearing` leaves of each reply.
+async fn start_hearing(
+    exchange: &Exchange,
+    machine: &Machine,
+    home: &Path,
+    hearing: fn(Reply) -> Option<Reply>,
+) -> Arc<Bidder> {
+    let lie: exchange::Flood = Arc::new(move |_, reply| Vec::from_iter(hearing(reply)));
+    let context = launch_on(exchange::boot_lied_to(machine, vec![lie]), exchange, home);
+    context.bidder().await.ok().unwrap()
+}
+
+/// Leaves the agent with its own clock.
+fn no_time(reply: Reply) -> Option<Reply> {
+    Some(reply).filter(|it| !matches!(it, Reply::Clock(_)))
+}
+
+fn launch_on(host: Host, exchange: &Exchange, home: &Path) -> Arc<AgentContext> {
     let config = exchange.config(CARRIER);
     let home = home.to_owned();
     let context = Arc::new(AgentContext::open(host.clone(), &config, &home).unwrap());
@@ -612,7 +634,7 @@ fn a_round_that_is_due_by_the_clock_is_waited_for_and_a_later_one_is_refused() {
             exchange.admin.change(change).await.unwrap();
             exchange.machine(CARRIER).set_skew_millis(30_000);
             let home = tempfile::tempdir().unwrap();
-            let agent = start(&exchange, home.path()).await;
+            let agent = start_hearing(&exchange, &exchange.machine(CARRIER), home.path(), no_time).await;
             let of_round = |round| Window { round, ..WINDOW };
 
             assert_eq!(status_of(agent.check_open(of_round(3)).await), 409);

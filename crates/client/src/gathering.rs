@@ -160,8 +160,8 @@ pub(crate) fn ask_to_watch(
     client.0.subscription.note_auctions(window.round, auctions);
     if let Some(clearing) = client.0.subscription.clearing_span(window) {
         let host = &client.0.host;
-        let moment = |time: Time| host.now() + time.since(host.wall_clock());
-        if clearing.start > host.wall_clock() {
+        let moment = |time: Time| host.now() + time.since(client.exchange_time());
+        if clearing.start > client.exchange_time() {
             // A whole market must not ask again in the same second.
             let spread = 2 * timing::delivery_spread(auctions);
             let end = clearing.end + host.rng().random_range(Duration::ZERO..=spread);
@@ -180,7 +180,7 @@ pub(crate) fn ask_to_watch(
 /// A random moment at which the close is near, and the rush has not begun. `None` unless the close is still far.
 fn shortly_before_rush(client: &Client, window: Window) -> Option<Instant> {
     let host = &client.0.host;
-    let now = host.wall_clock();
+    let now = client.exchange_time();
     if !client
         .0
         .subscription

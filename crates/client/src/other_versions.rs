@@ -4,7 +4,7 @@ use crate::Client;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::bidder::{Reply, Request};
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
 
 /// A gateway of protocol 12 answers with a welcome. So does each new link, so one or two show nothing.
 const WELCOMES_MAX: usize = 4;
@@ -31,17 +31,27 @@ impl Client {
     }
 
     async fn versions_named_by(&self, operator: OperatorId) -> BTreeSet<String> {
-        let is_answer =
-            |reply: &Reply| matches!(reply, Reply::OtherVersions(_) | Reply::Welcome(_));
+        let is_answer = |reply: &Reply| matches!(reply, Reply::OtherVersions(_));
+        match self.ask_by_hello(operator, &Request::OTHER_VERSIONS, is_answer).await.as_deref() {
+            Some(Reply::OtherVersions(names)) => names.iter().cloned().collect(),
+            _ => BTreeSet::new(),
+        }
+    }
+
+    /// For a request that has the form of a hello. `None` if the operator's release does not know it.
+    pub(crate) async fn ask_by_hello(
+        &self,
+        operator: OperatorId,
+        request: &Request,
+        is_answer: fn(&Reply) -> bool,
+    ) -> Option<Arc<Reply>> {
+        let is_reply = move |reply: &Reply| is_answer(reply) || matches!(reply, Reply::Welcome(_));
         for _ in 0..WELCOMES_MAX {
-            let mut inquiry = self
-                .0
-                .rpc
-                .ask([operator], &Request::OTHER_VERSIONS, is_answer);
-            if let Reply::OtherVersions(names) = &*inquiry.next().await.1 {
-                return names.iter().cloned().collect();
+            let (_, reply) = self.0.rpc.ask([operator], request, is_reply).next().await;
+            if is_answer(&reply) {
+                return Some(reply);
             }
         }
-        BTreeSet::new()
+        None
     }
 }

@@ -168,7 +168,7 @@ impl Prober {
             };
             let awaited = self.rpc.first_awaited();
             let clearing = awaited.and_then(|window| self.subscription.clearing_span(window));
-            if !clearing.is_some_and(|span| span.contains(&self.host.wall_clock())) {
+            if !clearing.is_some_and(|span| span.contains(&self.subscription.clock.now(&self.host))) {
                 self.rpc.repeat_overdue(open);
             }
         }
@@ -194,7 +194,7 @@ impl Prober {
         let Some(awaited) = self.rpc.first_awaited() else {
             return Test::Nothing;
         };
-        let horizon = self.host.wall_clock() + timing::NEAR_CLOSE;
+        let horizon = self.subscription.clock.now(&self.host) + timing::NEAR_CLOSE;
         let is_near_close = !self.subscription.stays_open_until(awaited, horizon);
         if is_near_close || self.host.now().since(last_probe) >= IDLE_PROBE_PAUSE {
             Test::Probe

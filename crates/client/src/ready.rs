@@ -30,7 +30,7 @@ impl Client {
             return None;
         }
         let mut window = open;
-        while calendar.close_of(window, self.program()) <= self.0.host.wall_clock() {
+        while calendar.close_of(window, self.program()) <= self.exchange_time() {
             let next = window.next(stages);
             let takes_bids = next.round < open.round + OPEN_ROUNDS;
             if !takes_bids || calendar.retired_before(next.round).is_some() {
@@ -90,7 +90,7 @@ impl Client {
             return;
         };
         let close = calendar.close_of(previous, self.program());
-        let now = host.wall_clock();
+        let now = self.exchange_time();
         if calendar.open == window && close <= now && now.since(close) < timing::DELIVERY_TIME_MAX {
             let spread = timing::delivery_spread(self.known_count(previous.round));
             let pause = host.rng().random_range(spread..=2 * spread);

@@ -154,6 +154,14 @@ impl Request {
         wants_code: false,
     };
 
+    /// Likewise, this asks for [`Reply::Clock`].
+    pub fn clock() -> Self {
+        Self::Hello {
+            deployment: "\0clock".into(),
+            wants_code: false,
+        }
+    }
+
     /// Whether an [auditor] may make it.
     pub fn is_public(&self) -> bool {
         matches!(
@@ -352,6 +360,8 @@ pub enum Reply {
     Roster(RosterHistory),
     /// To [`Request::OTHER_VERSIONS`]: the rule's earlier and later versions that have admitted the link's key.
     OtherVersions(Vec<String>),
+    /// To [`Request::clock`]: the gateway's time.
+    Clock(Time),
 }
 
 /// All honest operators give the same page, however far each has got in the log.

@@ -79,11 +79,11 @@ test("an offer shows all of its bids, and both answers fit a narrow screen", { t
 test("a phone that shuts the others out is warned first, and sees what they have saved", { timeout }, async (context) => {
   const { phone: lost, code, close, openPhone } = await carrier(context, "freight_confirmed");
   await lost.page.close();
-  const { button, enter, answer, see } = await (await openPhone("new")).openTab();
+  const { page, button, enter, answer, see } = await (await openPhone("new")).openTab();
   await button("Continue").click();
   await button("I have an account").click();
   await enter("#screen", { code, device: "new" });
-  await button("Add this device").page().getByLabel("Shut out all other devices").check();
+  await page.getByLabel("Shut out all other devices").check();
   await button("Add this device").click();
   await see("dialog", "is then dropped");
   await answer("Shut them out");
@@ -130,7 +130,7 @@ test("stored awards can be read with no operator in reach", { timeout }, async (
   await context.test("with their dates", async () => assert.deepEqual(await cutOff(phone.page, "#awards td"), []));
   proxy.isDown = true;
   await phone.page.reload();
-  await phone.see("#awards td", "$3,000.00");
+  await phone.see("#awards td", "3,000.00");
   proxy.isDown = false;
   proxy.hangUp();
   await phone.tab("Auctions");

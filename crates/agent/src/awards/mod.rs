@@ -353,7 +353,7 @@ impl Bidder {
     /// A result carries no time. An agent that was away for days must not date all by its return.
     pub fn time_of(&self, window: Window) -> Time {
         let schedule = self.calendar().schedule;
-        let now = self.host.wall_clock();
+        let now = self.client.exchange_time();
         // An earlier round closed by some earlier schedule.
         if window.round < schedule.round {
             return now;

@@ -175,7 +175,7 @@ impl Bidder {
     pub(super) fn live_in(&self, window: Window, all: &[StandingBid]) -> Vec<StandingBid> {
         let close = match self.calendar().close_of(window, self.client.program()) {
             // A window that is closed by hand has no time to compare an expiry with.
-            Time::NEVER => self.host.wall_clock(),
+            Time::NEVER => self.client.exchange_time(),
             close => close,
         };
         super::live_at(close, all)

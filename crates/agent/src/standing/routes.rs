@@ -72,7 +72,7 @@ async fn list_standing_bids(State(context): Shared) -> Result<Json<Vec<StandingR
     let hindrances = bidder.standing.hindrances.lock().clone();
     let report = |standing: StandingBid| {
         let mut hindrance = None;
-        let state = if standing.is_expired(bidder.host.wall_clock()) {
+        let state = if standing.is_expired(bidder.client.exchange_time()) {
             StandingState::Expired
         } else if standing.won >= standing.terms.wins_max {
             StandingState::Full
@@ -172,9 +172,9 @@ async fn put_standing_bid(
         won: 0,
         uncounted_round: bidder.calendar().open.round,
         won_by_round: Vec::new(),
-        refoundings: Some(bidder.first_void_rounds().len()),
+        refoundings: Some(bidder.refoundings()),
     };
-    if standing.is_expired(bidder.host.wall_clock()) {
+    if standing.is_expired(bidder.client.exchange_time()) {
         return Err(Problem::invalid("its expiry has passed"));
     }
 

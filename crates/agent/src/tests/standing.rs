@@ -1,7 +1,7 @@
 //! Standing bids under wrong clocks, hidden sheets and outages.
 
 use super::{
-    exchange::{self, Flood, Setup},
+    exchange::{self, Setup},
     *,
 };
 use crate::{Agent, SOCKET_FILE, files};
@@ -28,17 +28,7 @@ async fn standing_on(
     mut terms: Value,
     hearing: fn(Reply) -> Option<Reply>,
 ) -> Arc<Bidder> {
-    let boot = async || {
-        let lie: Flood = Arc::new(move |_, reply| Vec::from_iter(hearing(reply)));
-        let host = exchange::boot_lied_to(machine, vec![lie]);
-        let config = exchange.config(CARRIER);
-        let home = home.to_owned();
-        let context = Arc::new(AgentContext::open(host.clone(), &config, &home).unwrap());
-        let attending = context.clone();
-        host.spawn(async move { attending.attend(config, &home, Focus::OWN).await })
-            .detach();
-        context.bidder().await.ok().unwrap()
-    };
+    let boot = || start_hearing(exchange, machine, home, hearing);
     terms["limits"] = json!({});
     terms["expires"] = "2999-01-01T00:00:00Z".into();
     let all =
@@ -111,7 +101,7 @@ fn an_agent_whose_clock_is_a_window_fast_places_its_standing_bids() {
             let machine = exchange.machine(CARRIER);
             machine.set_skew_millis(130_000);
             let home = tempfile::tempdir().unwrap();
-            let agent = standing_on(&exchange, &machine, home.path(), offers(9), Some).await;
+            let agent = standing_on(&exchange, &machine, home.path(), offers(9), no_time).await;
             exchange.world.sleep(TIMEOUT).await;
             assert_eq!(saved_auctions(&agent).await, [0, 1, 2].into());
         });

@@ -1,0 +1,106 @@
+// What the board shows after it has missed something, and what it says of a bid that is not taken.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { askAgent, bulkhead, handsOn, launch, openPage, overSocket, root, run, start, until } from "./visit.js";
+
+const OFFER = { linehaul: 500, fuel: 1, transit: 9 };
+
+// A carrier that may send one sheet a round, under a rule whose windows the test closes.
+async function carrier(context) {
+  const cwd = mkdtempSync(join(tmpdir(), "bulkhead-page-"));
+  const endings = [() => rmSync(cwd, { recursive: true })];
+  const mistakes = [];
+  context.after(async () => {
+    for (const end of endings.reverse()) await end();
+    assert.deepEqual(mistakes, []);
+  });
+  const type = async (line) => (await run(line.split(" "), { cwd })).stdout.trim();
+  const operators = await start(["up", cwd, join(root, "examples/lane.bh")]);
+  endings.push(() => operators.stop());
+  const key = await type("bidder carrier init --cluster cluster.toml --deployment lane");
+  await type(`admin admit lane carrier-9=${key} --sheets 1`);
+  const list = (round, miles) => {
+    writeFileSync(join(cwd, "loads.csv"), `shipper,miles\nshipper-0,${miles}\n`);
+    return type(`admin list lane loads.csv --round ${round}`);
+  };
+  await list(0, 111);
+  const home = join(cwd, "carrier");
+  const agent = await start(["agent", home]);
+  const browser = await launch();
+  endings.push(() => agent.stop(), () => browser.close());
+  const hands = handsOn(await openPage(browser, agent.address, mistakes));
+  await hands.see("#bidding td", "111");
+
+  // Three operators lose their disks, and the others take the runbook's steps.
+  async function refound() {
+    await operators.stop();
+    const all = [0, 1, 2, 3, 4, 5, 6];
+    const config = (operator) => `--config operator-${operator}/operator.toml`;
+    const step = (operator, line) => type(`refound ${line} ${config(operator)} --exchange refounding`);
+    for (const disk of all.slice(4).flatMap((it) => [`operator-${it}/control`, `operator-${it}/worker-0`])) {
+      rmSync(join(cwd, disk), { recursive: true });
+      mkdirSync(join(cwd, disk));
+    }
+    const [giveUp] = /--give-up \w+/.exec(await step(0, "report").catch((it) => it.stderr));
+    for (const operator of all.slice(0, 4)) await step(operator, `report ${giveUp}`);
+    const [, plan] = /^plan (\w+)/m.exec(await step(0, "plan"));
+    for (const operator of all.slice(0, 5)) await step(operator, `sign ${plan}`);
+    for (const operator of all) await step(operator, `finish ${plan}`);
+    for (const line of all.flatMap((it) => [`control ${config(it)}`, `worker ${config(it)} --index 0`])) {
+      const node = spawn(bulkhead, line.split(" "), { cwd, stdio: "ignore" });
+      const ended = once(node, "close");
+      endings.push(() => node.kill("SIGKILL") && ended);
+    }
+  }
+  return { ...hands, home, type, list, refound };
+}
+
+// From now on the page's requests whose heads match get no further than `window.release()`.
+const holdRequests = (page, pattern) =>
+  page.evaluate((source) => {
+    const { promise: released, resolve: release } = Promise.withResolvers();
+    const { encrypt } = crypto.subtle;
+    Object.assign(window, { release, held: 0 });
+    crypto.subtle.encrypt = async (...words) => {
+      if (new RegExp(source).test(new TextDecoder().decode(words[2]))) {
+        window.held += 1;
+        await released;
+      }
+      return encrypt.apply(crypto.subtle, words);
+    };
+  }, pattern.source);
+
+test("a tab that has slept through a refounding shows the reopened round's loads", async (context) => {
+  const { page, see, home, list, refound } = await carrier(context);
+  await holdRequests(page, /v1\/status/);
+  await refound();
+  await list(0, 222);
+  await until("the agent has the new cluster", async () => (await askAgent(home, "status")).void_from_round === 0);
+  await page.evaluate(() => window.release());
+  await see("#bidding td", "222");
+  const late = { body: JSON.stringify(OFFER), headers: { "If-Refoundings": "0" } };
+  assert.equal((await overSocket(home, "PUT", "/v1/rounds/0/bids/offers/0/0", late)).statusCode, 412);
+});
+
+test("a listing that never comes does not keep the next round's board empty", async (context) => {
+  const { page, see, type, list } = await carrier(context);
+  await holdRequests(page, /rounds\/1\/auctions/);
+  await type("admin close lane");
+  await until("the page has asked for round 1", () => page.evaluate(() => window.held > 0));
+  await list(2, 333);
+  await type("admin close lane");
+  await see("#bidding td", "333");
+});
+
+test("a bid beyond the quota is announced", async (context) => {
+  const { see, home } = await carrier(context);
+  await askAgent(home, "rounds/0/bids/offers/0/0", "PUT", OFFER);
+  await askAgent(home, "rounds/0/bids/offers/0/0?wait_ms=0", "PUT", { ...OFFER, linehaul: 400 });
+  await see("#failures", /is not saved.*quota of 1 sheets/);
+});
