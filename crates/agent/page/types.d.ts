@@ -142,6 +142,7 @@ export interface PostingContent {
 }
 
 export interface Posting extends Signed, PostingContent {
+  load?: Load["state"];
   round: number;
   reference: number | string;
   earlier: (PostingContent & { withdrawn: boolean }) | null;

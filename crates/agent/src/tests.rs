@@ -1,9 +1,9 @@
 //! The agent behind its routes, against real operators in the simulator.
 
+mod clock;
 #[expect(dead_code, reason = "the client's tests use the rest")]
 #[path = "../../client/tests/bidder/exchange.rs"]
 mod exchange;
-mod clock;
 mod signing;
 mod standing;
 
@@ -19,7 +19,10 @@ use axum::response::IntoResponse;
 use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_host::Host;
 use bulkhead_primitives::Window;
-use bulkhead_protocol::{bidder::Reply, motion::{Change, Schedule}};
+use bulkhead_protocol::{
+    bidder::Reply,
+    motion::{Change, Schedule},
+};
 use bulkhead_simulator::{Machine, Simulation};
 use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
 use futures::future::join3;
@@ -634,7 +637,8 @@ fn a_round_that_is_due_by_the_clock_is_waited_for_and_a_later_one_is_refused() {
             exchange.admin.change(change).await.unwrap();
             exchange.machine(CARRIER).set_skew_millis(30_000);
             let home = tempfile::tempdir().unwrap();
-            let agent = start_hearing(&exchange, &exchange.machine(CARRIER), home.path(), no_time).await;
+            let agent =
+                start_hearing(&exchange, &exchange.machine(CARRIER), home.path(), no_time).await;
             let of_round = |round| Window { round, ..WINDOW };
 
             assert_eq!(status_of(agent.check_open(of_round(3)).await), 409);

@@ -61,7 +61,8 @@ impl Client {
 
     async fn ask_the_time(&self) -> i64 {
         let committee = self.committee();
-        let asking = FuturesUnordered::from_iter(committee.operators().map(|it| self.offset_from(it)));
+        let asking =
+            FuturesUnordered::from_iter(committee.operators().map(|it| self.offset_from(it)));
         let mut offsets: Vec<_> = asking.take(committee.quorum()).collect().await;
         offsets.sort_unstable();
         // The middle one of a quorum's lies between two honest ones.
@@ -71,7 +72,11 @@ impl Client {
     async fn offset_from(&self, operator: OperatorId) -> i64 {
         let asked = self.0.host.wall_clock();
         let is_clock = |reply: &Reply| matches!(reply, Reply::Clock(_));
-        match self.ask_by_hello(operator, &Request::clock(), is_clock).await.as_deref() {
+        match self
+            .ask_by_hello(operator, &Request::clock(), is_clock)
+            .await
+            .as_deref()
+        {
             Some(Reply::Clock(told)) => least_offset(*told, asked, self.0.host.wall_clock()),
             _ => 0,
         }

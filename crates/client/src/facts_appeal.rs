@@ -24,7 +24,8 @@ pub(crate) fn paced_as_appeal(
     let (first, near_close) = timing::APPEAL_PAUSES.into_inner();
     let longest = timing::SUSPECT_AFTER;
     inquiry.pausing(first..=longest).capping_pauses(move || {
-        if subscription.stays_open_until(window, subscription.clock.now(host) + timing::NEAR_CLOSE) {
+        if subscription.stays_open_until(window, subscription.clock.now(&host) + timing::NEAR_CLOSE)
+        {
             longest
         } else {
             near_close

@@ -4,7 +4,10 @@ use crate::Client;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::bidder::{Reply, Request};
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// A gateway of protocol 12 answers with a welcome. So does each new link, so one or two show nothing.
 const WELCOMES_MAX: usize = 4;
@@ -32,7 +35,11 @@ impl Client {
 
     async fn versions_named_by(&self, operator: OperatorId) -> BTreeSet<String> {
         let is_answer = |reply: &Reply| matches!(reply, Reply::OtherVersions(_));
-        match self.ask_by_hello(operator, &Request::OTHER_VERSIONS, is_answer).await.as_deref() {
+        match self
+            .ask_by_hello(operator, &Request::OTHER_VERSIONS, is_answer)
+            .await
+            .as_deref()
+        {
             Some(Reply::OtherVersions(names)) => names.iter().cloned().collect(),
             _ => BTreeSet::new(),
         }

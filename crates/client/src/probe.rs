@@ -168,7 +168,8 @@ impl Prober {
             };
             let awaited = self.rpc.first_awaited();
             let clearing = awaited.and_then(|window| self.subscription.clearing_span(window));
-            if !clearing.is_some_and(|span| span.contains(&self.subscription.clock.now(&self.host))) {
+            if !clearing.is_some_and(|span| span.contains(&self.subscription.clock.now(&self.host)))
+            {
                 self.rpc.repeat_overdue(open);
             }
         }

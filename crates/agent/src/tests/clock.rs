@@ -15,7 +15,11 @@ fn the_round_and_its_close_go_by_the_operators_time_whatever_two_cheaters_tell()
                 let close = exchange.world.now() + period;
                 let change = Change::Reschedule {
                     deployment: 0,
-                    schedule: Schedule { round: 0, close, period },
+                    schedule: Schedule {
+                        round: 0,
+                        close,
+                        period,
+                    },
                 };
                 exchange.admin.change(change).await.unwrap();
                 let lying: exchange::Flood = Arc::new(move |operator, reply| match reply {

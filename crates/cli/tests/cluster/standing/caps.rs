@@ -338,3 +338,27 @@ fn a_bid_by_hand_in_the_next_round_counts_against_the_cap() {
     );
     assert_eq!(in_force(&until_in_force(&carrier, 0, 1)).len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "is dated by its reading")]
+fn an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close() {
+    let board = Board::new("freight");
+    board.post(1, &[NORFOLK]);
+    board.close();
+    let carrier = board.agent("carrier-0");
+    let running = carrier.start();
+    keep(&carrier, "all", offers(500, 1));
+    until_in_force(&carrier, 1, 1);
+    drop(running);
+    board.close();
+    let time_at =
+        |agent: &Agent| agent.until("/v1/awards", |it| it[0].is_object())[0]["time"].clone();
+    let present = time_at(&board.shipper);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let _running = carrier.start();
+    assert_eq!(
+        time_at(&carrier),
+        present,
+        "the award is dated by its reading"
+    );
+}

@@ -1,0 +1,15 @@
+# Smaller faults of the phone's page
+
+**Found by** an independent test of the phone's page. The tests are in `crates/wasm/browser/mishaps.test.js` and `crates/agent/browser/absences.test.js`.
+
+| how it showed | cause | mend | test |
+| --- | --- | --- | --- |
+| After a lock of 85 s the board was empty for 25 s | Four locks of that length did not show it again. But the page first asks for a stale round, and asked for no other until that request had ended, which can take 20 s | Each window has requests of its own | "A listing that never comes does not keep the next round's board empty" |
+| A role that does not exist was accepted, and only *Erase* got out of that | Operators tell a stranger nothing of a rule, so the page cannot know its roles | The waiting screen names the role, and has *Change the application* | "An application for a role that does not exist can be changed" |
+| A bid past the quota of sheets stayed pending, with no alert | Only a final refusal was told, and that comes after the close | The list marks it `is_objected_to`, and the page tells of it at once | "A bid beyond the quota is announced" |
+| Stored awards could not be opened with no operator in reach | No view started before the rule had been fetched | The awards are shown without it | "Stored awards can be read with no operator in reach" |
+| Their dates were cut off | A third of 320 px is too narrow | Two columns there | The same |
+
+## Still open
+**With closes by hand, an award is dated when the agent reads it.** Neither the log nor a result has the time of such a close, so a bidder that was away has nothing to go by. A mend would put a time into each seal and head, which changes their signed bytes and the format. It was not built.
+`an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close` (cli) is expected to fail.
