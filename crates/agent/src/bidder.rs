@@ -207,6 +207,7 @@ impl AgentContext {
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
+            never = bidder.client.keep_time() => match never {},
             never = bidder.client.stay_ready() => match never {},
             never = bidder.recall_references() => match never {},
             name = bidder.offer_successor() => Ok(name),
