@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { DESKTOP, PHONE, handsOn, isInSight, nodes, openPage, root, run, until, visitAgain } from "./visit.js";
+import { DESKTOP, PHONE, handsOn, holdRequests, isInSight, nodes, openPage, root, run, until, visitAgain } from "./visit.js";
 
 const VAN = { linehaul: "2400", fuel: "0.40", transit: 12, trailer: "Van", payload: 45_000, available: "2020-01-01" };
 const FLATBED = { ...VAN, linehaul: "2500", transit: 30, trailer: "Flatbed" };
@@ -50,21 +50,6 @@ async function closeRound({ close, see, rivalsHaveBid }, round) {
   await see("#window", `Round ${round + 1}`);
   await rivalsHaveBid(round + 1);
 }
-
-// From now on the page's requests whose heads match get no further than `window.release()`.
-const holdRequests = (page, pattern) =>
-  page.evaluate((source) => {
-    const { promise: released, resolve: release } = Promise.withResolvers();
-    const { encrypt } = crypto.subtle;
-    Object.assign(window, { release, held: 0 });
-    crypto.subtle.encrypt = async (...words) => {
-      if (new RegExp(source).test(new TextDecoder().decode(words[2]))) {
-        window.held += 1;
-        await released;
-      }
-      return encrypt.apply(crypto.subtle, words);
-    };
-  }, pattern.source);
 
 const cutOff = (page) => page.evaluate(() => void (window.fetch = () => Promise.reject(new TypeError("no network"))));
 

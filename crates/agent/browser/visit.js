@@ -227,3 +227,18 @@ export async function visitAgain(context, ...options) {
   await visit.page.evaluate(async () => (await import("preferences.js")).prefer(() => ({ hasReadNotice: true })));
   return visit;
 }
+
+// From now on the page's requests whose heads match get no further than `window.release()`.
+export const holdRequests = (page, pattern) =>
+  page.evaluate((source) => {
+    const { promise: released, resolve: release } = Promise.withResolvers();
+    const { encrypt } = crypto.subtle;
+    Object.assign(window, { release, held: 0 });
+    crypto.subtle.encrypt = async (...words) => {
+      if (new RegExp(source).test(new TextDecoder().decode(words[2]))) {
+        window.held += 1;
+        await released;
+      }
+      return encrypt.apply(crypto.subtle, words);
+    };
+  }, pattern.source);

@@ -185,8 +185,8 @@ export class Bidding {
     this.#isChecking = true;
     this.#recheckAt = performance.now() + RECHECK_MS;
     const bids = await call(`rounds/${round}/bids`).catch(() => null);
-    this.#isChecking = false;
     if (round !== this.#window.round) return;
+    this.#isChecking = false;
     this.#hasCheckFailed = !bids;
     if (bids) this.#checkedAt = began;
     else this.#draw();
@@ -213,8 +213,9 @@ export class Bidding {
   async #relist(round) {
     this.#isListing = true;
     const auctions = await call(`rounds/${round}/auctions?unchecked=${!this.#isConnected}`).catch(() => null);
+    if (round !== this.#window.round) return;
     this.#isListing = false;
-    if (!auctions || round !== this.#window.round) return;
+    if (!auctions) return;
     if (auctions.length > 0 && this.#isConnected) this.#relistAt = performance.now() + RELIST_MS;
     const isShown = (it, place) => it.auction === this.#auctions[place].auction;
     if (auctions.length === this.#auctions?.length && auctions.every(isShown)) return;
@@ -236,6 +237,8 @@ export class Bidding {
     const seen = recall("opening");
     this.#openedAt = seen?.round === window.round ? seen.time : Date.now();
     remember("opening", { round: window.round, time: this.#openedAt });
+    // A request about a round that is over may wait long, and must not hold up those about this one.
+    if (window.round !== this.#window.round) this.#isListing = this.#isChecking = false;
     this.#window = window;
     const due = this.#program.inputs.filter((input) => input.mine && input.stage === window.stage);
     this.#inputs = due.filter((input) => !isAnswer(this.#program, input));

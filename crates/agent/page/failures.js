@@ -5,6 +5,8 @@
 import { count, make, sentence } from "./parts.js";
 import { recall, remember } from "./preferences.js";
 
+// Of one round's, across a reload. A tab has little room.
+const REMEMBERED_MAX = 200;
 const SETBACKS = new Map([
   ["refused", "is refused"],
   ["contested", "may not count"],
@@ -39,13 +41,13 @@ export function announceSetbacks(noun, round, list) {
   const keyOf = (it) => `${nameOf(it)} ${it.version} ${it.status}`;
   const setbacks = list.filter((it) => (it.status === "pending" ? "is_objected_to" in it : SETBACKS.has(it.status)));
   let known = told.get(`${noun} ${round}`);
-  if (noun === "bid" && setbacks.length > 0) {
-    // A tab has too little room to list them all across a reload.
-    const mark = `${setbacks.length} ${keyOf(setbacks[0])}`;
-    const marks = recall("setbacks") ?? {};
-    if (marks[round] !== mark) {
-      known ??= new Set();
-      remember("setbacks", { ...marks, [round]: mark });
+  if (noun === "bid") {
+    /** @type {Record<number, string[]>} */
+    const inTab = recall("setbacks") ?? {};
+    const before = (known ??= new Set(inTab[round]));
+    if (setbacks.some((it) => !before.has(keyOf(it)))) {
+      const recent = Object.entries(inTab).filter(([other]) => Number(other) >= round - 1);
+      remember("setbacks", { ...Object.fromEntries(recent), [round]: setbacks.slice(0, REMEMBERED_MAX).map(keyOf) });
     }
   }
   told.set(`${noun} ${round}`, new Set([...(known ?? []), ...setbacks.map(keyOf)]));

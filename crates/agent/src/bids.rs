@@ -267,6 +267,24 @@ pub fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
     }
 }
 
+/// `what` is `bid` or `posting`, and `numbers` has each order's row.
+fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
+    match error {
+        Error::Orders(wrong) => {
+            let complaint = |(index, error): (usize, String)| Complaint {
+                row: numbers[index],
+                error,
+            };
+            Problem::in_rows(what, wrong.into_iter().map(complaint).collect())
+        }
+        Error::NameTaken => Problem::invalid(
+            "nothing was sent, because another request of this round had that Idempotency-Key",
+        ),
+        Error::Unanswered => Problem::unreachable(),
+        error => anyhow!(error).into(),
+    }
+}
+
 impl Bidder {
     pub fn input(&self, name: &str) -> Result<u8, Problem> {
         self.interface()
@@ -298,12 +316,24 @@ impl Bidder {
     /// What [`Self::send`] would send.
     pub async fn read_back(
         &self,
+        name: Option<RequestName>,
         round: u64,
         input: u8,
         rows: Rows,
     ) -> Result<Vec<ReadBid>, Problem> {
         let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
-        let orders = self.check_bids(round, input, rows).await?;
+        let window = self.window_of(round, input);
+        let orders = if self.is_repeat(window, name).await? {
+            let orders = orders::unchecked(rows, input)?;
+            // A repeat signs nothing, and is refused if its slots differ.
+            let repeated = self.sign(window, name, orders.clone()).await;
+            repeated.map(|_| orders)
+        } else {
+            let orders = self.check_bids(round, input, rows).await?;
+            let checked = self.client.check_quota(window, &orders).await;
+            checked.map(|()| orders)
+        };
+        let orders = orders.map_err(|error| not_sent(error, "bid", &numbers))?;
         let read = |(row, order): (usize, Order)| ReadBid {
             row,
             auction: order.auction,
@@ -422,25 +452,7 @@ impl Bidder {
         numbers: &[usize],
         wait: Duration,
     ) -> Result<Sent, Problem> {
-        let tickets = match submitted {
-            Ok(tickets) => tickets,
-            Err(Error::Orders(wrong)) => {
-                let mut complaints = Vec::new();
-                for (index, error) in wrong {
-                    complaints.push(Complaint {
-                        row: numbers[index],
-                        error,
-                    });
-                }
-                return Err(Problem::in_rows(what, complaints));
-            }
-            Err(Error::NameTaken) => {
-                let reason = "nothing was sent, because another request of this round had that Idempotency-Key";
-                return Err(Problem::invalid(reason));
-            }
-            Err(Error::Unanswered) => return Err(Problem::unreachable()),
-            Err(error) => return Err(anyhow!(error).into()),
-        };
+        let tickets = submitted.map_err(|error| not_sent(error, what, numbers))?;
         self.client.flush().await.map_err(anyhow::Error::from)?;
 
         let repeat = tickets.iter().any(|ticket| ticket.is_repeat);

@@ -294,7 +294,7 @@ pub async fn send(
     bidder.check_no_terms_of_loads(round, input, &rows).await?;
     if options.dry_run {
         drop(arrival);
-        let rows = bidder.read_back(round, input, rows).await?;
+        let rows = bidder.read_back(change.name, round, input, rows).await?;
         return Ok(Json(ReadBack { rows, notes }).into_response());
     }
     let sent = bidder

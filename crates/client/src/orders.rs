@@ -15,7 +15,7 @@ use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     bidder::Interest,
     shards::Sharding,
-    sheet::{Bid, Sheet},
+    sheet::{Bid, Refusal, Sheet},
     versions,
 };
 use futures::{FutureExt, future::join};
@@ -89,6 +89,20 @@ impl Client {
         if !self.has_reserved(window) {
             driver.call(Call::Range(window)).await.ok();
         }
+    }
+
+    /// Fails as [`Self::submit`] would, if a strict quota has no room for these orders.
+    pub async fn check_quota(&self, window: Window, orders: &[Order]) -> Result<(), Error> {
+        let quota = self
+            .strict_quota(window.round)
+            .map_or(u64::MAX, |it| it.bids);
+        let bids = orders.iter().filter(|it| it.value.is_some()).count() as u64;
+        let spent = self.0.driver.look(move |it| it.spent_bids(window)).await?;
+        if bids > quota.saturating_sub(spent) {
+            let complaint = |index| (index, Refusal::OverBidQuota(quota).to_string());
+            return Err(Error::Orders((0..orders.len()).map(complaint).collect()));
+        }
+        Ok(())
     }
 
     /// The first round in which our key can sign. That is 0 unless it has replaced another.

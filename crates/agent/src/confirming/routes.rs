@@ -140,7 +140,6 @@ async fn answer(
     body: &[u8],
     will_haul: bool,
 ) -> Result<Response, Problem> {
-    orders::check_size(body)?;
     let bid = |auction| NewBid {
         auction,
         slot: 0,

@@ -92,7 +92,7 @@ impl Poster<'_> {
         if !references.is_empty() {
             others = self.other_versions().await?;
         }
-        let now = self.host.wall_clock();
+        let now = self.client.exchange_time();
         let others = others.iter().map(|it| (it, None));
         for (client, round) in others.chain([(self.client, Some(round))]) {
             let history = History::open(self.home, client).await?;

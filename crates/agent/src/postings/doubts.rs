@@ -181,7 +181,7 @@ impl Bidder {
         let uses = self
             .uses_of(round, &to_look_up(rows, &known, confirmed))
             .await?;
-        let now = self.host.wall_clock();
+        let now = self.client.exchange_time();
         refuse(find(
             round,
             rows,

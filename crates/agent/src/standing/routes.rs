@@ -4,7 +4,6 @@ use super::{StandingBid, preview::Preview, terms::StandingTerms};
 use crate::{
     arrivals::{Arrival, Position, SlotId},
     bidder::{AgentContext, Bidder},
-    orders,
     platform::ConnectInfo,
     problem::{Doubt, Problem},
 };
@@ -131,7 +130,6 @@ fn arrive(context: &AgentContext, position: Position, name: &str) -> Result<Arri
 
 fn read_terms(bidder: &Bidder, body: &[u8]) -> Result<StandingTerms, Problem> {
     bidder.check_admitted()?;
-    orders::check_size(body)?;
     let terms = serde_json::from_slice::<StandingTerms>(body);
     let terms = terms.map_err(|error| Problem::invalid(error.to_string()))?;
     let terms = terms

@@ -35,14 +35,20 @@ fn a_request_that_needs_more_of_a_strict_quota_in_an_outage_is_refused_in_time()
             let body = json!(Vec::from_iter(
                 (0..8).map(|it| json!({"auction": it, "value": 1}))
             ));
-            let rows = orders::from_json(body.to_string().as_bytes()).ok().unwrap();
+            let rows = || orders::from_json(body.to_string().as_bytes()).ok().unwrap();
             let arrival = Arrivals::default().add(Position::next());
-            let sending = agent.send(arrival, None, 0, 0, rows, Duration::ZERO);
+            let sending = agent.send(arrival, None, 0, 0, rows(), Duration::ZERO);
             let answer = agent.host.timeout(2 * TIMEOUT, sending).await;
             assert_eq!(answer.map(status_of), Some(503));
             bring_back(&exchange);
             exchange.world.sleep(3 * TIMEOUT).await;
             assert!(agent.bids_in_folder(0).await.unwrap().is_empty());
+
+            // A dry run knows that quota too.
+            let arrival = Arrivals::default().add(Position::next());
+            let sent = agent.send(arrival, None, 0, 0, rows(), TIMEOUT).await;
+            assert_eq!(status_of(sent), 200);
+            assert_eq!(status_of(agent.read_back(None, 0, 0, rows()).await), 422);
         });
 }
 

@@ -432,4 +432,9 @@ impl Bidding {
     pub fn moved_close(&self, window: Window) -> Option<Time> {
         self.moved_closes.get(&window).copied()
     }
+
+    /// How many bids count against the window's strict quota.
+    pub fn spent_bids(&self, window: Window) -> u64 {
+        self.register.of(window).spent.bids
+    }
 }

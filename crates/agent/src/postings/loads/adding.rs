@@ -209,7 +209,7 @@ impl Bidder {
                 "{flaw}; if this is other freight, use another reference"
             ))
         })?;
-        let now = self.host.wall_clock();
+        let now = self.client.exchange_time();
         doubts::refuse(doubts::find(
             next_round,
             rows,

@@ -42,7 +42,7 @@ impl Bidder {
         let calendar = self.calendar();
         let last_window = self.window(round, self.stages() - 1);
         let close = match calendar.close_of(last_window, self.client.program()) {
-            Time::NEVER => self.host.wall_clock(),
+            Time::NEVER => self.client.exchange_time(),
             close => close,
         };
         let is_retired = calendar.retired_before(round).is_some();

@@ -21,7 +21,7 @@ impl Bidder {
 
     pub(super) async fn offered(&self) -> Result<()> {
         let stage = self.confirming()?.offer_stage;
-        let calendar = self.patiently(self.client.calendar()).await?;
+        let calendar = self.calendar_and_time().await?;
         let round = self.round.unwrap_or(self.round_now(&calendar));
         let window = Window {
             round,

@@ -110,7 +110,7 @@ impl Bidder {
         if let Some(listed) = self.round_in_mind()? {
             return Ok(listed + 1);
         }
-        let calendar = self.patiently(self.client.calendar()).await?;
+        let calendar = self.calendar_and_time().await?;
         bail!(
             "nothing was sent: name the round in which the auction is to run with `--round`. \
              Round {} takes postings now",
@@ -261,7 +261,7 @@ impl Bidder {
     /// Without `--round`: those of the round that is running, and those for the next.
     pub(super) async fn postings(&self) -> Result<()> {
         self.check_poster()?;
-        let calendar = self.patiently(self.client.calendar()).await?;
+        let calendar = self.calendar_and_time().await?;
         let next = self.posting_round(&calendar);
         let rounds = match self.round {
             Some(round) => round..=round,
