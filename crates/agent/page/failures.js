@@ -40,6 +40,8 @@ export function announceSetbacks(noun, round, list) {
   /** @param {Bid | Posting} it */
   const keyOf = (it) => `${nameOf(it)} ${it.version} ${it.status}`;
   const setbacks = list.filter((it) => (it.status === "pending" ? "is_objected_to" in it : SETBACKS.has(it.status)));
+  // The latest is the one to name.
+  setbacks.sort((one, other) => Number(other.version) - Number(one.version));
   let known = told.get(`${noun} ${round}`);
   if (noun === "bid") {
     /** @type {Record<number, string[]>} */
