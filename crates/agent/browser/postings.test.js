@@ -170,7 +170,7 @@ describe("a shipper's postings", { concurrency: 2 }, () => {
     await close();
     await tab("Results");
     await see(".tiles", "1with you as winner");
-    assert.doesNotMatch(await page.innerText("#results tbody"), /more|confirm/);
+    assert.deepEqual(await page.locator("#results td:nth-last-child(3)").allTextContents(), ["$1.00", "$1.00"]);
     await page.getByLabel("Only where I got something").check();
     await until("one result is left", async () => (await page.locator("#results tbody tr").count()) === 1);
   });
