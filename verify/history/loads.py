@@ -153,12 +153,14 @@ def breaches(events: Events) -> Iterator[str]:
     for reference, states in shown.items():
         if states & (WITHOUT_AWARD if awards[reference] else {"awarded"}):
             yield f"load {reference} has {awards[reference]} awards, and was called {sorted(states)}"
+        if states & {"held", "unknown"}:
+            yield f"load {reference} was called {sorted(states)}, though the records have every listing"
     last = {event["folder"]: dict(event["states"]) for event in of_kind(events, "states")}
     for event in of_kind(events, "add"):
         state = last[event["folder"]].get(event["reference"])
-        if event["folder"] in (LEFT_ALONE, KILLED) and event["code"] == SAVED and state not in {"awarded", *WITHOUT_AWARD}:
+        if event["folder"] in (LEFT_ALONE, KILLED, AWAY) and event["code"] == SAVED and state not in {"awarded", *WITHOUT_AWARD}:
             yield f"load {event['reference']} of {event['folder']} ended as {state}"
-    for state in {"awarded", "held", *WITHOUT_AWARD}.difference(*shown.values()):
+    for state in {"awarded", *WITHOUT_AWARD}.difference(*shown.values()):
         yield f"the run shows too little, since no load was {state}"
 
 
