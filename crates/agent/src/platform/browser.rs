@@ -107,10 +107,16 @@ pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
 }
 
 /// The store takes only whole files.
-pub async fn write_from(path: PathBuf, start: usize, bytes: Vec<u8>) -> io::Result<()> {
+pub async fn write_from(
+    path: PathBuf,
+    start: usize,
+    bytes: Vec<u8>,
+    head: Vec<u8>,
+) -> io::Result<()> {
     let mut content = read_blocking(&path)?;
     content.truncate(start);
     content.extend(bytes);
+    content[..head.len()].copy_from_slice(&head);
     write_privately(path, content).await
 }
 

@@ -66,13 +66,20 @@ pub fn write_with_identity(
     fs::File::open(folder)?.sync_all()
 }
 
-/// Durably replaces all of a file from `start` on.
-pub async fn write_from(path: PathBuf, start: usize, bytes: Vec<u8>) -> io::Result<()> {
+/// Durably replaces all of a file from `start` on. Then it overwrites the file's beginning with `head`,
+/// which a crash may undo.
+pub async fn write_from(
+    path: PathBuf,
+    start: usize,
+    bytes: Vec<u8>,
+    head: Vec<u8>,
+) -> io::Result<()> {
     let write = move || {
         let file = fs::File::options().write(true).open(path)?;
         file.set_len(start as u64)?;
         file.write_all_at(&bytes, start as u64)?;
-        file.sync_all()
+        file.sync_all()?;
+        file.write_all_at(&head, 0)
     };
     tokio::task::spawn_blocking(write).await?
 }

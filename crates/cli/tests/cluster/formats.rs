@@ -1,5 +1,7 @@
-//! The folders of an earlier format are refused, and left as they are.
+//! The folders of format 11 are refused, and left as they are.
 #![cfg(target_os = "linux")]
+
+mod twelve;
 
 use crate::{
     Expect, Running, Turn, bulkhead, files_in,
@@ -21,10 +23,14 @@ pub fn format_11() -> PathBuf {
 
 /// A stopped cluster, in the folder `site`.
 pub fn unpack_format_11(archive: &str) -> TempDir {
+    unpack(&format_11().join(format!("{archive}.tar.xz")))
+}
+
+fn unpack(archive: &Path) -> TempDir {
     let dir = TempDir::new().unwrap();
     Command::new("tar")
         .arg("-xf")
-        .arg(format_11().join(format!("{archive}.tar.xz")))
+        .arg(archive)
         .current_dir(&dir)
         .succeeds();
     dir

@@ -31,13 +31,17 @@ const READERS: [&str; 6] = [
     "budget/carrier-1",
 ];
 
-struct Site(TempDir);
+pub struct Site(TempDir);
 
 impl Site {
-    /// The ports are fixed, so each copy gets a loopback address of its own.
     fn unpack(archive: &str) -> Self {
+        Self::within(unpack_format_11(archive))
+    }
+
+    /// The ports are fixed, so each copy gets a loopback address of its own.
+    pub fn within(unpacked: TempDir) -> Self {
         static COPIES: AtomicU32 = AtomicU32::new(0);
-        let site = Self(unpack_format_11(archive));
+        let site = Self(unpacked);
         let number = process::id() * 4 + COPIES.fetch_add(1, Ordering::Relaxed);
         let [_, high, middle, low] = number.to_be_bytes();
         for file in files_in(&site.path("")) {
@@ -53,11 +57,11 @@ impl Site {
         site
     }
 
-    fn path(&self, within: &str) -> PathBuf {
+    pub fn path(&self, within: &str) -> PathBuf {
         self.0.path().join("site").join(within)
     }
 
-    fn run(&self, words: &str) -> Command {
+    pub fn run(&self, words: &str) -> Command {
         let mut command = bulkhead(words, &[]);
         command.current_dir(self.path(""));
         command
@@ -106,7 +110,7 @@ impl Site {
         hash
     }
 
-    fn start(&self, operators: Range<u8>) -> Vec<Running> {
+    pub fn start(&self, operators: Range<u8>) -> Vec<Running> {
         let mut nodes = Vec::new();
         for operator in operators {
             for node in ["control", "worker"] {
@@ -119,7 +123,7 @@ impl Site {
         nodes
     }
 
-    fn await_all_ready(&self) {
+    pub fn await_all_ready(&self) {
         until(|| self.run("status").output().unwrap().status.success());
     }
 
@@ -162,6 +166,12 @@ impl Site {
             assert_eq!(bids[0]["value"]["linehaul"], 50_000 + round);
             assert_eq!(bids[0]["status"], "saved");
         }
+        // That release archived results, and had no list of awards.
+        let awards = agent.until("/v1/awards", |_| true);
+        let awards = awards.as_array().unwrap().iter();
+        let mut rounds = Vec::from_iter(awards.map(|it| it["round"].as_u64().unwrap()));
+        rounds.sort_unstable();
+        assert_eq!(rounds, [0, 1, 2, 3]);
     }
 
     /// Every old journal's bytes, under its former path.

@@ -10,6 +10,7 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     path::PathBuf,
+    process::{Command, Stdio},
 };
 use tempfile::TempDir;
 
@@ -87,7 +88,7 @@ impl Market {
         market
     }
 
-    fn admin(&self, words: &str) -> std::process::Command {
+    fn admin(&self, words: &str) -> Command {
         bulkhead(
             &format!("admin --cluster {{}} {words}"),
             &[&self.cluster.join("cluster.toml")],
@@ -277,4 +278,53 @@ fn a_copy_that_took_the_awards_and_events_before_a_result_and_the_rest_after_it_
             }
         }
     }
+}
+
+#[test]
+fn a_webhook_reaches_a_receiver_that_has_only_tls_1_2() {
+    const RECEIVER: &str = "
+import http.server, ssl
+class Receiver(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers['content-length']))
+        self.send_response(204)
+        self.end_headers()
+tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+tls.maximum_version = ssl.TLSVersion.TLSv1_2
+tls.load_cert_chain('receiver.pem', 'receiver.key')
+server = http.server.HTTPServer(('127.0.0.1', 0), Receiver)
+server.socket = tls.wrap_socket(server.socket, server_side=True)
+print(server.server_port, flush=True)
+server.serve_forever()";
+    let market = Market::with_an_award();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let certificate = market.cluster.join("receiver.pem");
+    fs::write(&certificate, identity.cert.pem()).unwrap();
+    fs::write(
+        certificate.with_extension("key"),
+        identity.signing_key.serialize_pem(),
+    )
+    .unwrap();
+    let mut python = Command::new("python3");
+    python.args(["-c", RECEIVER]).current_dir(&market.cluster);
+    let mut receiver = Running(python.stdout(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(receiver.0.stdout.take().unwrap()).lines();
+    let url = format!("https://127.0.0.1:{}/", said.next().unwrap().unwrap());
+
+    let agent = &market.carrier;
+    let _running =
+        agent.serve(bulkhead("agent {}", &[&agent.home]).env("SSL_CERT_FILE", certificate));
+    assert_eq!(
+        agent
+            .ask(
+                "PUT /v1/webhook",
+                &json!({"url": url, "after": 0}).to_string()
+            )
+            .0,
+        200
+    );
+    let webhook = agent.until("/v1/webhook", |it| {
+        it["delivered"] == 1 || it["failure"].is_string()
+    });
+    assert_eq!(webhook["failure"], Json::Null);
 }

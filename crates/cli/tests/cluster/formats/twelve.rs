@@ -1,0 +1,114 @@
+//! What the first release of format 12 stored opens whole, and goes on as it did under that release.
+
+use super::{format_11, unpack};
+use crate::{Expect, Turn, agent::Agent, processes::until, refounding::Site};
+use serde_json::{Value as Json, json};
+use std::{
+    cell::OnceCell,
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+};
+
+/// The shipper's webhook. Its file has a checksum, so this cannot be changed.
+const RECEIVER: &str = "127.12.12.12:23799";
+
+/// A later release may add fields, and change none.
+fn covers(new: &Json, old: &Json) -> bool {
+    match (new, old) {
+        (Json::Object(new), Json::Object(old)) => old
+            .iter()
+            .all(|(name, old)| new.get(name).is_some_and(|new| covers(new, old))),
+        (Json::Array(new), Json::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| covers(new, old))
+        }
+        _ => new == old,
+    }
+}
+
+fn expected(site: &Site, name: &str) -> String {
+    fs::read_to_string(site.path("../expected").join(name)).unwrap()
+}
+
+/// Each with its folder and its path.
+fn old_answers(site: &Site, name: &str) -> Vec<[String; 3]> {
+    let lines = expected(site, &format!("{name}.jsonl"));
+    let answers = Vec::from_iter(lines.lines().map(|it| serde_json::from_str(it).unwrap()));
+    assert!(!answers.is_empty());
+    answers
+}
+
+fn assert_answers_as_before(site: &Site, name: &str) {
+    for [folder, path, text] in old_answers(site, name) {
+        let agent = Agent::at(site.path(&folder));
+        let path = format!("/v1/{path}");
+        println!("{folder} gave {text}");
+        if path.ends_with(".csv") {
+            assert_eq!(agent.text(&path), text);
+            continue;
+        }
+        let mut old: Json = text.parse().unwrap();
+        // Of a result that is fetched anew, these are whoever answers first.
+        if name == "afterwards"
+            && let Some(Json::Object(proof)) = old.pointer_mut("/0/proof")
+        {
+            proof.remove("signers");
+        }
+        agent.until(&path, |new| covers(new, &old));
+    }
+}
+
+fn assert_the_webhook_goes_on(site: &Site, shipper: &Agent, receiver: &TcpListener) {
+    let old: Json = old_answers(site, "webhook")[0][2].parse().unwrap();
+    let (_, new) = shipper.ask("GET /v1/webhook", "");
+    for field in ["url", "secret", "delivered"] {
+        assert_eq!(new[field], old[field]);
+    }
+    let (mut call, _) = receiver.accept().unwrap();
+    let mut request = BufReader::new(&call);
+    request.by_ref().lines().find(|it| it.as_ref().unwrap().is_empty());
+    let mut events = serde_json::Deserializer::from_reader(request).into_iter::<Json>();
+    assert_eq!(events.next().unwrap().unwrap()["id"], old["delivered"].as_u64().unwrap() + 1);
+    call.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").unwrap();
+}
+
+#[test]
+fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
+    let _turn = Turn::take();
+    let site = Site::within(unpack(&format_11().with_file_name("12/running.tar.xz")));
+    // Another run of this test may have the address.
+    let receiver = OnceCell::new();
+    until(|| TcpListener::bind(RECEIVER).is_ok_and(|it| receiver.set(it).is_ok()));
+    let agents = ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
+    let _running = agents.each_ref().map(Agent::start);
+    let [shipper, away, reader, ..] = &agents;
+    assert_the_webhook_goes_on(&site, shipper, receiver.get().unwrap());
+    assert_answers_as_before(&site, "stored");
+
+    let _nodes = site.start(0..7);
+    site.await_all_ready();
+    for agent in &agents {
+        agent.until("/v1/status", |it| it["has_all_awards"] == true);
+    }
+    assert_answers_as_before(&site, "stored");
+    assert_answers_as_before(&site, "served");
+
+    // That release left one of these without its reference, and the other without its award.
+    for (agent, award) in [(away, json!({"round": 1, "reference": 500})), (reader, json!({"round": 4}))] {
+        let events = json!([{"id": 1, "type": "award.made", "data": award}]);
+        agent.until("/v1/awards", |it| covers(it, &json!([award])));
+        agent.until("/v1/events", |it| covers(it, &events));
+    }
+
+    for rule in ["lane", "budget"] {
+        site.run(&format!("admin close {rule} --round 10")).succeeds();
+    }
+    assert_answers_as_before(&site, "afterwards");
+    let results = [0, 4, 10].map(|it| site.run(&format!("bidder buyer --round {it} results")).succeeds());
+    assert_eq!(results.concat(), expected(&site, "buyer.txt"));
+    let lines = |text: String| Json::from_iter(text.lines().map(|it| it.parse::<Json>().unwrap()));
+    let accounts = lines(site.run("registrar desk list").succeeds());
+    assert!(covers(&accounts, &lines(expected(&site, "accounts.txt"))), "{accounts}");
+    site.run("verify ../expected/proof.json").succeeds();
+    site.run("bidder buyer audit").succeeds();
+}
