@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Has the release of format 12 write a small cluster with all that users store. README.md says what is in it.
 # Usage: make.sh BULKHEAD EXAMPLES     Both are those of commit 8ac24a05.
-# It takes about two minutes, and ports 23700 to 23799 of loopback.
+# It takes about two minutes, and ports 23700 to 23799 of 127.12.12.12.
 set -euo pipefail
 out=$(cd "$(dirname "$0")" && pwd)
 bulkhead=$(realpath "$1")
 examples=$(realpath "$2")
-work=$(mktemp -d)
+work=$(mktemp -dt bulkhead-format-12-XXXXXX)
 mkdir "$work/site" "$work/expected"
 cd "$work/site"
 nodes=()
@@ -75,7 +75,7 @@ note() {
 }
 
 operators=()
-for n in {0..6}; do operators+=(--operator 127.0.0.1 --root "$("$bulkhead" keygen --out "root-$n.key")"); done
+for n in {0..6}; do operators+=(--operator 127.12.12.12 --root "$("$bulkhead" keygen --out "root-$n.key")"); done
 "$bulkhead" configure . --port 23700 "${operators[@]}" >/dev/null
 for n in {0..6}; do
     sed -i 's/checkpoint_rounds = 32/checkpoint_rounds = 2/' "operator-$n/operator.toml"

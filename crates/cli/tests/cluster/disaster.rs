@@ -5,6 +5,7 @@ mod accounts;
 mod audits;
 mod open_rounds;
 mod survivors;
+mod telling;
 
 use crate::{
     Expect, Running, Turn,
@@ -426,7 +427,7 @@ fn a_result_that_the_survivors_hide_is_void_and_no_bidder_goes_back_for_it() {
     for operator in ALL {
         exchange.copy(&format!("late-{operator}"), &format!("operator-{operator}"));
     }
-    forget_witnesses(&exchange);
+    forget_witnesses(&exchange.path("operator-").to_string_lossy());
     exchange.start(ALL);
     let ask = |party| exchange.run(&format!("bidder {party} --round 1 results"));
     assert!(ask("carrier-0").output().unwrap().status.success());
@@ -479,14 +480,13 @@ fn five_administrators_found_a_cluster_that_two_operators_stay_away_from() {
 }
 
 /// As a reboot does. Each witness names its data folder.
-fn forget_witnesses(exchange: &Exchange) {
-    let folder = exchange.path("operator-").display().to_string();
+pub fn forget_witnesses(folder: &str) {
     for file in fs::read_dir("/dev/shm").unwrap().flatten() {
         if file
             .file_name()
             .to_string_lossy()
             .starts_with("bulkhead-witness-")
-            && fs::read(file.path()).is_ok_and(|it| String::from_utf8_lossy(&it).contains(&folder))
+            && fs::read(file.path()).is_ok_and(|it| String::from_utf8_lossy(&it).contains(folder))
         {
             fs::remove_file(file.path()).unwrap();
         }

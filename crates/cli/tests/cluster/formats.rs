@@ -23,14 +23,10 @@ pub fn format_11() -> PathBuf {
 
 /// A stopped cluster, in the folder `site`.
 pub fn unpack_format_11(archive: &str) -> TempDir {
-    unpack(&format_11().join(format!("{archive}.tar.xz")))
-}
-
-fn unpack(archive: &Path) -> TempDir {
     let dir = TempDir::new().unwrap();
     Command::new("tar")
         .arg("-xf")
-        .arg(archive)
+        .arg(format_11().join(format!("{archive}.tar.xz")))
         .current_dir(&dir)
         .succeeds();
     dir

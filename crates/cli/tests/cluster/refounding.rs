@@ -31,17 +31,13 @@ const READERS: [&str; 6] = [
     "budget/carrier-1",
 ];
 
-pub struct Site(TempDir);
+pub struct Site(pub TempDir);
 
 impl Site {
-    fn unpack(archive: &str) -> Self {
-        Self::within(unpack_format_11(archive))
-    }
-
     /// The ports are fixed, so each copy gets a loopback address of its own.
-    pub fn within(unpacked: TempDir) -> Self {
+    fn unpack(archive: &str) -> Self {
         static COPIES: AtomicU32 = AtomicU32::new(0);
-        let site = Self(unpacked);
+        let site = Self(unpack_format_11(archive));
         let number = process::id() * 4 + COPIES.fetch_add(1, Ordering::Relaxed);
         let [_, high, middle, low] = number.to_be_bytes();
         for file in files_in(&site.path("")) {

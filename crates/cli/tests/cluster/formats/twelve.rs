@@ -1,17 +1,38 @@
 //! What the first release of format 12 stored opens whole, and goes on as it did under that release.
 
-use super::{format_11, unpack};
-use crate::{Expect, Turn, agent::Agent, processes::until, refounding::Site};
+use crate::{
+    Expect, Turn, agent::Agent, disaster::forget_witnesses, processes::until, refounding::Site,
+};
 use serde_json::{Value as Json, json};
 use std::{
     cell::OnceCell,
     fs,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
+    process::Command,
 };
+use tempfile::TempDir;
 
-/// The shipper's webhook. Its file has a checksum, so this cannot be changed.
+const ARCHIVE: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../verify/formats/12/running.tar.xz"
+);
+/// The shipper's webhook. The nodes' addresses are stored too, so whoever has this port may run a copy.
 const RECEIVER: &str = "127.12.12.12:23799";
+const FOLDER_PREFIX: &str = "bulkhead-format-12-";
+
+fn unpack() -> (TcpListener, Site) {
+    let receiver = OnceCell::new();
+    until(|| TcpListener::bind(RECEIVER).is_ok_and(|it| receiver.set(it).is_ok()));
+    // Those of an earlier copy would show this one to be an old disk.
+    forget_witnesses(FOLDER_PREFIX);
+    let folder = TempDir::with_prefix(FOLDER_PREFIX).unwrap();
+    Command::new("tar")
+        .args(["-xf", ARCHIVE])
+        .current_dir(&folder)
+        .succeeds();
+    (receiver.into_inner().unwrap(), Site(folder))
+}
 
 /// A later release may add fields, and change none.
 fn covers(new: &Json, old: &Json) -> bool {
@@ -48,11 +69,9 @@ fn assert_answers_as_before(site: &Site, name: &str) {
             continue;
         }
         let mut old: Json = text.parse().unwrap();
-        // Of a result that is fetched anew, these are whoever answers first.
-        if name == "afterwards"
-            && let Some(Json::Object(proof)) = old.pointer_mut("/0/proof")
-        {
-            proof.remove("signers");
+        // A round's head depends on which five operators seal it first.
+        if name == "afterwards" && path.ends_with("/results") {
+            old[0]["proof"] = json!({});
         }
         agent.until(&path, |new| covers(new, &old));
     }
@@ -66,23 +85,26 @@ fn assert_the_webhook_goes_on(site: &Site, shipper: &Agent, receiver: &TcpListen
     }
     let (mut call, _) = receiver.accept().unwrap();
     let mut request = BufReader::new(&call);
-    request.by_ref().lines().find(|it| it.as_ref().unwrap().is_empty());
+    (&mut request)
+        .lines()
+        .find(|it| it.as_ref().unwrap().is_empty());
     let mut events = serde_json::Deserializer::from_reader(request).into_iter::<Json>();
-    assert_eq!(events.next().unwrap().unwrap()["id"], old["delivered"].as_u64().unwrap() + 1);
+    assert_eq!(
+        events.next().unwrap().unwrap()["id"],
+        old["delivered"].as_u64().unwrap() + 1
+    );
     call.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").unwrap();
 }
 
 #[test]
 fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let _turn = Turn::take();
-    let site = Site::within(unpack(&format_11().with_file_name("12/running.tar.xz")));
-    // Another run of this test may have the address.
-    let receiver = OnceCell::new();
-    until(|| TcpListener::bind(RECEIVER).is_ok_and(|it| receiver.set(it).is_ok()));
-    let agents = ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
+    let (receiver, site) = unpack();
+    let agents =
+        ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
     let _running = agents.each_ref().map(Agent::start);
     let [shipper, away, reader, ..] = &agents;
-    assert_the_webhook_goes_on(&site, shipper, receiver.get().unwrap());
+    assert_the_webhook_goes_on(&site, shipper, &receiver);
     assert_answers_as_before(&site, "stored");
 
     let _nodes = site.start(0..7);
@@ -94,21 +116,31 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     assert_answers_as_before(&site, "served");
 
     // That release left one of these without its reference, and the other without its award.
-    for (agent, award) in [(away, json!({"round": 1, "reference": 500})), (reader, json!({"round": 4}))] {
+    for (agent, award) in [
+        (away, json!({"round": 1, "reference": 500})),
+        (reader, json!({"round": 4})),
+    ] {
         let events = json!([{"id": 1, "type": "award.made", "data": award}]);
         agent.until("/v1/awards", |it| covers(it, &json!([award])));
         agent.until("/v1/events", |it| covers(it, &events));
     }
 
     for rule in ["lane", "budget"] {
-        site.run(&format!("admin close {rule} --round 10")).succeeds();
+        site.run(&format!("admin close {rule} --round 10"))
+            .succeeds();
     }
     assert_answers_as_before(&site, "afterwards");
-    let results = [0, 4, 10].map(|it| site.run(&format!("bidder buyer --round {it} results")).succeeds());
+    let results = [0, 4, 10].map(|it| {
+        site.run(&format!("bidder buyer --round {it} results"))
+            .succeeds()
+    });
     assert_eq!(results.concat(), expected(&site, "buyer.txt"));
     let lines = |text: String| Json::from_iter(text.lines().map(|it| it.parse::<Json>().unwrap()));
     let accounts = lines(site.run("registrar desk list").succeeds());
-    assert!(covers(&accounts, &lines(expected(&site, "accounts.txt"))), "{accounts}");
+    assert!(
+        covers(&accounts, &lines(expected(&site, "accounts.txt"))),
+        "{accounts}"
+    );
     site.run("verify ../expected/proof.json").succeeds();
     site.run("bidder buyer audit").succeeds();
 }
