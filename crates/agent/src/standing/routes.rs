@@ -4,7 +4,6 @@ use super::{StandingBid, preview::Preview, terms::StandingTerms};
 use crate::{
     arrivals::{Arrival, Position, SlotId},
     bidder::{AgentContext, Bidder},
-    orders,
     platform::ConnectInfo,
     problem::{Doubt, Problem},
 };
@@ -72,7 +71,7 @@ async fn list_standing_bids(State(context): Shared) -> Result<Json<Vec<StandingR
     let hindrances = bidder.standing.hindrances.lock().clone();
     let report = |standing: StandingBid| {
         let mut hindrance = None;
-        let state = if standing.is_expired(bidder.host.wall_clock()) {
+        let state = if standing.is_expired(bidder.client.exchange_time()) {
             StandingState::Expired
         } else if standing.won >= standing.terms.wins_max {
             StandingState::Full
@@ -131,7 +130,6 @@ fn arrive(context: &AgentContext, position: Position, name: &str) -> Result<Arri
 
 fn read_terms(bidder: &Bidder, body: &[u8]) -> Result<StandingTerms, Problem> {
     bidder.check_admitted()?;
-    orders::check_size(body)?;
     let terms = serde_json::from_slice::<StandingTerms>(body);
     let terms = terms.map_err(|error| Problem::invalid(error.to_string()))?;
     let terms = terms
@@ -172,9 +170,9 @@ async fn put_standing_bid(
         won: 0,
         uncounted_round: bidder.calendar().open.round,
         won_by_round: Vec::new(),
-        refoundings: Some(bidder.first_void_rounds().len()),
+        refoundings: Some(bidder.refoundings()),
     };
-    if standing.is_expired(bidder.host.wall_clock()) {
+    if standing.is_expired(bidder.client.exchange_time()) {
         return Err(Problem::invalid("its expiry has passed"));
     }
 

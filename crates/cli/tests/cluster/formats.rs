@@ -1,5 +1,7 @@
-//! The folders of an earlier format are refused, and left as they are.
+//! The folders of format 11 are refused, and left as they are.
 #![cfg(target_os = "linux")]
+
+mod twelve;
 
 use crate::{
     Expect, Running, Turn, bulkhead, files_in,

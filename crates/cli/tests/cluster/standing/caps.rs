@@ -338,3 +338,43 @@ fn a_bid_by_hand_in_the_next_round_counts_against_the_cap() {
     );
     assert_eq!(in_force(&until_in_force(&carrier, 0, 1)).len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "is dated by its reading")]
+fn an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close() {
+    let board = Board::new("freight");
+    board.post(1, &[NORFOLK]);
+    board.close();
+    let carrier = board.agent("carrier-0");
+    let running = carrier.start();
+    keep(&carrier, "all", offers(500, 1));
+    until_in_force(&carrier, 1, 1);
+    drop(running);
+    board.close();
+    let time_at =
+        |agent: &Agent| agent.until("/v1/awards", |it| it[0].is_object())[0]["time"].clone();
+    let present = time_at(&board.shipper);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let _running = carrier.start();
+    assert_eq!(
+        time_at(&carrier),
+        present,
+        "the award is dated by its reading"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an old file has bid on another load")]
+fn a_file_of_bids_that_names_neither_round_nor_load_is_not_taken_in_a_later_round() {
+    let board = Board::new("lane");
+    board.list("shipper,miles\nshipper-0,100\n");
+    fs::write(board.path("listed.csv"), "shipper,miles\nshipper-0,2000\n").unwrap();
+    board.run("admin list lane listed.csv --round 1").succeeds();
+    let carrier = board.agent("carrier-0");
+    let _running = carrier.start();
+    let file = "auction,linehaul,fuel,transit\n0,500,1,9\n";
+    assert_eq!(carrier.upload("POST /v1/rounds/0/bids/offers", file).0, 200);
+    board.close();
+    let (status, _) = carrier.upload("POST /v1/rounds/1/bids/offers", file);
+    assert_ne!(status, 200, "an old file has bid on another load");
+}
