@@ -135,26 +135,27 @@ impl Client {
     }
 
     /// The keys to this party's private outputs in a window of this epoch.
+    /// `None` if a disaster has destroyed them.
     pub(crate) async fn keys_to_outputs(
         &self,
         window: Window,
         epoch: SeedEpoch,
-    ) -> Arc<OwnOutputKeys> {
+    ) -> Option<Arc<OwnOutputKeys>> {
         // The operators did not know the party's identity key then, so they used the seeds alone.
         if self.0.welcome.since > window {
-            let keys = Arc::unwrap_or_clone(self.early_output_keys(epoch).await);
-            return Arc::new(keys.in_window(window, self.roster()));
+            let keys = Arc::unwrap_or_clone(self.early_output_keys(epoch).await?);
+            return Some(Arc::new(keys.in_window(window, self.roster())));
         }
         let former = FormerKey::reading(&self.0.welcome.former_keys, window);
         let mut ours = self.0.former_keys.iter();
         let key = ours.find(|key| Some(key.public()) == former);
-        self.output_keys(epoch, key.unwrap_or(&self.0.key)).await
+        Some(self.output_keys(epoch, key.unwrap_or(&self.0.key)).await)
     }
 
     /// The operators have them for good, so they are not saved.
-    async fn early_output_keys(&self, epoch: SeedEpoch) -> Arc<OwnOutputKeys> {
+    async fn early_output_keys(&self, epoch: SeedEpoch) -> Option<Arc<OwnOutputKeys>> {
         if let Some(keys) = self.0.early_output_keys.lock().get(&epoch) {
-            return keys.clone();
+            return Some(keys.clone());
         }
         let judge = |answers: &Answers<Reply>| {
             let mut held = Vec::new();
@@ -165,8 +166,11 @@ impl Client {
                     held.push((*operator, keys));
                 }
             }
+            if answers.len() - held.len() >= self.committee().quorum() {
+                return Some(None);
+            }
             let shown = held.iter().map(|(operator, keys)| (*operator, keys));
-            OwnOutputKeys::agreed(self.committee(), shown)
+            OwnOutputKeys::agreed(self.committee(), shown).map(Some)
         };
         let is_answer = move |reply: &Reply| match reply {
             Reply::EarlyOutputKeys { epoch: of, .. } => *of == epoch,
@@ -176,9 +180,9 @@ impl Client {
             .0
             .rpc
             .ask_all(&Request::EarlyOutputKeys { epoch }, is_answer);
-        let keys = Arc::new(inquiry.until(judge).await);
+        let keys = Arc::new(inquiry.until(judge).await?);
         self.0.early_output_keys.lock().insert(epoch, keys.clone());
-        keys
+        Some(keys)
     }
 
     /// They take nothing but our identity key and the log's commitments, so they are not saved.

@@ -27,7 +27,7 @@ pub(crate) struct Opener {
     pub client: Client,
     window: Window,
     /// They are fetched at once, but only a private output waits for them.
-    output_keys: Shared<Task<Arc<OwnOutputKeys>>>,
+    output_keys: Shared<Task<Option<Arc<OwnOutputKeys>>>>,
     /// A party that watches a window may be about to bid in it, and should not have to wait then.
     _fetching_pad_keys: Task<()>,
     votes: Mutex<HeadVotes>,
@@ -103,7 +103,8 @@ impl Opener {
     ) -> Result<Vec<Opened>, Error> {
         let needs_keys = results.iter().any(|result| result.ciphertext.is_some());
         let output_keys = if needs_keys {
-            Some(self.output_keys.clone().await)
+            let keys = self.output_keys.clone().await;
+            Some(keys.ok_or(Error::Expired(self.window))?)
         } else {
             None
         };

@@ -34,6 +34,7 @@ impl Client {
         }
         let (epoch, _) = self.listing(window.round, &[]).await;
         let keys = self.keys_to_outputs(window, epoch).await;
+        let keys = keys.ok_or(Error::Expired(window))?;
         let (result, disclosure) = self
             .download_result(window, auction, || Purpose::Award(keys.clone()))
             .await;

@@ -19,10 +19,11 @@ use crate::{
 use bulkhead_mpc_core::Holders;
 use bulkhead_primitives::{Digest, Instant, OperatorId, SeedEpoch, Statement};
 use bulkhead_protocol::{
+    erasure::stand_in_seeds,
     genesis::{NewEpoch, SignedEpoch},
     ledger::{Entry, Ledger},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 /// How long all operators are waited for, which is enough for one to reboot. That is worth it, since
 /// a seed that a quorum has made is on fewer disks at first.
@@ -169,6 +170,15 @@ impl ControlNode {
         Some(*renewal.due_since.get_or_insert(now))
     }
 
+    /// Whether these epochs are gone for good, and we have all the seeds that are left. Only a
+    /// refounding erases every epoch of a roster, when no survivor has one of their seeds.
+    fn are_seeds_lost(&self, mut epochs: Range<SeedEpoch>) -> bool {
+        let erased = &self.vault.contents.erased;
+        let latest_left = (0..epochs.start).rfind(|it| !erased.contains(*it));
+        epochs.all(|it| erased.contains(it))
+            && latest_left.is_none_or(|it| self.epochs.held.contains_key(&it))
+    }
+
     fn begin_attempts(&mut self) {
         let Some(due_since) = self.renewal_due_since() else {
             return;
@@ -188,7 +198,8 @@ impl ControlNode {
             .range(first..)
             .next_back()
             .map(|(_, it)| it);
-        if present.is_none() && epoch > 0 {
+        let is_lost = present.is_none() && epoch > 0;
+        if is_lost && !self.are_seeds_lost(first..epoch) {
             return;
         }
         let committee = self.context.committee;
@@ -211,10 +222,14 @@ impl ControlNode {
                 continue;
             }
             let draw = Draw::new(committee, me, &mut self.context.host.rng());
+            let latest = self.epochs.held.values().next_back();
+            let stand_in = is_lost.then(|| stand_in_seeds(self.ledger.roster(), me, latest));
+            // A stand-in's lasting parts are public, so the new seeds must keep their own.
+            let keeps_own_lasting_parts = is_new_roster || stand_in.is_some();
             let attempt = Attempt {
                 ceremony: Ceremony::new(committee, me, participants.clone(), epoch, draw)
-                    .following(present)
-                    .of_new_roster(is_new_roster),
+                    .following(present.or(stand_in.as_ref()))
+                    .of_new_roster(keeps_own_lasting_parts),
                 participants,
                 has_shown_commitments: false,
                 signed: None,

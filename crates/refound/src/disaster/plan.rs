@@ -64,13 +64,6 @@ impl Plan {
         for epoch in epochs.clone().filter(|it| !survivors.have_seeds(*it)) {
             erased.insert(epoch);
         }
-        // The next seeds take over a part of some that this roster has made.
-        let confirmation = old.roster_history().confirmation.as_ref();
-        let mut of_roster = confirmation.map_or(0, |it| it.seeds.statement.epoch)..epochs.end;
-        ensure!(
-            epochs.is_empty() || of_roster.any(|it| !erased.contains(it)),
-            "these reports do not have all the seeds of any epoch. It takes another operator's report"
-        );
         let salvaged = old.deployments().iter().map(|it| survivors.salvage(it));
         let salvaged: Vec<_> = salvaged.collect::<Result<_>>()?;
 
@@ -94,6 +87,14 @@ impl Plan {
             reported: reported.collect(),
             salvaged,
         })
+    }
+
+    /// Whether no epoch of the present roster is left to hand on the seeds' lasting parts.
+    fn loses_early_output_keys(&self) -> bool {
+        let confirmation = self.old.roster_history().confirmation.as_ref();
+        let mut of_roster =
+            confirmation.map_or(0, |it| it.seeds.statement.epoch)..self.old.next_epoch();
+        !of_roster.is_empty() && of_roster.all(|it| self.erased.contains(it))
     }
 
     /// That of the new genesis, which covers the losses.
@@ -250,6 +251,12 @@ impl fmt::Display for Plan {
         )?;
         for (deployment, salvage) in self.old.deployments().iter().zip(&self.salvaged) {
             describe(to, deployment, salvage)?;
+        }
+        if self.loses_early_output_keys() {
+            writeln!(
+                to,
+                "LOST: a seed, and with it the private outputs to parties that were not admitted at the time"
+            )?;
         }
         write!(to, "plan {}", self.id())
     }
