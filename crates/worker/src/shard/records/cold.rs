@@ -35,6 +35,8 @@ use std::{
 };
 
 const HORIZON: &str = "horizon";
+/// Says that each ancestor's part of the store has had a horizon.
+const ADOPTED: &str = "ancestors-adopted";
 const CONTENTS: &str = "contents";
 const THAWED_MAX: usize = 16;
 
@@ -173,6 +175,7 @@ impl Keeper {
     async fn look(&mut self) -> Result<bool, Trouble> {
         let server = self.server.clone();
         let horizon = self.stored_horizon().await?;
+        let horizon = self.check_ancestors_horizons(horizon).await?;
         self.set_horizon(horizon).await?;
         self.losses.reconcile(self.number_of(horizon)).await?;
         // One object that cannot be read must not keep the disk from being relieved.
@@ -273,6 +276,30 @@ impl Keeper {
             store = &self.ancestors[&ancestor.genesis];
             round = round.min(ancestor.first_void_round(first.deployment));
         }
+    }
+
+    /// A kept round's objects are in an ancestor's part of the store. If the horizon beside them goes,
+    /// ours falls too. Gives what it is then.
+    async fn check_ancestors_horizons(&self, mut horizon: Window) -> Result<Window, Failure> {
+        if self.ancestors.is_empty() {
+            return Ok(horizon);
+        }
+        let is_adopted = exists(self.store.note::<()>(ADOPTED).await)?;
+        for part in self.ancestors.values() {
+            if exists(part.note::<Window>(HORIZON).await)? {
+                continue;
+            }
+            // Until then, the ancestor may simply never have moved a window.
+            if is_adopted {
+                horizon = Window::first(horizon.deployment);
+            }
+            self.store.put_note(HORIZON, &horizon).await?;
+            part.put_note(HORIZON, &horizon).await?;
+        }
+        if !is_adopted {
+            self.store.put_note(ADOPTED, &()).await?;
+        }
+        Ok(horizon)
     }
 
     /// The horizon also passes the windows that have no shard of our index. Nothing of them can be lost.
@@ -510,6 +537,13 @@ impl Keeper {
             self.evict(oldest).await?;
         }
         Ok(bytes)
+    }
+}
+
+fn exists<T>(note: Result<T, Failure>) -> Result<bool, Failure> {
+    match note {
+        Err(Failure::Lost) => Ok(false),
+        found => found.map(|_| true),
     }
 }
 
