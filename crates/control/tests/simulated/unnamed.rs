@@ -108,6 +108,16 @@ fn a_disk_that_its_witness_has_refuted_cannot_be_vouched_for() {
     });
 }
 
+/// No node can tell this from a true word while two operators are away: see journal/bugs/1409.
+#[test]
+#[should_panic(expected = "two honest operators' final logs differ")]
+fn a_false_word_for_an_old_disk_beside_two_cheaters_does_not_fork_the_log() {
+    restore_beside_two_cheaters(Machine::restore, async |cluster| {
+        cluster.vouching.push(2);
+        cluster.boot(2);
+    });
+}
+
 #[test]
 fn nor_does_it_ask_for_a_word() {
     restore_beside_two_cheaters(Machine::restore_without_reboot, async |cluster| {
