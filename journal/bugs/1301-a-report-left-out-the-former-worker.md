@@ -23,5 +23,9 @@ To choose the best folder would have passed the script. It fails if a shard has 
 
 **Cost.** `finish` copies the records that the best folder lacks. `plan` and `sign` read the open rounds' books once more. Reports keep their format.
 
-**Tests.** The four of `disaster::survivors` in the command's cluster tests, which all fail with the binary of 8ac24a05. Also `nobody_signs_a_plan_that_lacks_a_disk_which_it_has_mounted_since_its_report` in `refound`,
+**Still open.** If only the lost operators have stored a round by the time four more are agreed, the ledger has forgotten its seals, and the survivors' books are of no use. The round is declared lost, and never runs again.
+To hold back a worker's acks until it has stored that round would mend it, but two cheaters and one slow disk could then stop every close. We found this by reading, and did not build that.
+`a_round_that_no_survivor_has_stored_within_four_more_is_finished` stages it with copies of the books, and is expected to fail.
+
+**Tests.** The first four of `disaster::survivors` in the command's cluster tests, which all fail with the binary of 8ac24a05. Also `nobody_signs_a_plan_that_lacks_a_disk_which_it_has_mounted_since_its_report` in `refound`,
 `one_journal_gets_the_sealed_books_that_were_spread_over_several` in `intake`, and the safeguard `ReportsEveryFolder` in the model.

@@ -24,3 +24,19 @@ pub async fn read_log(
     let (_, pending) = PendingBlocks::open(host, tip).await?;
     Ok((log, pending))
 }
+
+/// Gives `take` every final block since the genesis.
+pub async fn read_whole_log(
+    host: &Host,
+    roster: &Roster,
+    cold: Option<ColdLog>,
+    mut take: impl FnMut(&Final),
+) -> Result<(), Error> {
+    let take = |lot: &Final| {
+        take(lot);
+        Ok(())
+    };
+    let start = Position::genesis(roster);
+    Archive::open(host, roster, &start, cold.map(Arc::new), take).await?;
+    Ok(())
+}

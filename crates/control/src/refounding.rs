@@ -13,7 +13,7 @@ use bulkhead_cold_store::{Failure, Retention};
 use bulkhead_consensus::{Block, ColdLog, Final, Position, refounding::read_log};
 use bulkhead_host::{Condition, Host};
 use bulkhead_mpc_core::{Holders, Seed};
-use bulkhead_primitives::{Certificate, DeploymentId, SeedEpoch, codec};
+use bulkhead_primitives::{Certificate, DeploymentId, SeedEpoch, Window, codec};
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::SignedGenesis,
@@ -150,18 +150,19 @@ pub async fn write_results(host: &Host, all: Vec<Published>) -> Result<(), Error
 /// node fetches whatever is missing or damaged.
 ///
 /// `cold` is the old cluster's part of the operator's cold store. What is there comes back to the disk,
-/// since the successor has a part of its own.
+/// since the successor has a part of its own. `end` gives the first window that is void on the old disk.
 pub async fn copy_results(
     old: &Host,
     cold: Option<&Retention>,
     new: &Host,
     ledger: &Ledger,
+    end: impl Fn(DeploymentId) -> Window,
 ) -> Result<(), Error> {
     let names = old.journals().await?;
     for deployment in ledger.deployments() {
         let id = deployment.id;
         let series = cold.map(|it| cold::results_series(it, id));
-        let first_void = deployment.first_open();
+        let first_void = deployment.first_open().min(end(id));
         let windows = first_void.round * u64::from(deployment.program.form.stages);
         for volume in 0..windows.div_ceil(VOLUME_WINDOWS) {
             let name = result_store::name(id, volume);

@@ -111,10 +111,24 @@ impl<'a> DataFolder<'a> {
 
     /// The genesis of the cluster in which a node would start here.
     pub fn membership(&self) -> Result<Option<Digest>, bulkhead_folder::Error> {
-        if !self.path.join(SEAT).exists() {
+        self.membership_in(&self.path)
+    }
+
+    /// The genesis of the cluster whose journals are here, even if the folder is fenced.
+    pub fn cluster(&self) -> Result<Option<Digest>, bulkhead_folder::Error> {
+        match self.membership()? {
+            Some(genesis) => Ok(Some(genesis)),
+            None => self.membership_in(&self.originals),
+        }
+    }
+
+    fn membership_in(&self, place: &Path) -> Result<Option<Digest>, bulkhead_folder::Error> {
+        if !place.join(SEAT).exists() {
             return Ok(None);
         }
-        let record = self.runtime.block_on(bulkhead_folder::read(&self.host()))?;
+        let record = self
+            .runtime
+            .block_on(bulkhead_folder::read(&self.runtime.host(place)))?;
         Ok(record.and_then(|it| it.membership).map(|it| it.genesis))
     }
 

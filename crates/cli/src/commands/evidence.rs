@@ -2,15 +2,15 @@ use crate::{access::Access, files, print_line, print_line_and_go_on};
 use anyhow::{Context, Result};
 use bulkhead_audit::PublicRecord;
 use bulkhead_mpc_core::Evidence;
-use bulkhead_primitives::codec;
+use bulkhead_primitives::{OperatorId, codec};
 use bulkhead_protocol::{
     genesis::{Cluster, SignedGenesis},
-    ledger::Entry,
+    ledger::{Entry, Ledger},
     roster::RosterHistory,
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -41,6 +41,9 @@ struct EvidenceFile {
     evidence: Vec<Evidence>,
     #[serde(default)]
     rosters: RosterHistory,
+    /// Those who are blamed on evidence in the log of a cluster before a refounding.
+    #[serde(default)]
+    blamed_earlier: BTreeSet<OperatorId>,
 }
 
 pub fn run(
@@ -58,40 +61,55 @@ pub fn run(
         let record = runtime
             .block_on(fetching)
             .context("the operators do not answer")??;
-        files::write(&file, serde_json::to_vec(&extract(record)?)?)?;
+        let encoded = record.log.iter().flat_map(|blocks| blocks.entries());
+        let entries = encoded.filter_map(|it| codec::decode(it).ok());
+        write(&file, record.genesis.clone(), &record.ledger()?, entries)?;
     }
     check(&file, &access.cluster()?, json)
 }
 
-/// One sound piece against each key. A cheater can put unsound ones in the log.
-fn extract(record: PublicRecord) -> Result<EvidenceFile> {
-    let ledger = record.ledger()?;
+/// Writes one sound piece against each key. A cheater can put unsound ones in the log.
+pub(super) fn write(
+    file: &Path,
+    genesis: SignedGenesis,
+    ledger: &Ledger,
+    log: impl IntoIterator<Item = Entry>,
+) -> Result<()> {
+    const IMPOSSIBLE: &str = "the log has an impossible change of a key";
     let rosters = ledger.roster_history().clone();
-    let mut roster = ledger.roster().of_founders();
+    // A successor's log begins under the keys with which its predecessor's ended.
+    let predecessor = ledger.roster().lineage().0.last();
+    let first_serial = predecessor.map_or(0, |it| it.new_keys.len());
+    let first = rosters.roster_at(ledger.roster().of_founders(), first_serial);
+    let mut roster = first.context(IMPOSSIBLE)?;
     let mut evidence = BTreeMap::new();
-    for entry in record.log.iter().flat_map(|blocks| blocks.entries()) {
+    let mut blamed_earlier = ledger.blamed().clone();
+    for entry in log {
         let next_change = rosters
             .changes
             .get(roster.serial())
             .map(|it| &it.certificate);
-        match codec::decode(entry) {
-            Ok(Entry::Evidence(piece)) => {
+        match entry {
+            Entry::Evidence(piece) => {
                 if let Some(cheater) = piece.check(&roster) {
                     evidence.insert((cheater, roster.key(cheater).cloned()), *piece);
+                    blamed_earlier.remove(&cheater);
                 }
             }
-            Ok(Entry::KeyChange(change)) if next_change == Some(&change) => {
+            Entry::KeyChange(change) if next_change == Some(&change) => {
                 let next = rosters.roster_at(roster.of_founders(), roster.serial() + 1);
-                roster = next.context("the log has an impossible change of a key")?;
+                roster = next.context(IMPOSSIBLE)?;
             }
             _ => {}
         }
     }
-    Ok(EvidenceFile {
+    let contents = EvidenceFile {
         rosters,
-        genesis: record.genesis,
+        genesis,
         evidence: evidence.into_values().collect(),
-    })
+        blamed_earlier,
+    };
+    files::write(file, serde_json::to_vec(&contents)?)
 }
 
 fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
@@ -100,6 +118,7 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
         genesis,
         evidence,
         rosters,
+        blamed_earlier,
     } = parsed.with_context(|| format!("{} is not a file of evidence", file.display()))?;
     // The file brings its own genesis. Anyone can make one up, so it counts only if the operators
     // of our own cluster file have signed it.
@@ -137,7 +156,12 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
             ))?;
         }
     }
-    if evidence.is_empty() && !json {
+    if !blamed_earlier.is_empty() {
+        // Anybody could have written those names, so they are not shown.
+        eprintln!(
+            "note: this file lacks the evidence from before a refounding. That is in the `.evidence` files which `bulkhead refound report` wrote"
+        );
+    } else if evidence.is_empty() && !json {
         print_line("there is no evidence against anyone")?;
     }
     Ok(())

@@ -56,16 +56,23 @@ pub enum Stream {
     Other,
 }
 
+/// After a disaster, the cluster's mark follows it.
+pub(super) fn greeting<T: serde::de::DeserializeOwned>(
+    frame: &[u8],
+) -> Result<T, codec::Malformed> {
+    Ok(codec::decode_start(frame)?.0)
+}
+
 impl Stream {
     /// What the frames after this one are.
     pub(super) fn after(self, frame: &Bytes) -> Self {
         match self {
-            Self::ControlGreeting => match codec::decode(frame) {
+            Self::ControlGreeting => match greeting(frame) {
                 Ok(control::Greeting::Log) => Self::Log,
                 Ok(control::Greeting::Control) => Self::Control,
                 Err(_) => Self::Other,
             },
-            Self::WorkerGreeting => match codec::decode(frame) {
+            Self::WorkerGreeting => match greeting(frame) {
                 Ok(wire::Greeting::Counterpart { .. }) => Self::Notes,
                 Ok(wire::Greeting::Mpc { index, .. }) => Self::Mpc(index),
                 _ => Self::Other,

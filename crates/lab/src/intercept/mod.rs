@@ -13,7 +13,7 @@ use message::Stream;
 
 use bulkhead_host::{Host, Rng};
 use bulkhead_primitives::{
-    DeploymentId, OperatorId, PublicKey, SecretKey, Shard, Signed, Statement, codec,
+    DeploymentId, OperatorId, PublicKey, SecretKey, Shard, Signed, Statement,
 };
 use bulkhead_protocol::{
     feed::{Feed, Report},
@@ -182,7 +182,7 @@ impl Insider {
         match (stream, &line.peer) {
             (Stream::Reports, _) => self.control = Some(line.clone()),
             (Stream::WorkerGreeting, Peer::Operator(peer)) => {
-                if let Ok(Greeting::Counterpart { deployment, index }) = codec::decode(frame) {
+                if let Ok(Greeting::Counterpart { deployment, index }) = message::greeting(frame) {
                     self.counterparts
                         .insert((deployment, index, *peer), line.clone());
                 }

@@ -4,6 +4,7 @@
 //! are then spread over several folders, and the control node names the one that has least. So a
 //! report covers every folder, and all that it claims is gathered where the successor will serve it.
 
+use super::kept_rounds::KeptRounds;
 use crate::{data_folder::DataFolder, node_folders::NodeFolders};
 use anyhow::{Context, Result};
 use bulkhead_control::refounding::Homes;
@@ -51,9 +52,15 @@ impl<'a> Inventory<'a> {
         for (address, folder) in &folders.workers {
             let host = folder.host();
             let holdings = folders.runtime.block_on(read_holdings(&host, roster));
+            let mut holdings = holdings.with_context(|| format!("cannot read {folder}"))?;
+            let kept = KeptRounds::of(folder, roster)?;
+            for (&(deployment, _), of_shard) in &mut holdings {
+                // A void round must not pass for the one that has opened again.
+                of_shard.cut_at(kept.end(deployment));
+            }
             let disk = WorkerDisk {
                 folder,
-                holdings: holdings.with_context(|| format!("cannot read {folder}"))?,
+                holdings,
                 journals: BTreeSet::from_iter(folders.runtime.block_on(host.journals())?),
             };
             disks.insert(address, disk);
@@ -97,8 +104,7 @@ impl<'a> Inventory<'a> {
                 continue;
             };
             if let Some(horizon) = total.horizon {
-                // A void round in the cold store must not pass for the one that opens again.
-                let horizon = horizon.min(deployment.first_open()).shard(index);
+                let horizon = horizon.shard(index);
                 let host = home.folder.host();
                 self.folders
                     .runtime

@@ -9,6 +9,7 @@
 //! run on, and whatever the survivors hide.
 
 mod inventory;
+mod kept_rounds;
 mod plan;
 mod report;
 mod salvage;
@@ -18,4 +19,4 @@ mod tests;
 
 pub use plan::Plan;
 pub use report::DisasterReport;
-pub use site::Site;
+pub use site::{Accusations, Site};

@@ -2,7 +2,12 @@
 //!
 //! An operator that has lost its disks takes the same steps on empty folders, but makes no report.
 
-use super::{DisasterReport, Plan, inventory::Inventory};
+use super::{
+    DisasterReport, Plan,
+    inventory::Inventory,
+    kept_rounds::KeptRounds,
+    report::{CheckedReport, entries},
+};
 use crate::{
     Consent,
     consent::quorum_of,
@@ -11,14 +16,24 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_cold_store::Retention;
+use bulkhead_consensus::{ColdLog, refounding::read_whole_log};
 use bulkhead_control::refounding::{Contents, Remains, copy_results, read_log_end, read_vault};
 use bulkhead_host::Runtime;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Signed, Statement};
 use bulkhead_protocol::{
     genesis::{Cluster, SignedGenesis},
+    ledger::{Entry, Ledger},
     operator::Operator,
 };
 use bulkhead_worker::refounding::outlasts_disaster;
+
+/// What a log that is given up proves against operators. The successor keeps only their names.
+pub struct Accusations {
+    pub genesis: SignedGenesis,
+    pub ledger: Ledger,
+    /// All its evidence and its changes of keys, in order.
+    pub entries: Vec<Entry>,
+}
 
 /// The folders of one operator, whose nodes must be stopped.
 pub struct Site<'a> {
@@ -118,6 +133,36 @@ impl<'a> Site<'a> {
         Ok(Signed::new(report, &roster, self.me, &self.key))
     }
 
+    /// `None` if the ledger in our report blames nobody.
+    pub fn accusations(
+        &self,
+        report: Signed<DisasterReport>,
+        cluster: &Cluster,
+    ) -> Result<Option<Accusations>> {
+        let CheckedReport { report, ledger, .. } = CheckedReport::of(report, cluster)?;
+        if ledger.blamed().is_empty() {
+            return Ok(None);
+        }
+        let host = self.folders.control.host();
+        let cold = self.cold_store_of(ledger.roster().genesis());
+        let mut found = Vec::new();
+        let reading = read_whole_log(
+            &host,
+            ledger.roster(),
+            cold.as_ref().map(ColdLog::new),
+            |lot| {
+                let matters = |it: &Entry| matches!(it, Entry::Evidence(_) | Entry::KeyChange(_));
+                found.extend(entries(lot.entries()).filter(matters));
+            },
+        );
+        self.folders.runtime.block_on(reading)?;
+        Ok(Some(Accusations {
+            genesis: report.log.genesis,
+            ledger,
+            entries: found,
+        }))
+    }
+
     /// Fails unless the plan has all that this operator could add to it.
     pub fn check(&self, plan: &Plan) -> Result<()> {
         self.check_may_join(plan)?;
@@ -190,14 +235,17 @@ impl<'a> Site<'a> {
         if control.membership()? == Some(plan.id()) {
             return Ok(());
         }
-        let is_kept = |journal: &str| outlasts_disaster(journal, &plan.ledger);
         // The vault is replaced where it is, so no copy of a seed is left that nobody would erase.
         let is_vault = |journal: &str| journal.starts_with("vault-");
         prepare(control, plan, is_vault)?;
         let mut unfinished = Vec::new();
         for (address, folder) in workers {
             if folder.membership()? != Some(plan.id()) {
-                prepare(folder, plan, is_kept)?;
+                let kept = KeptRounds::of(folder, plan.ledger.roster())?;
+                let stays = |journal: &str| {
+                    outlasts_disaster(journal, &plan.ledger, |it| kept.contains(it))
+                };
+                prepare(folder, plan, stays)?;
                 unfinished.push(address);
             }
         }
@@ -212,7 +260,9 @@ impl<'a> Site<'a> {
         }
         let (old, new) = (control.old_host(), control.host());
         let cold = self.cold_store_of(plan.old.roster().genesis());
-        runtime.block_on(copy_results(&old, cold.as_ref(), &new, &plan.ledger))?;
+        let kept = KeptRounds::of(control, plan.ledger.roster())?;
+        let end = |deployment| kept.end(deployment);
+        runtime.block_on(copy_results(&old, cold.as_ref(), &new, &plan.ledger, end))?;
         self.folders.commit_control(Contents {
             genesis,
             image: plan.image.clone(),

@@ -40,6 +40,13 @@ impl Holdings {
         Some(window) < self.horizon || self.records.contains(&window)
     }
 
+    /// Leaves out this window and all later ones.
+    pub fn cut_at(&mut self, end: Window) {
+        self.horizon = self.horizon.min(Some(end));
+        self.records.split_off(&end);
+        self.books.split_off(&end);
+    }
+
     /// Adds what another of the operator's workers has. They share one cold store.
     pub fn add(&mut self, other: Self) {
         self.horizon = self.horizon.max(other.horizon);
@@ -116,13 +123,16 @@ pub async fn write_horizon(host: &Host, Shard { window, index }: Shard) -> Resul
 }
 
 /// Whether a journal stays where it is, for the successor that starts from this ledger after a disaster.
-pub fn outlasts_disaster(journal: &str, ledger: &Ledger) -> bool {
+/// `is_true` says whether the disk has a window from the cluster that ran it last.
+pub fn outlasts_disaster(journal: &str, ledger: &Ledger, is_true: impl Fn(Window) -> bool) -> bool {
     if let Some((deployment, _)) = horizon_named(journal) {
         return ledger.deployment(deployment).is_some();
     }
     let mut kinds = ["record", "voucher", "intake"].into_iter();
     let shard = kinds.find_map(|kind| shard_named(journal, kind));
-    shard.is_some_and(|it| ledger.roster().lineage().genesis_of(it.window).is_some())
+    shard.is_some_and(|it| {
+        ledger.roster().lineage().genesis_of(it.window).is_some() && is_true(it.window)
+    })
 }
 
 /// Makes this the disk that answers for a shard, in the cluster that starts from this ledger. Its

@@ -1,14 +1,14 @@
 //! The steps after lost disks.
 
 use super::{Chosen, Place, Procedure, warn_of_report};
-use crate::{cold_store, files};
+use crate::{cold_store, commands::evidence, files};
 use anyhow::{Result, ensure};
 use bulkhead_host::Runtime;
-use bulkhead_primitives::SecretKey;
+use bulkhead_primitives::{SecretKey, Signed};
 use bulkhead_protocol::{genesis::Cluster, operator::Operator};
 use bulkhead_refound::{
     Consent,
-    disaster::{Plan, Site},
+    disaster::{DisasterReport, Plan, Site},
 };
 
 pub struct Disaster<'a> {
@@ -22,6 +22,21 @@ impl<'a> Disaster<'a> {
         let cold = cold_store::retention(operator, &operator.control.folder)?;
         let site = Site::open(runtime, operator, &cluster, key, cold)?;
         Ok(Self { cluster, site })
+    }
+
+    /// No node serves the old log again.
+    fn save_evidence(&self, place: &Place, report: Signed<DisasterReport>) -> Result<()> {
+        if let Some(found) = self.site.accusations(report, &self.cluster)? {
+            let file = place
+                .exchange
+                .join(format!("{}.evidence", self.site.operator().0));
+            evidence::write(&file, found.genesis, &found.ledger, found.entries)?;
+            eprintln!(
+                "note: keep {}, which is for `bulkhead evidence`",
+                file.display()
+            );
+        }
+        Ok(())
     }
 
     fn plan_of(&self, place: &Place) -> Result<Plan> {
@@ -58,7 +73,13 @@ impl Procedure for Disaster<'_> {
              administrators can then found a successor. If three or more operators have lost their disks, \
              repeat this with `--give-up {id}`"
         );
-        place.write_own(self.site.operator(), "report", &self.site.report()?)
+        let report = self.site.report()?;
+        let written = place.write_own(self.site.operator(), "report", &report)?;
+        // Old blocks may be out of reach, and no plan needs them.
+        if let Err(error) = self.save_evidence(place, report) {
+            eprintln!("warning: cannot search the log for evidence against operators: {error:#}");
+        }
+        Ok(written)
     }
 
     fn plan(&self, place: &Place) -> Result<String> {

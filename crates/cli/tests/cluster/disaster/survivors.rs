@@ -1,7 +1,9 @@
 //! Whatever is on any disk of an honest survivor is kept. Operators 0 to 2 survive.
 
+mod absences;
+
 use super::{ALL, Exchange, once};
-use crate::{Expect, files_in, processes::until, refounding::killed_and_repeated};
+use crate::{Expect, example, files_in, processes::until, refounding::killed_and_repeated};
 use std::{fs, ops::Range, path::PathBuf, process::Command};
 
 const SURVIVORS: Range<u8> = 0..3;
@@ -169,4 +171,96 @@ fn a_lost_record_voids_no_round_that_was_published() {
         exchange.assert_bought(round, 100, 900 - 100 * round as u32);
         exchange.ok(&format!("bidder carrier-0 --round {round} prove award 0"));
     }
+}
+
+#[test]
+fn kept_rounds_are_written_again_once_the_horizon_beside_them_is_deleted() {
+    let mut exchange = Exchange::new();
+    let await_cold = |exchange: &Exchange, round| {
+        until(|| {
+            !exchange
+                .journal(0, 0, &format!("record-d0-r{round}-s0-0"))
+                .exists()
+        });
+    };
+    exchange.trade(0..7);
+    await_cold(&exchange, 2);
+    let mut objects = files_in(&exchange.path("operator-0/cold"));
+    exchange.refound(3, once);
+    exchange.trade(7..8);
+    await_cold(&exchange, 3);
+
+    // Neither the oldest round nor the newest, which a worker checks by itself.
+    objects.retain(|it| {
+        it.ends_with("d0-0/horizon") || it.to_string_lossy().contains("d0-0/r000000000001-")
+    });
+    objects.sort_by_key(|it| it.ends_with("horizon"));
+    assert!(objects.len() > 2);
+    objects.iter().for_each(|it| fs::remove_file(it).unwrap());
+    let contents = objects.iter().find(|it| it.ends_with("contents")).unwrap();
+    until(|| contents.exists());
+}
+
+#[test]
+fn the_cold_records_of_a_shard_that_has_ended_are_not_called_lost() {
+    let mut exchange = Exchange::configured();
+    exchange.start(ALL);
+    exchange
+        .run("admin deploy --shards 2")
+        .arg(example("lane"))
+        .succeeds();
+    exchange.ok("admin shards lane 1");
+    for round in 0..8 {
+        exchange.ok(&format!("admin close lane --round {round}"));
+    }
+    for operator in SURVIVORS {
+        until(|| exchange.journal(operator, 0, "horizon-d0-1").exists());
+        until(|| !exchange.journal(operator, 0, "record-d0-r1-s0-1").exists());
+    }
+    let plan = exchange.found_successor(3, once);
+    assert!(!plan.contains("LOST"), "{plan}");
+}
+
+#[test]
+#[should_panic(expected = "a round is lost although its books are there")]
+fn a_round_that_no_survivor_has_stored_within_four_more_is_finished() {
+    let mut exchange = Exchange::new();
+    let copy = |operator| format!("worker-of-{operator}");
+    for operator in SURVIVORS {
+        let paths = [format!("operator-{operator}/worker-0"), copy(operator)];
+        let paths = paths.map(|it| exchange.path(&it));
+        fs::create_dir(&paths[1]).unwrap();
+        let books = SHARDS.map(|it| paths[0].join(format!("journal-intake-d0-r0-s0-{it}")));
+        let books = Vec::from_iter(books);
+        until(|| {
+            books
+                .iter()
+                .all(|it| it.is_dir() && !files_in(it).is_empty())
+        });
+        Command::new("cp")
+            .arg("-al")
+            .args(books)
+            .arg(&paths[1])
+            .succeeds();
+    }
+    exchange.trade(0..5);
+    exchange.nodes.clear();
+    for (operator, shard) in every_shard() {
+        let books = exchange.journal(operator, 0, &format!("intake-d0-r0-s0-{shard}"));
+        let links = exchange
+            .path(&copy(operator))
+            .join(books.file_name().unwrap());
+        fs::rename(links, books).unwrap();
+        for name in [
+            format!("record-d0-r0-s0-{shard}"),
+            format!("horizon-d0-{shard}"),
+        ] {
+            fs::remove_dir_all(exchange.journal(operator, 0, &name)).ok();
+        }
+    }
+    let plan = exchange.found_successor(3, once);
+    assert!(
+        !plan.contains("LOST"),
+        "a round is lost although its books are there"
+    );
 }

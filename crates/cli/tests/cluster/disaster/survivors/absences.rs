@@ -1,0 +1,136 @@
+//! Refoundings with an operator that has been away.
+
+use super::{ALL, Exchange, once};
+use crate::{Expect, formats::contents, processes::until};
+use std::fs;
+
+/// Every gift goes to a member who need not be admitted yet.
+const GIFTS: &str = "
+committee 7 tolerating 2;
+family Member;
+
+program gifts(donor: Member, heir: Member) {
+    input gift: u32? from donor {read: donor, trust: donor};
+    let gift = endorse gift to {trust: all};
+    let given = declassify gift.or(0) to {read: heir};
+    output given to heir;
+}";
+
+impl Exchange {
+    fn of_gifts() -> Self {
+        let mut exchange = Self::configured();
+        exchange.start(ALL);
+        fs::write(exchange.path("gifts.bh"), GIFTS).unwrap();
+        exchange.ok("admin deploy gifts.bh --shards 1");
+        exchange.admit_member(0);
+        fs::write(
+            exchange.path("gifts.csv"),
+            "donor,heir\nmember-0,member-1\n",
+        )
+        .unwrap();
+        for round in 0..5 {
+            exchange.ok(&format!("admin list gifts gifts.csv --round {round}"));
+        }
+        exchange
+    }
+
+    fn admit_member(&self, number: u8) {
+        let init = format!("bidder member-{number} init --cluster cluster.toml --deployment gifts");
+        let key = self.ok(&init);
+        self.ok(&format!("admin admit gifts member-{number}={}", key.trim()));
+    }
+
+    /// Waits until all who run have stored the round.
+    fn give(&self, round: u64, gift: u32) {
+        self.ok(&format!(
+            "bidder member-0 --round {round} bid gift 0 {gift}"
+        ));
+        self.ok(&format!("admin close gifts --round {round}"));
+        for operator in self.nodes.keys() {
+            let voucher = format!("operator-{operator}/worker-0/journal-voucher-d0-r{round}-s0-0");
+            until(|| self.path(&voucher).exists());
+        }
+    }
+
+    fn assert_given(&self, round: u64, gift: u32) {
+        let results = self.ok(&format!("bidder member-1 --round {round} results"));
+        assert!(
+            results.contains(&format!(r#""given":{gift}}}"#)),
+            "{results}"
+        );
+    }
+}
+
+#[test]
+fn a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds() {
+    let mut exchange = Exchange::of_gifts();
+    exchange.ok("keygen --out new.key");
+    exchange.ok("roster sign 2 --root root-2.key --key new.key --out rotation.json");
+    exchange.ok("roster rotate rotation.json");
+    exchange.nodes.remove(&2);
+    fs::rename(
+        exchange.path("new.key"),
+        exchange.path("operator-2/identity.key"),
+    )
+    .unwrap();
+    until(|| {
+        let status = exchange.run("status --admin-key 0=admin.key").output();
+        String::from_utf8_lossy(&status.unwrap().stdout).contains("epoch 1,")
+    });
+    // Only the last of these opens under the new seeds.
+    for round in 0..3 {
+        exchange.give(round, 10 + round as u32);
+    }
+    let plan = exchange.refound(3, once);
+    assert!(
+        plan.contains("kept: rounds 0 to 2") && plan.contains("LOST: a seed"),
+        "{plan}"
+    );
+    exchange.give(3, 13);
+    exchange.admit_member(1);
+    for round in [0, 1, 3] {
+        exchange.assert_given(round, 10 + round as u32);
+    }
+    let refusal = exchange.run("bidder member-1 --round 2 results").fails();
+    assert!(refusal.contains("the keys to round 2"), "{refusal}");
+}
+
+#[test]
+fn an_operator_that_has_missed_two_refoundings_keeps_nothing_that_the_first_has_voided() {
+    let mut exchange = Exchange::of_gifts();
+    exchange.admit_member(1);
+    // The survivors hide round 0, so that it is void.
+    exchange.nodes.clear();
+    let copy_survivors = |exchange: &Exchange, from, to| {
+        for operator in 0..3 {
+            exchange.copy(&format!("{from}-{operator}"), &format!("{to}-{operator}"));
+        }
+    };
+    copy_survivors(&exchange, "operator", "early");
+    exchange.start(ALL);
+    exchange.give(0, 111);
+    exchange.nodes.clear();
+    exchange.copy("operator-6", "away");
+    copy_survivors(&exchange, "early", "operator");
+    assert!(exchange.refound(3, once).contains("VOID: round 0"));
+    exchange.give(0, 222);
+
+    let plan = exchange.found_successor(3, once);
+    exchange.copy("away", "operator-6");
+    let hash = plan.split_whitespace().last().unwrap();
+    once(&mut exchange.at(6, &format!("refound finish {hash}")));
+    exchange.start(ALL);
+    let mut void = contents(&exchange.path("away"));
+    let kinds = ["journal-record-", "journal-voucher-", "journal-results-"];
+    void.retain(|file, _| kinds.iter().any(|it| file.to_string_lossy().contains(it)));
+    assert!(void.len() >= 2);
+    for (file, bytes) in void {
+        let name = file.strip_prefix(exchange.path("away")).unwrap();
+        let now = fs::read(exchange.path("operator-6").join(name)).ok();
+        assert!(now != Some(bytes), "{name:?} is still the void one");
+    }
+    exchange.nodes.retain(|operator, _| *operator >= 2);
+    exchange.give(1, 333);
+    exchange.assert_given(0, 222);
+    exchange.assert_given(1, 333);
+}
