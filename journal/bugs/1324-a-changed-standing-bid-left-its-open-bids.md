@@ -7,7 +7,7 @@
 **Cause.** A change only rewrote the file. Nothing recorded which bids the standing bids had placed, so nothing could amend them.
 
 **Mend.** Standing bids name their requests, which tells their sheets from those made by hand. A change first gives its open bids the new value and withdraws those beyond the new cap. It is kept only once that is saved. A new standing bid with a lower cap does the same.
-It is refused with 409 if the bidding has closed with more at stake than the new cap, if the quota has no room, or if another folder may have placed the bids.
+A bid for whose new value the quota has no room is withdrawn. The change is refused with 409 if the bidding has closed with more at stake than the new cap, if an amendment is not saved, or if another folder may have placed the bids.
 
 To keep the change first and amend afterwards would be simpler, but its 200 would be false if the close came between.
 

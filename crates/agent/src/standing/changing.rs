@@ -32,7 +32,7 @@ pub(super) struct Change {
     pub after: StandingBid,
 }
 
-fn refusal(reason: impl std::fmt::Display) -> Problem {
+fn refusal(reason: &str) -> Problem {
     let text = format!("the standing bid is as it was, because {reason}");
     Problem::new(StatusCode::CONFLICT, text)
 }
@@ -89,8 +89,36 @@ impl Change {
                 continue;
             }
             let value = (market.lot(bid.auction)).and_then(|it| market.value_for(it, &bid.input));
+            if value.is_none() && self.limits_others(bid) {
+                continue;
+            }
             let order = market.amendment(bid, value);
             orders.extend(order.filter(|it| !withdrawn.contains(&(it.auction, it.input))));
+        }
+        orders
+    }
+
+    /// Such a bid is never withdrawn: without its trucks, a party could win more than before.
+    fn limits_others(&self, bid: &Bid) -> bool {
+        let lot = self.market.lot(bid.auction);
+        lot.is_some_and(|it| self.market.reach(it, &bid.input) == Reach::Nothing)
+    }
+
+    /// Its withdrawals once the new values have been sent. A bid for whose new value the quota had no room goes too.
+    fn withdrawals(&self, held: &[Bid]) -> Vec<Order> {
+        let inputs = &self.market.interface.inputs;
+        let due = self.amendments(held).into_iter();
+        let due =
+            BTreeSet::from_iter(due.map(|it| (it.auction, &inputs[usize::from(it.input)].name)));
+        let mut orders = Vec::new();
+        for bid in held
+            .iter()
+            .filter(|it| self.market.can_amend(it) && !self.limits_others(it))
+        {
+            let is_stuck = !bid.is_on_its_way() && bid.leaves_another() && self.concerns(bid);
+            if is_stuck || due.contains(&(bid.auction, &bid.input)) {
+                orders.extend(self.market.amendment(bid, None));
+            }
         }
         orders
     }
@@ -233,13 +261,15 @@ impl Bidder {
         for withdraws in [false, true] {
             let change = change.clone();
             let choose = move |held: &[Bid]| {
+                if withdraws {
+                    return change.withdrawals(held);
+                }
                 let mut orders = change.amendments(held);
-                orders.retain(|order| order.value.is_none() == withdraws);
+                orders.retain(|order| order.value.is_some());
                 orders
             };
             match self.sign_chosen(window, all, choose).await? {
-                Signed::Nothing(None) => {}
-                Signed::Nothing(Some(over_quota)) => return Err(refusal(over_quota)),
+                Signed::Nothing(_) => {}
                 Signed::Overtaken => return Ok(false),
                 Signed::Something => {
                     *has_signed = true;

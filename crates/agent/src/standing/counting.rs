@@ -74,8 +74,8 @@ impl Bidder {
         Ok(())
     }
 
-    /// Counts those of all rounds before this one, or as far as the operators answer.
-    pub(super) async fn count_wins(&self, unpublished_round: u64) -> Result<()> {
+    /// Counts those of all rounds before this one. False if too few operators answer for that.
+    pub(super) async fn count_wins(&self, unpublished_round: u64) -> Result<bool> {
         loop {
             let all = self.standing.lock().await;
             let uncounted = all.iter().map(|it| it.uncounted_round).min();
@@ -83,7 +83,7 @@ impl Bidder {
             // Results may have to be fetched, and a removal must not wait for the operators.
             drop(all);
             let Some(round) = uncounted.filter(|round| *round < unpublished_round) else {
-                return Ok(());
+                return Ok(true);
             };
             let mut stages = Vec::new();
             for stage in 0..self.stages() {
@@ -92,7 +92,7 @@ impl Bidder {
             let mut bid_in = BTreeSet::new();
             if counts_bids && stages.iter().any(|it| !it.auctions.is_empty()) {
                 let Ok(bids) = self.bids(round, ListSource::Operators).await else {
-                    return Ok(());
+                    return Ok(false);
                 };
                 bid_in.extend(bids.iter().filter(|it| it.may_count()).map(|it| it.auction));
             }

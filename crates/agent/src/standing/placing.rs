@@ -49,12 +49,13 @@ impl Bidder {
         let mut kept = None;
         loop {
             let unpublished_round = awaited.borrow_and_update().round;
-            self.count_wins(unpublished_round).await?;
+            let is_counted = self.count_wins(unpublished_round).await?;
             let calendar = self.calendar();
             tokio::select! {
                 biased;
                 () = self.standing.changed.notified() => {}
                 _ = awaited.changed() => {}
+                () = self.host.sleep(timing::HEDGE), if !is_counted => {}
                 _ = self.client.calendar_after(&calendar) => {}
                 never = self.keep_placing(calendar.open, &mut kept) => match never {},
             }

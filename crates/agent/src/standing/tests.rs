@@ -436,3 +436,22 @@ fn without_a_winner_only_the_auctions_that_it_bid_in_count() {
     all.count(&stages, &[1].into(), &FREIGHT, "carrier-0");
     assert_eq!(all.won, 1);
 }
+
+#[test]
+#[should_panic(expected = "a package for ten lanes is placed under a cap of 1")]
+fn a_package_that_is_given_once_beside_single_bids_takes_room() {
+    let source = include_str!("../../../../examples/packages.bh").replace("slots 8", "once");
+    let interface = bulkhead_language::lower(&source).unwrap().interface;
+    let mut package = standing(json!({"wins_max": 1}));
+    package.terms.input = "packages".into();
+    package.terms.value = json!({"lanes": 1023, "price": 1});
+    let mut auctions = ten_loads();
+    auctions[0].inputs.push("packages".into());
+    let mut market = market_of(auctions, &[package]);
+    market.interface = interface;
+    let is_placed = !market.to_place(&[], &[]).is_empty();
+    assert!(
+        !is_placed,
+        "a package for ten lanes is placed under a cap of 1"
+    );
+}

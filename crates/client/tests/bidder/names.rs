@@ -4,11 +4,11 @@ use crate::{
     A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, versions::hiding, won,
 };
 use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Post, RequestName};
-use bulkhead_protocol::{limits::Quota, posting::PostingFate, sheet::Refusal};
+use bulkhead_protocol::{bidder::Reply, limits::Quota, posting::PostingFate, sheet::Refusal};
 use bulkhead_simulator::LinkConditions;
 use futures::future::join_all;
 use serde_json::json;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// Each sheet's fate, and whether it is an earlier request's.
 async fn send_named(client: &Client, name: &str, orders: Vec<Order>) -> Vec<(Fate, bool)> {
@@ -352,5 +352,24 @@ fn nor_does_it_post_again() {
             assert_eq!(outcome, Some((Fate::Saved, is_repeat)));
         }
         assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the repeat was signed again")]
+fn a_repeat_after_a_lost_disk_is_known_although_the_sheets_come_late() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        send_named(&carrier, "first", vec![offer(0, 400)]).await;
+        exchange.machine(CARRIER).wipe();
+        let late: Lie =
+            Arc::new(|_, reply| Some(reply).filter(|it| !matches!(it, Reply::MySheets { .. })));
+        let carrier = exchange.client_hearing(CARRIER, late).await;
+        let name = Some(RequestName::new("first"));
+        let tickets = carrier.submit_named(WINDOW, name, vec![offer(0, 400)]);
+        assert!(
+            tickets.await.unwrap()[0].is_repeat,
+            "the repeat was signed again"
+        );
     });
 }

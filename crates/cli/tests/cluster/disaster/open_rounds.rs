@@ -2,6 +2,7 @@
 
 use super::{ALL, Exchange, once};
 use crate::{Expect, agent::Agent, example};
+use serde_json::json;
 use std::fs;
 
 #[test]
@@ -65,4 +66,42 @@ fn a_withdrawal_that_one_survivor_hides_does_not_bring_its_bid_back() {
     exchange.offer(1, 1, 70);
     exchange.close(1);
     exchange.assert_bought(1, 70, 930);
+}
+
+#[test]
+fn a_standing_bid_bids_again_in_a_round_that_was_void() {
+    let mut exchange = Exchange::new();
+    exchange.offer(0, 0, 100);
+    exchange.close(0);
+    exchange.assert_bought(0, 100, 900);
+    exchange.list(1);
+    exchange.nodes.clear();
+    let survivors = [0, 1, 2].map(|it| (format!("operator-{it}"), format!("early-{it}")));
+    for (folder, copy) in &survivors {
+        exchange.copy(folder, copy);
+    }
+    exchange.start(ALL);
+    let agent = Agent::at(exchange.path("carrier-1"));
+    let running = agent.start();
+    let terms = json!({
+        "input": "offers", "value": {"price": 10}, "limits": {"order": {"max": 1}},
+        "expires": "2100-01-01T00:00:00Z", "wins_max": 1,
+    });
+    let request = "PUT /v1/standing-bids/first?unmatched=true";
+    assert_eq!(agent.ask(request, &terms.to_string()).0, 200);
+    agent.until("/v1/rounds/1/bids", |it| it[0]["status"] == "saved");
+    exchange.close(1);
+    agent.until("/v1/standing-bids", |it| it[0]["won"] == 1);
+    drop(running);
+
+    exchange.nodes.clear();
+    for (folder, copy) in &survivors {
+        exchange.copy(copy, folder);
+    }
+    assert!(exchange.refound(3, once).contains("VOID: round 1 and"));
+    let _running = agent.start();
+    agent.until("/v1/standing-bids", |it| it[0]["won"] == 0);
+    agent.until("/v1/rounds/1/bids", |it| it[0]["status"] == "saved");
+    exchange.close(1);
+    agent.until("/v1/standing-bids", |it| it[0]["won"] == 1);
 }

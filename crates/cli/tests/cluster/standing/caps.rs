@@ -57,6 +57,14 @@ impl Board {
         command
     }
 
+    fn carrier_with_five_bids(&self) -> Agent {
+        let init = "bidder bidders/small init --cluster cluster.toml --deployment lane";
+        let key = self.run(init).succeeds();
+        let admit = format!("admin admit lane carrier-9={} --bids 5", key.trim());
+        self.run(&admit).succeeds();
+        self.agent("small")
+    }
+
     fn close(&self) {
         close(self.folder.path(), self.rule);
     }
@@ -222,12 +230,8 @@ fn trucks_are_stated_although_another_lanes_load_comes_first() {
 #[test]
 fn a_standing_bid_uses_its_quota_and_names_what_holds_it_back() {
     let board = Board::new("lane");
-    let init = "bidder bidders/small init --cluster cluster.toml --deployment lane";
-    let key = board.run(init).succeeds();
-    let admit = format!("admin admit lane carrier-9={} --bids 5", key.trim());
-    board.run(&admit).succeeds();
     board.list(&format!("shipper,miles\n{}", "shipper-0,100\n".repeat(15)));
-    let carrier = board.agent("small");
+    let carrier = board.carrier_with_five_bids();
     let _running = carrier.start();
     let value = json!({"linehaul": 500, "fuel": 1, "transit": 9});
     keep(
@@ -377,4 +381,20 @@ fn a_file_of_bids_that_names_neither_round_nor_load_is_not_taken_in_a_later_roun
     board.close();
     let (status, _) = carrier.upload("POST /v1/rounds/1/bids/offers", file);
     assert_ne!(status, 200, "an old file has bid on another load");
+}
+
+#[test]
+fn with_no_quota_for_a_new_price_the_bids_at_the_old_one_are_withdrawn() {
+    let board = Board::new("lane");
+    let carrier = board.carrier_with_five_bids();
+    board.list(&format!("shipper,miles\n{}", "shipper-0,100\n".repeat(5)));
+    let _running = carrier.start();
+    let terms = |price: u32| {
+        let value = json!({"linehaul": price, "fuel": 1, "transit": 9});
+        json!({"input": "offers", "value": value, "wins_max": 100})
+    };
+    keep(&carrier, "all", terms(500));
+    until_in_force(&carrier, 0, 5);
+    keep(&carrier, "all", terms(700));
+    assert!(in_force(&carrier.ask("GET /v1/rounds/0/bids", "").1).is_empty());
 }
