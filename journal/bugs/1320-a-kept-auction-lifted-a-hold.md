@@ -6,10 +6,10 @@
 
 **Cause.** A listed auction lifted a hold, on the grounds that whoever posted it knew of no end. But the folder had still to read round 1, whose auction was older than the hold's reason. The exhaustive search has no refounding.
 
-**Mend.** No auction lifts a hold any more. A held load still follows its auctions, and comes to `awarded`.
+**Mend.** No auction lifts a hold any more. A held load still follows its auctions, and comes to `awarded`. The void listing's [withdrawals are read from the record](1402-a-long-absence-held-all-loads.md) too.
 
 **Other ways.** To lift it only by a later auction would still trust one that was posted by hand.
 
 **Cost.** The owner resumes a load on each device that is to post it.
 
-**Test.** `an_auction_from_before_the_refounding_does_not_lift_its_hold` (agent), and `disaster::postings::a_folder_that_is_a_round_behind_holds_a_load_whose_cancellation_is_void` (cli).
+**Test.** `an_auction_from_before_the_refounding_does_not_lift_its_hold` (agent), and `disaster::postings::a_folder_that_is_a_round_behind_posts_no_load_unasked` (cli).

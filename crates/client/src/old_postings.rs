@@ -14,7 +14,7 @@ impl Client {
     pub(crate) async fn postings_in_records(&self, round: u64) -> Option<Vec<Posted>> {
         let sent_in = self.posting_window(round)?;
         let may_post = self.program().form.may_post(self.party());
-        if !may_post || sent_in < self.welcome().since || self.reopened_without_postings(round) {
+        if !may_post || sent_in < self.welcome().since {
             return Some(Vec::new());
         }
         let mut signed = Vec::new();
@@ -27,7 +27,11 @@ impl Client {
             let postings = own.sheet.header.postings.iter();
             signed.extend(postings.map(|posting| (self.party(), posting.clone())));
         }
-        let resolved = resolve(signed);
+        let mut resolved = resolve(signed);
+        // A withdrawal outlasts its listing, since the party may have given that freight to somebody else.
+        if self.reopened_without_postings(round) {
+            resolved.retain(|it| it.resolution == Resolution::Withdrawn);
+        }
         let standing = Vec::from_iter(resolved.iter().filter_map(parameters_of));
         let mut fates = self
             .fates_of(Window { round, ..sent_in }, &standing)
@@ -49,7 +53,7 @@ impl Client {
     }
 
     /// A refounding keeps the sheets that have the postings for its first void round, and lists none of them.
-    fn reopened_without_postings(&self, round: u64) -> bool {
+    pub(crate) fn reopened_without_postings(&self, round: u64) -> bool {
         let ancestors = self.roster().lineage().0.iter();
         let mut firsts = ancestors.map(|it| it.first_void_round(self.welcome().deployment));
         firsts.rfind(|first| *first <= round) == Some(round)

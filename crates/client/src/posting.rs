@@ -240,12 +240,14 @@ impl Client {
 
     /// What became of this party's postings for a round, which it sent in the round before. They
     /// are in order of reference. This waits until they are listed, and works for a round of any age.
+    /// The first round that a refounding has voided has only its withdrawals.
     ///
     /// `None` if the rule is retired before the round. Also if the round is old, and the administrators
     /// have listed auctions in it that cannot be told from the party's own.
     pub async fn postings(&self, round: u64) -> Option<Vec<Posted>> {
         let listed = self.postings_in_ledger(round).await;
-        if listed.is_some() || self.known_calendar()?.retired_before(round).is_some() {
+        let is_whole = listed.is_some() && !self.reopened_without_postings(round);
+        if is_whole || self.known_calendar()?.retired_before(round).is_some() {
             return listed;
         }
         Box::pin(self.postings_in_records(round)).await

@@ -4,6 +4,7 @@
 mod accounts;
 mod audits;
 mod open_rounds;
+mod postings;
 mod survivors;
 mod telling;
 
@@ -531,7 +532,7 @@ fn a_refounding_takes_a_cluster_file_from_before_or_after_its_time() {
 }
 
 #[test]
-fn a_restored_folder_holds_a_load_whose_cancellation_is_void() {
+fn a_restored_folder_cannot_resume_a_load_that_a_void_listing_has_cancelled() {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
     exchange.run("admin deploy").arg(example("lane")).succeeds();
@@ -554,11 +555,11 @@ fn a_restored_folder_holds_a_load_whose_cancellation_is_void() {
     drop(running);
     exchange.copy("backup", "shipper");
     let _running = agent.start();
-    await_states(&agent, &["held", "held"]);
-    assert_eq!(agent.ask("POST /v1/loads/resume", "[2]").0, 200);
+    await_states(&agent, &["cancelled", "held"]);
+    assert_eq!(agent.ask("POST /v1/loads/resume", "[1, 2]").0, 200);
     await_saved(&agent, 2, 1);
     exchange.ok("admin close lane");
-    await_states(&agent, &["held", "open"]);
+    await_states(&agent, &["cancelled", "open"]);
 }
 
 #[test]

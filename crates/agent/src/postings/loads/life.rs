@@ -148,9 +148,11 @@ impl Life {
             Finding::Awarded => LoadState::Awarded,
             Finding::Unclear => LoadState::Unknown,
             Finding::Unawarded | Finding::Amended if is_last => LoadState::Expired,
-            Finding::Amended => LoadState::Held,
-            Finding::Unawarded if self.state == LoadState::Held => LoadState::Held,
-            Finding::Unawarded => LoadState::Waiting,
+            Finding::Amended if !self.cancel_requested => LoadState::Held,
+            Finding::Unawarded | Finding::Amended if self.state == LoadState::Held => {
+                LoadState::Held
+            }
+            Finding::Unawarded | Finding::Amended => LoadState::Waiting,
         };
     }
 

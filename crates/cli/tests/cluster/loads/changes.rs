@@ -172,6 +172,7 @@ fn a_load_does_not_run_again_with_terms_that_its_owner_has_changed() {
     .succeeds();
     market.list(2, &[]);
     market.await_states(&["cancelled", "held", "waiting"]);
+    assert_eq!(market.story(1, "load."), "cancelled");
     market.list(3, &[3]);
 }
 

@@ -1,0 +1,78 @@
+//! What a refounding leaves of a shipper's postings and loads.
+
+use super::{ALL, Exchange, once};
+use crate::{
+    Expect,
+    agent::Agent,
+    example,
+    loads::{await_saved, await_states},
+};
+use serde_json::json;
+
+fn with_a_shipper() -> (Exchange, Agent) {
+    let mut exchange = Exchange::configured();
+    exchange.start(ALL);
+    exchange.run("admin deploy").arg(example("lane")).succeeds();
+    let key = exchange.ok("bidder shipper init --cluster cluster.toml --deployment lane");
+    exchange.ok(&format!("admin admit lane shipper-0={}", key.trim()));
+    let agent = Agent::at(exchange.path("shipper"));
+    (exchange, agent)
+}
+
+#[test]
+fn a_folder_that_is_a_round_behind_posts_no_load_unasked() {
+    let (mut exchange, agent) = with_a_shipper();
+    let add = |reference: u64| {
+        let file = format!("reference,miles\n{reference},5\n");
+        assert_eq!(agent.upload("POST /v1/loads?last_round=9", &file).0, 200);
+    };
+    let running = agent.start();
+    add(1);
+    add(2);
+    await_saved(&agent, 1, 2);
+    exchange.ok("admin close lane");
+    await_states(&agent, &["open", "open"]);
+    drop(running);
+    exchange.copy("shipper", "backup");
+    let running = agent.start();
+    assert_eq!(agent.ask("DELETE /v1/loads/1", "").0, 202);
+    await_saved(&agent, 2, 1);
+    exchange.ok("admin close lane");
+    await_states(&agent, &["cancelled", "waiting"]);
+    drop(running);
+
+    assert!(exchange.refound(3, once).contains("VOID: round 2 and"));
+    exchange.copy("backup", "shipper");
+    let _running = agent.start();
+    agent.until("/v1/loads/2", |it| it["unread_round"] == 2);
+    add(3);
+    await_saved(&agent, 3, 1);
+    exchange.ok("admin close lane");
+    await_states(&agent, &["cancelled", "held", "open"]);
+}
+
+#[test]
+fn a_void_posting_is_not_called_saved_and_can_be_posted_again() {
+    let (mut exchange, agent) = with_a_shipper();
+    let post = |round: u64| {
+        let request = format!("PUT /v1/rounds/{round}/postings/17");
+        let body = r#"{"parameters": {"miles": 5}}"#;
+        agent.ask_with(&request, "\r\nIdempotency-Key: a", body).0
+    };
+    let running = agent.start();
+    assert_eq!(post(1), 200);
+    exchange.ok("admin close lane");
+    agent.until("/v1/status", |it| it["latest_results"]["round"] == 0);
+    agent.until("/v1/rounds/1/postings", |it| it[0]["outcome"].is_object());
+    drop(running);
+
+    assert!(exchange.refound(3, once).contains("VOID: round 1 and"));
+    let _running = agent.start();
+    let posting = &agent.until("/v1/rounds/1/postings", |_| true)[0];
+    assert_eq!(
+        json!([posting["status"], posting["outcome"]["fate"]]),
+        json!(["refused", "void"])
+    );
+    agent.until("/v1/events", |it| it[0]["type"] == "posting.dropped");
+    assert_eq!([post(1), post(2)], [409, 200]);
+}
