@@ -1,7 +1,15 @@
-# An abort takes back the charge for a release (finding 1425, open)
+# An abort took back the charge for a release (finding 1425)
 
-**How it showed.** The documents admitted it. A party can question secret state in one stage, and equivocate in the next so that it pays nothing.
+**How it showed.** The documents admitted it. A party could question secret state in one stage, and equivocate in the next so that it paid nothing.
+A second, independent reading found it a true bug within the model, which takes one cheating bidder. It also found the same within one stage, where the operators open a public value before the `abort` that follows it.
 
-**Why it is not mended.** The labels judge each release by itself, and know nothing of a charge that is meant to go with it. The compiler could refuse any release that depends on state before a stage that can abort. That needs a new analysis, in the validator too, and would refuse rules that the previous release took. It was not built.
+**Cause.** The labels judge each release by itself, and know nothing of a charge that is meant to go with it.
 
-**Test.** `a_rule_cannot_release_from_state_before_an_abort_that_undoes_the_charge` (compiler) is expected to fail.
+**Mend.** `labels::undone_state` refuses a rule that changes state, and releases what follows from secret state before an abort. An equivocation counts only in a later stage in which a party of that role sends. Within a stage, only a public release counts, and not one that the abort itself follows from.
+The first reading feared a new analysis in the validator too. None is needed, since this is a question about the source.
+
+**What else we looked at.** Keeping the earlier stages' changes would alter what an abort means, in hashed code. Counting public state too would refuse any rule with a public score and a second stage, so a public count that meters a secret *input* is not covered.
+
+**Cost.** Some rules that the previous release took are refused, though no example is. One that is deployed runs on as it was, unless it is so large that the log has only its source.
+
+**Test.** `undone_state` (compiler, `refusals`).

@@ -28,10 +28,10 @@ fn rule(keys: &str) -> String {
             stage third;
             input last: [u16] from Carrier {{read: sender, trust: sender}};
             let seen = (every.of_this_auction(|it| it.0), own, totals, more, loads, spent);
-            output seen to all = declassify seen to {{read: all}};
             loads += every.count();
             spent += totals.sum();
             if miles % 3 == 0 {{ abort shipper; }}
+            output seen to all = declassify seen to {{read: all}};
         }}"
     )
 }
