@@ -1,7 +1,11 @@
-# The time and the count of gates may depend on a value that one operator may read (finding 1433, open)
+# The count of gates told of a value that only operators may read (finding 1433)
 
-**How it showed.** The documents admitted it. Such a value is computed on in plaintext, so it can shape the circuit.
+**How it showed.** The documents admitted it, and a test asserted it: a reserve of 1 gave no AND gate, and one of 12,345 gave 640. Every bidder can read that count, so a second, independent reading found it a true bug within the model.
 
-**Why it is not mended.** The compiler would have to keep every value that is not public out of the circuit's shape. That changes how rules are compiled, and was not built.
+**Cause.** Plaintext at the operators counted as readable by `1 operator`. But a plaintext value shapes the circuits, so it is readable in part by anyone.
 
-**Test.** None. It has not been reproduced.
+**Mend.** Selection and the validator now let the operators hold in plaintext only what is public. That also ends the special check for values that outlast their stage.
+
+**Cost.** Such a value is computed on in shares. No example has one. A deployed rule keeps its compiled form, so it needs a successor.
+
+**Test.** `the_count_of_gates_does_not_follow_what_only_operators_may_read` (compiler).

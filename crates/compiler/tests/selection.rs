@@ -295,12 +295,12 @@ fn a_release_is_opened_only_if_that_saves_more_than_the_round_trip() {
 }
 
 #[test]
-fn what_only_operators_may_read_is_shared_between_stages() {
+fn what_only_operators_may_read_is_shared_within_and_between_stages() {
     let total = "let total = declassify (endorse offers to {trust: all}).sum_by(|offer| offer.price) to {read: 1 operator};";
     let used = "output square to all = declassify total * total to {read: all};";
     assert_eq!(
         mechanism_of(&explained(&program(&format!("{total}{used}"))), "total"),
-        Some(Replicated)
+        Some(Shared)
     );
     assert_eq!(
         mechanism_of(

@@ -12,7 +12,8 @@ pub struct Replicated;
 impl Scheme for Replicated {
     fn authority(&self, committee: Committee, _: &Formula) -> Label {
         Label {
-            readers: Formula::operators(1),
+            // A plaintext value shapes the circuits, whose size and time anyone can see.
+            readers: Formula::anyone(),
             corrupters: too_many(committee),
         }
     }

@@ -43,8 +43,6 @@ pub enum Check {
 
     /// Persistent state is shared unless it is public.
     SecretState,
-    /// So is whatever a later stage uses.
-    SecretAcrossStages,
     /// What decides a length, a recipient or an abort is in plaintext.
     ClearControl,
     /// What is computed from shares is shared.

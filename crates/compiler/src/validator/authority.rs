@@ -125,7 +125,8 @@ impl<'a> Authority<'a> {
     /// A value that the committee computes.
     pub fn computed(&self, var: Var) -> Verdict {
         let reader = match self.whole.mechanism(var) {
-            Mechanism::Replicated => Attacker::operators(1),
+            // Anyone can read the count of gates, and time the results.
+            Mechanism::Replicated => Attacker::passer_by(),
             Mechanism::Shared => self.too_many_operators(),
             Mechanism::Local | Mechanism::Commitment | Mechanism::Signed => {
                 return Err(Flaw::Mechanism(var));

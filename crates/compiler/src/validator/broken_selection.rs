@@ -254,19 +254,16 @@ fn a_recipient_that_finishes_what_others_rely_on() {
 
 #[test]
 fn state_in_the_clear_that_only_operators_may_read() {
-    let keep = "state total: u32 = 0; total = total * told * told;";
-    assert_refused(
-        Check::SecretState,
-        &[BIDS, ENDORSE, TELL_OPERATORS, keep],
-        "persistent state",
-    );
+    // If it were read, the value that is recalled would have it shared anyway.
+    let keep = "state last: u32 {read: 1 operator} = 0; last = auction;";
+    assert_refused(Check::SecretState, &[keep], "persistent state");
 }
 
 #[test]
 fn a_public_record_of_what_only_operators_may_read() {
     let later = "stage later; output square to all = declassify told * told to {read: all};";
     assert_refused(
-        Check::SecretAcrossStages,
+        Check::Secrecy(Replicated),
         &[BIDS, ENDORSE, TELL_OPERATORS, later],
         "may not read",
     );

@@ -275,7 +275,7 @@ fn an_abort_in_a_later_stage_takes_back_the_state_and_not_the_release() {
 }
 
 #[test]
-fn the_count_of_gates_may_follow_what_one_operator_may_read() {
+fn the_count_of_gates_does_not_follow_what_only_operators_may_read() {
     let body = "let seen = declassify reserve.or(0) to {read: 1 operator};
         output product to shipper = declassify offers.sum_by(|offer| offer.price * (seen * seen / 3)) to {read: shipper};";
     let engine = accepted(body, false).1;
@@ -287,5 +287,5 @@ fn the_count_of_gates_may_follow_what_one_operator_may_read() {
         play.clear();
         play.mpc.ands
     };
-    assert_ne!(gates(1), gates(12_345));
+    assert_eq!(gates(1), gates(12_345));
 }
