@@ -3,14 +3,17 @@
 //!
 //! As on the page's port, a new connection displaces the oldest. If it were turned away instead, a
 //! program that leaks streams would keep every later bid out. A connection to the TLS port is a
-//! stranger's until it has shown a token, and a stranger displaces only strangers.
+//! stranger's until it has shown a token, and a stranger displaces only strangers. Those lose
+//! theirs from the address that has the most, so one machine cannot keep the others out.
 
 use crate::arrivals::next_serial;
 use bulkhead_host::open_file_limit;
 use parking_lot::Mutex;
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     io,
+    net::IpAddr,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -23,10 +26,11 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + 'static> Stream for T {}
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Peer {
     Known,
-    Stranger,
+    /// With its address, unless it has hung up already.
+    Stranger(Option<IpAddr>),
 }
 
 #[derive(Clone)]
@@ -42,10 +46,12 @@ struct Group {
     open: BTreeMap<u64, Open>,
     /// Asked each time, since the limit on open files can be lowered while the agent runs.
     count_max: fn() -> usize,
+    next_displaced: fn(&Self) -> Option<u64>,
 }
 
 struct Open {
     stream: Pin<Box<dyn Stream>>,
+    peer: Peer,
     /// Of the one task that serves it.
     waker: Waker,
 }
@@ -64,11 +70,26 @@ impl Group {
     /// The descriptors of those that it displaces are free when this returns.
     fn insert(&mut self, serial: u64, open: Open) {
         while self.open.len() >= (self.count_max)()
-            && let Some((_, oldest)) = self.open.pop_first()
+            && let Some(displaced) = (self.next_displaced)(self)
+            && let Some(displaced) = self.open.remove(&displaced)
         {
-            oldest.waker.wake();
+            displaced.waker.wake();
         }
         self.open.insert(serial, open);
+    }
+
+    fn oldest(&self) -> Option<u64> {
+        self.open.keys().next().copied()
+    }
+
+    fn oldest_of_busiest_peer(&self) -> Option<u64> {
+        let mut counts = BTreeMap::<Peer, usize>::new();
+        for open in self.open.values() {
+            *counts.entry(open.peer).or_default() += 1;
+        }
+        let open = self.open.iter();
+        let (serial, _) = open.min_by_key(|(_, open)| Reverse(counts[&open.peer]))?;
+        Some(*serial)
     }
 }
 
@@ -85,13 +106,14 @@ impl Default for Connections {
 
 impl Connections {
     pub fn new(known_max: fn() -> usize, strangers_max: fn() -> usize) -> Self {
-        let group = |count_max| Group {
+        let group = |count_max, next_displaced: fn(&Group) -> Option<u64>| Group {
             open: BTreeMap::new(),
             count_max,
+            next_displaced,
         };
         Self(Arc::new(Mutex::new(Groups {
-            known: group(known_max),
-            strangers: group(strangers_max),
+            known: group(known_max, Group::oldest),
+            strangers: group(strangers_max, Group::oldest_of_busiest_peer),
         })))
     }
 
@@ -99,12 +121,13 @@ impl Connections {
         let serial = next_serial();
         let open = Open {
             stream: Box::pin(stream),
+            peer,
             waker: Waker::noop().clone(),
         };
         let mut groups = self.0.lock();
         match peer {
             Peer::Known => groups.known.insert(serial, open),
-            Peer::Stranger => groups.strangers.insert(serial, open),
+            Peer::Stranger(_) => groups.strangers.insert(serial, open),
         }
         Connection(Handle {
             connections: self.clone(),
@@ -220,9 +243,9 @@ mod tests {
     async fn strangers_displace_only_strangers_and_colleagues_count_with_programs() {
         let connections = Connections::new(|| 2, || 2);
         let mut program = connect(&connections, Peer::Known);
-        let mut colleague = connect(&connections, Peer::Stranger);
+        let mut colleague = connect(&connections, Peer::Stranger(None));
         colleague.0.handle().mark_known();
-        let mut strangers = [(); 5].map(|()| connect(&connections, Peer::Stranger));
+        let mut strangers = [(); 5].map(|()| connect(&connections, Peer::Stranger(None)));
         for (index, (stranger, _)) in strangers.iter_mut().enumerate() {
             assert_eq!(is_open(stranger).await, index >= 3);
         }

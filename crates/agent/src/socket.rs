@@ -24,14 +24,14 @@ type Waiter = oneshot::Sender<()>;
 /// The kernel's queue of connections to one address.
 pub trait Queue: Send + Sync + 'static {
     type Stream: Stream;
-    /// Who has made a connection, for all that is known when it is accepted.
-    const PEER: Peer;
     /// How many connections the kernel is asked to queue.
     const LENGTH_MAX: u32;
     /// The queue is first in, first out, so none waits through this many accepts. Linux queues one
     /// more than it is asked to, and BSD half as many again.
     const TURNOVER: u64 = 2 * Self::LENGTH_MAX as u64;
 
+    /// Who has made a connection, for all that is known when it is accepted.
+    fn peer(stream: &Self::Stream) -> Peer;
     /// Asks the kernel. Tokio knows only whether the queue was empty when the runtime last looked.
     fn try_accept(&self) -> io::Result<Self::Stream>;
     fn accept(&self) -> impl Future<Output = io::Result<Self::Stream>> + Send;
@@ -44,8 +44,11 @@ pub struct Tcp(TcpListener, std::net::TcpListener);
 
 impl Queue for Unix {
     type Stream = UnixStream;
-    const PEER: Peer = Peer::Known;
     const LENGTH_MAX: u32 = 4096;
+
+    fn peer(_: &UnixStream) -> Peer {
+        Peer::Known
+    }
 
     fn try_accept(&self) -> io::Result<UnixStream> {
         let (stream, _) = self.1.accept()?;
@@ -60,9 +63,12 @@ impl Queue for Unix {
 
 impl Queue for Tcp {
     type Stream = TcpStream;
-    const PEER: Peer = Peer::Stranger;
     /// Short, since strangers can keep it full, and every click waits for it to turn over.
     const LENGTH_MAX: u32 = 128;
+
+    fn peer(stream: &TcpStream) -> Peer {
+        Peer::Stranger(stream.peer_addr().ok().map(|address| address.ip()))
+    }
 
     fn try_accept(&self) -> io::Result<TcpStream> {
         let (stream, _) = self.1.accept()?;
@@ -139,7 +145,8 @@ impl<Q: Queue> Socket<Q> {
 
     fn keep(&mut self, stream: Q::Stream) -> (Connection, Position) {
         self.accepted += 1;
-        (self.connections.add(stream, Q::PEER), Position::next())
+        let peer = Q::peer(&stream);
+        (self.connections.add(stream, peer), Position::next())
     }
 
     /// Programs may never let the queue run empty, so a waiter also goes on once it has turned over.
@@ -257,6 +264,31 @@ mod tests {
             UnixStream::connect(&path).await.ok();
             assert!((&mut click).now_or_never().is_none());
         }
+    }
+
+    /// Only Linux has a second loopback address by default.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn one_machines_connections_keep_no_other_machine_out() {
+        use tokio::io::AsyncWriteExt;
+
+        let connections = Connections::new(|| 4, || 4);
+        let (mut socket, _backlog) = Socket::tcp(([127, 0, 0, 1], 0).into(), connections).unwrap();
+        let address = SocketAddr::from(([127, 0, 0, 1], socket.port().unwrap()));
+        let mut ends = Vec::new();
+        for machine in [1].into_iter().chain([2; 20]) {
+            let caller = TcpSocket::new_v4().unwrap();
+            caller.bind(([127, 0, 0, machine], 0).into()).unwrap();
+            let theirs = caller.connect(address).await.unwrap();
+            ends.push((socket.accept().await.0, theirs));
+        }
+        let mut open = Vec::new();
+        for (index, (ours, _)) in ends.iter_mut().enumerate() {
+            if ours.write_u8(0).await.is_ok() {
+                open.push(index);
+            }
+        }
+        assert_eq!(open, [0, 18, 19, 20]);
     }
 
     /// Finding 277. A socket that does not listen stands for one that has no descriptors.
