@@ -5,8 +5,12 @@
 **Cause.** The successor's registrar began at the first gap in its own parties, and knew an account's number only if it lay between its own first and next numbers. A registrar that was named again with a higher `--first-number` had the same fault.
 
 **Mend.** A new number is one that no version of the line has used. An applicant keeps the number that it has in this version or any other (`ledger::accounts::numbers`), and is refused rather than given a second.
-An account that has two numbers already has one again in the next version. A party whose number the administrators chose still gets a registrar's number in a further role, since its own may be meant for somebody else there.
+An account that has two numbers already has one again in the next version.
+
+**A second, independent reading** found two gaps, both for an account that has taken over a bare key.
+- `carrier-1` still became `shipper-100000`. It cannot have `shipper-1`, which may be meant for somebody else and have outputs or state. So it is now refused a further role in that deployment. An account that has two such numbers already keeps them.
+- The ledger knew of the adoption only from the owner's own record. A rewritten client that left it out did get `shipper-1`, if that was vacant. The ledger now refuses such a record.
 
 **Cost.** It is part of [protocol 13](1360-a-revoked-account-came-back.md).
 
-**Test.** `no_number_is_given_twice_and_an_account_keeps_its_own` (protocol), and `a_successors_registrar_gives_no_number_twice_and_lets_nobody_back_in` (cli).
+**Test.** `an_adopted_party_gets_no_second_number_for_a_further_role`, `an_account_cannot_deny_its_adoption_and_so_take_its_number_in_another_role` and `no_number_is_given_twice_and_an_account_keeps_its_own` (protocol), and `a_successors_registrar_gives_no_number_twice_and_lets_nobody_back_in` (cli).

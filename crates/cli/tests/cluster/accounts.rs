@@ -162,7 +162,7 @@ fn a_broker_and_a_carrier_trade_by_name_and_a_stolen_device_is_shut_out() {
 }
 
 #[test]
-fn a_party_with_a_bare_key_gets_an_account_and_then_a_second_role() {
+fn a_party_with_a_bare_key_gets_an_account_and_no_second_number() {
     let market = Market::open();
     let run = |words: &str| market.run(words);
     market
@@ -184,15 +184,28 @@ fn a_party_with_a_bare_key_gets_an_account_and_then_a_second_role() {
             &format!("account {home} apply --role shipper --company New"),
         )
         .succeeds();
-    assert!(
-        run(&accept)
-            .succeeds()
-            .contains(r#"["carrier-1","shipper-100000"]"#)
-    );
-    run(&format!("bidder {home}/shipper auctions")).succeeds();
+    let refused = run(&accept).output().unwrap();
+    assert!(!refused.status.success());
+    assert!(String::from_utf8_lossy(&refused.stdout).contains("two numbers"));
+
+    let renaming = format!("account {home} apply --company New");
+    market.with_code(&code, &renaming).succeeds();
+    assert!(run(&accept).succeeds().contains(r#"["carrier-1"]"#));
+    run(&format!("bidder {home} auctions")).succeeds();
+
+    // A number that the registrar gave serves in a second role.
+    let code = run("account broker apply --cluster cluster/cluster.toml --deployment lane --role carrier --company Old").succeeds();
+    let accept = "registrar desk accept broker/application.txt";
+    run(accept).succeeds();
+    market
+        .with_code(&code, "account broker apply --role shipper --company New")
+        .succeeds();
+    let both = r#"["carrier-100000","shipper-100000"]"#;
+    assert!(run(accept).succeeds().contains(both));
+    run("bidder broker/shipper auctions").succeeds();
     assert_eq!(
         run("registrar desk list").succeeds().matches("New").count(),
-        2
+        3
     );
 }
 

@@ -36,6 +36,9 @@ const KEY_IN_USE: &str = "a key belongs to another account or party";
 
 impl Ledger {
     pub(super) fn allows_account_entry(&self, entry: &AccountEntry) -> Result<(), Rejection> {
+        if self.has_lines() {
+            self.require_true_adoptions(entry)?;
+        }
         match entry {
             AccountEntry::Declared(declaration) => self.allows_own_change(declaration),
             AccountEntry::Accepted(acceptance) => {
@@ -49,6 +52,7 @@ impl Ledger {
     /// Whether an entry that the ledger allows would do the same under the rules for a [`Line`].
     /// Gateways pass on no other, which protects a cluster whose protocol is yet to be raised.
     pub fn allows_as_in_a_line(&self, entry: &AccountEntry) -> Result<(), Rejection> {
+        self.require_true_adoptions(entry)?;
         let acceptance = match entry {
             AccountEntry::Accepted(acceptance) if !self.has_lines() => acceptance,
             _ => return Ok(()),
@@ -198,10 +202,11 @@ impl Ledger {
                     number.is_none_or(|number| admitted.iter().all(|it| it.party.number == number)),
                     "another party has the account's number in that role",
                 )?;
+                let keys = Vec::from_iter(record.keys.iter().map(|it| it.key).chain(adopted));
                 if admitted.is_empty() {
-                    let keys = record.keys.iter().map(|it| it.key).chain(adopted);
-                    require_a_party(&line, deployment, &Vec::from_iter(keys))?;
+                    require_a_party(&line, deployment, &keys)?;
                 }
+                numbers::require_one_number(deployment, &keys, &admitted)?;
             }
             bidders.extend(admitted);
         }

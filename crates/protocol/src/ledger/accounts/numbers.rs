@@ -3,8 +3,8 @@
 
 use super::store::KeyUse;
 use crate::{
-    account::{FIRST_NUMBER, WorkingKey},
-    ledger::{Deployment, Ledger, Line, Rejection, require_now},
+    account::{AccountEntry, FIRST_NUMBER, KeyBytes, WorkingKey},
+    ledger::{Deployment, Ledger, Line, Rejection, require, require_now},
     motion::Bidder,
 };
 use bulkhead_primitives::Party;
@@ -39,6 +39,23 @@ impl Ledger {
         // The ledger forgets the first number of a registrar that has been replaced.
         let is_at_home = line.versions().any(|it| it.id == account.home);
         (is_at_home || party.number >= FIRST_NUMBER).then_some(record.keys)
+    }
+
+    /// Only its record shows that an account has taken over a bare key. If it could deny that, it
+    /// would get the administrators' number in another role, with whatever was output to that.
+    pub(super) fn require_true_adoptions(&self, entry: &AccountEntry) -> Result<(), Rejection> {
+        for declaration in entry.declarations() {
+            let record = &declaration.record;
+            let has_adopted = match self.account_with(&record.recovery_key, KeyUse::Recovery) {
+                Some((_, old)) => old.keyring.adopted_seed.is_some(),
+                None => declaration.application.iter().any(|it| it.adopts.is_some()),
+            };
+            require(
+                !has_adopted || record.keyring.adopted_seed.is_some(),
+                "the keyring must have the key that the account has taken over",
+            )?;
+        }
+        Ok(())
     }
 
     /// The number of the account with these keys in one version.
@@ -146,4 +163,21 @@ impl Ledger {
             "an account would have two numbers, or share one with another",
         )
     }
+}
+
+/// A number that the administrators chose is not the registrar's to give in a further role. With
+/// another number the account could win its own load, so it gets none.
+pub(super) fn require_one_number(
+    deployment: &Deployment,
+    keys: &[KeyBytes],
+    admitted: &[Bidder],
+) -> Result<(), Rejection> {
+    let members = &deployment.admissions;
+    let parties = keys.iter().filter_map(|key| members.with_key_bytes(key));
+    let trading = parties.filter(|party| !deployment.is_revoked(*party));
+    let numbers = BTreeSet::from_iter(trading.map(|party| party.number));
+    require_now(
+        numbers.is_empty() || admitted.iter().all(|it| numbers.contains(&it.party.number)),
+        "the account would have two numbers, since the administrators chose its first; for several roles, open a new account",
+    )
 }

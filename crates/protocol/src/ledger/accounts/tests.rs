@@ -56,6 +56,7 @@ struct Owner {
     recovery: SecretKey,
     keys: Vec<(&'static str, SecretKey)>,
     adopts: Option<SecretKey>,
+    adopted_seed: Option<[u8; 32]>,
     company: String,
     revision: u32,
     key_changes: usize,
@@ -68,6 +69,7 @@ impl Owner {
             recovery: key(company),
             keys: roles.iter().map(with_key).collect(),
             adopts: None,
+            adopted_seed: None,
             company: company.into(),
             revision: 0,
             key_changes: 0,
@@ -103,6 +105,7 @@ impl Owner {
         };
         record.profile.company = self.company.clone();
         record.keyring.earlier_secrets = vec![[0; 16]; self.key_changes];
+        record.keyring.adopted_seed = self.adopted_seed;
         let working = self.keys.iter().map(|(_, key)| key);
         let signers = [&self.recovery].into_iter().chain(working);
         Declaration::new(record, application, signers.chain(&self.adopts))
@@ -404,4 +407,31 @@ fn a_replaced_key_has_no_part_in_a_round_that_a_refounding_opens_again() {
         .unwrap();
     assert_eq!(admission.signing_key(0), keys[1].public());
     assert_eq!(admission.reading_key(window(0)), Some(keys[1].public()));
+}
+
+#[test]
+fn an_adopted_party_gets_no_second_number_for_a_further_role() {
+    let mut ledger = with_registrar();
+    raise_protocol(&mut ledger);
+    let [carrier, broker] = [&["carrier"][..], &["carrier", "shipper"]].map(|roles| Owner {
+        adopts: Some(bidder_key(party(0))),
+        adopted_seed: Some([0; 32]),
+        ..Owner::new("Acme", roles)
+    });
+    assert_refused(broker.join(&mut ledger), "two numbers");
+    assert_eq!(carrier.join(&mut ledger), Ok(vec![party(0)]));
+    assert_refused(broker.next().join(&mut ledger), "two numbers");
+}
+
+#[test]
+fn an_account_cannot_deny_its_adoption_and_so_take_its_number_in_another_role() {
+    let mut ledger = with_registrar();
+    raise_protocol(&mut ledger);
+    let mut owner = Owner::new("Acme", &["carrier"]);
+    owner.adopts = Some(bidder_key(party(0)));
+    assert_refused(owner.join(&mut ledger), "has taken over");
+    let denial = owner.next();
+    owner.adopted_seed = Some([0; 32]);
+    owner.join(&mut ledger).unwrap();
+    assert_refused(denial.change(&mut ledger), "has taken over");
 }
