@@ -46,6 +46,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 pub const BODY_BYTES_MAX: usize = 16 << 20;
 
 pub const IF_DEPLOYMENT: &str = "if-deployment";
+pub const IF_REFOUNDINGS: &str = "if-refoundings";
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 type Shared = State<Arc<AgentContext>>;
@@ -293,7 +294,7 @@ pub async fn send(
     bidder.check_no_terms_of_loads(round, input, &rows).await?;
     if options.dry_run {
         drop(arrival);
-        let rows = bidder.read_back(round, input, rows).await?;
+        let rows = bidder.read_back(change.name, round, input, rows).await?;
         return Ok(Json(ReadBack { rows, notes }).into_response());
     }
     let sent = bidder

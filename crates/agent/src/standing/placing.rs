@@ -49,12 +49,13 @@ impl Bidder {
         let mut kept = None;
         loop {
             let unpublished_round = awaited.borrow_and_update().round;
-            self.count_wins(unpublished_round).await?;
+            let is_counted = self.count_wins(unpublished_round).await?;
             let calendar = self.calendar();
             tokio::select! {
                 biased;
                 () = self.standing.changed.notified() => {}
                 _ = awaited.changed() => {}
+                () = self.host.sleep(timing::HEDGE), if !is_counted => {}
                 _ = self.client.calendar_after(&calendar) => {}
                 never = self.keep_placing(calendar.open, &mut kept) => match never {},
             }
@@ -175,7 +176,7 @@ impl Bidder {
     pub(super) fn live_in(&self, window: Window, all: &[StandingBid]) -> Vec<StandingBid> {
         let close = match self.calendar().close_of(window, self.client.program()) {
             // A window that is closed by hand has no time to compare an expiry with.
-            Time::NEVER => self.host.wall_clock(),
+            Time::NEVER => self.client.exchange_time(),
             close => close,
         };
         super::live_at(close, all)
