@@ -7,6 +7,7 @@ use crate::{
 };
 use bulkhead_primitives::{Instant, OperatorId, Time};
 use bulkhead_protocol::ledger::Ledger;
+use std::time::Duration;
 
 /// The close is journaled this many ticks late, so that in a normal close no ack waits for its
 /// sync.
@@ -24,6 +25,18 @@ impl Intake {
     /// To be called before [`Self::set_time`]. Until it is, the worker is taken to grant any height.
     pub fn set_granting(&mut self, granting: Granting) {
         self.outages.set_granting(granting);
+    }
+
+    /// A posting's terms may go to a shard that only the next round has. This tells when our operator's
+    /// workers of such shards last were able to take them. We count as able no later than that.
+    pub fn set_new_shards_able(&mut self, moment: Option<Instant>) {
+        self.outages.set_new_shards_able(moment);
+    }
+
+    /// As in a [`Heartbeat`].
+    pub fn unable_for(&mut self, ledger: &Ledger) -> Option<Duration> {
+        let (outages, situation) = self.outages_in(ledger);
+        outages.unable_for(situation)
     }
 
     /// The earlier windows that this shard waits for have been cleared. Until then it takes bids up

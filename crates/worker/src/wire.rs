@@ -204,6 +204,8 @@ pub enum SiblingMessage {
     Certified(SignedHead),
     /// From the shard that takes some parties' sheets, to one that may have outputs for them.
     OutputKeys(PassedKeys),
+    /// From a shard that the round before lacks: for how long it has been unable to take a sheet.
+    NewShardUnableFor(Shard, std::time::Duration),
 }
 
 /// This operator's part of some parties' output keys. It is secret, so it cannot be printed.

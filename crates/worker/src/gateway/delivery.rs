@@ -141,7 +141,9 @@ impl Gateway {
                 replies
             }
             SiblingMessage::Certified(head) => watches.lock().certify(head),
-            SiblingMessage::Subscribe(..) | SiblingMessage::OutputKeys(_) => return,
+            SiblingMessage::Subscribe(..)
+            | SiblingMessage::OutputKeys(_)
+            | SiblingMessage::NewShardUnableFor(..) => return,
         };
         self.send_replies(replies, claim);
     }

@@ -223,6 +223,9 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
                 }
             }
             Ok(SiblingMessage::OutputKeys(passed)) => OutputKeys::take(&gateway.worker, passed),
+            Ok(SiblingMessage::NewShardUnableFor(shard, span)) => {
+                gateway.worker.hear_new_shard(shard, span);
+            }
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
                     let subscriber = Subscriber::new(gateway, Some(link.sender.clone()));

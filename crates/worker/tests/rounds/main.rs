@@ -11,6 +11,7 @@ mod disks;
 mod gateway;
 mod interval;
 mod memory;
+mod new_shards;
 mod panics;
 mod readiness;
 mod recovery;

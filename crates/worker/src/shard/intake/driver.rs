@@ -9,7 +9,10 @@
 //! Under overload it finishes what it has begun. The peers' sightings have their share of its time
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 
-use super::stopwatch::Stopwatch;
+use super::{
+    new_shards::{NewShards, watcher_of},
+    stopwatch::Stopwatch,
+};
 use crate::{
     Error,
     gateway::{Account, Room, Submission},
@@ -200,6 +203,7 @@ struct IntakeDriver {
     crowded_until: Instant,
     late_sheets: usize,
     stopwatch: Stopwatch,
+    new_shards: NewShards,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -219,7 +223,7 @@ pub async fn run(
     let mut events = FairQueue::new(&worker.host, events, IntakeEvent::sender);
     events.set_shares(Sender::share);
     let mut journal_state = JournalState::Idle(journal);
-    let mut pace = driver.intake.pace();
+    let mut pace = driver.pace();
     let mut beat = worker.door.wish(pace.interval());
     let mut tick = Tick::next(&worker.host, pace);
     loop {
@@ -232,7 +236,7 @@ pub async fn run(
             syncing => syncing,
         };
         driver.carry_out();
-        let earlier_pace = std::mem::replace(&mut pace, driver.intake.pace());
+        let earlier_pace = std::mem::replace(&mut pace, driver.pace());
         let interval = driver.interval(pace);
         if interval != beat.interval {
             beat = worker.door.wish(interval);
@@ -324,6 +328,7 @@ impl IntakeDriver {
             crowded_until: Instant::LONG_AGO,
             late_sheets: 0,
             stopwatch: Stopwatch::default(),
+            new_shards: NewShards::default(),
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -335,6 +340,8 @@ impl IntakeDriver {
         let before = std::mem::replace(&mut self.view, self.live.server.worker.view());
         let host = &self.live.server.worker.host;
         self.intake.set_granting(self.live.server.granting());
+        let new_shards_able = self.new_shards.last_able(&self.live, &self.view.ledger);
+        self.intake.set_new_shards_able(new_shards_able);
         self.intake
             .set_time(host.now(), host.wall_clock(), &self.view.ledger);
         if let Some(leases) = self
@@ -371,7 +378,27 @@ impl IntakeDriver {
         pace.interval().max(fitting.unwrap_or_default())
     }
 
+    fn watcher(&self) -> Option<Shard> {
+        watcher_of(self.live.server.shard(self.live.window), &self.view.ledger)
+    }
+
+    fn pace(&self) -> CommitInterval {
+        match self.intake.pace() {
+            // The watcher would take a calm tick for a gap.
+            CommitInterval::Calm if self.watcher().is_some() => CommitInterval::Brisk,
+            pace => pace,
+        }
+    }
+
     fn tick(&mut self) {
+        if let Some(watcher) = self.watcher()
+            && let Some(span) = self.intake.unable_for(&self.view.ledger)
+        {
+            let server = &self.live.server;
+            server
+                .worker
+                .tell_of_new_shard(server.shard(self.live.window), watcher, span);
+        }
         let now = self.live.server.worker.host.now();
         if self.backlog.is_overdue(now, self.intake.pace().tick() / 2) {
             self.intake.note_backlog();
