@@ -324,7 +324,7 @@ impl Deployment {
     }
 
     /// How many auctions a round lists. For one that is not open yet, the most that any such lists.
-    pub(super) fn most_auctions(&self, round: u64) -> u64 {
+    pub fn most_auctions(&self, round: u64) -> u64 {
         if round < self.first_future_round {
             return self.auctions(round).len() as u64;
         }

@@ -204,6 +204,24 @@ impl Members {
         }
         census
     }
+
+    /// Adds so many parties to a census, whose numbers follow that of the first.
+    pub(super) fn add_run(
+        &self,
+        census: &mut Census,
+        shards: u16,
+        first: Party,
+        count: u32,
+        quota: Quota,
+    ) {
+        // Such parties fall into the shards in turn.
+        for offset in 0..count.min(shards.into()) {
+            let number = first.number.saturating_add(offset);
+            let kind = Kind::of(Party { number, ..first }, shards, self.posters);
+            *census.entry((kind, quota)).or_default() +=
+                u64::from((count - offset).div_ceil(shards.into()));
+        }
+    }
 }
 
 impl Kind {

@@ -13,6 +13,7 @@ use crate::{
         Posted, PostedRound, Posting, PostingFate, PostingsPage, PostingsVote, Resolution,
         Resolved, resolve,
     },
+    release::ProtocolVersion,
     terms::ListedPostings,
 };
 use bulkhead_primitives::{
@@ -238,7 +239,12 @@ impl Deployment {
         }
     }
 
-    pub(super) fn add_postings_vote(&mut self, vote: &Signed<PostingsVote>, votes_needed: usize) {
+    pub(super) fn add_postings_vote(
+        &mut self,
+        vote: &Signed<PostingsVote>,
+        votes_needed: usize,
+        protocol: ProtocolVersion,
+    ) {
         let collection = Arc::make_mut(&mut self.postings.shards)
             .entry(vote.statement.shard.index)
             .or_insert(Collection::Voting(BTreeMap::new()));
@@ -254,7 +260,7 @@ impl Deployment {
                 digests: vote.statement.pages.clone(),
                 pages: BTreeMap::new(),
             };
-            self.list_postings_if_complete();
+            self.list_postings_if_complete(protocol);
         }
     }
 
@@ -272,15 +278,15 @@ impl Deployment {
         Ok(())
     }
 
-    pub(super) fn add_postings_page(&mut self, page: &PostingsPage) {
+    pub(super) fn add_postings_page(&mut self, page: &PostingsPage, protocol: ProtocolVersion) {
         let collection = Arc::make_mut(&mut self.postings.shards).get_mut(&page.shard.index);
         if let Some(Collection::Confirmed { pages, .. }) = collection {
             pages.insert(page.number, page.bytes.clone());
         }
-        self.list_postings_if_complete();
+        self.list_postings_if_complete(protocol);
     }
 
-    fn list_postings_if_complete(&mut self) {
+    fn list_postings_if_complete(&mut self, protocol: ProtocolVersion) {
         let collections = self.postings.shards.values();
         let complete = collections.filter(|collection| collection.is_complete());
         if complete.count() < usize::from(self.sharding(self.postings.last_listed_round).count()) {
@@ -299,11 +305,11 @@ impl Deployment {
         // shards.
         resolved.sort_by_key(|posting| (posting.party, posting.reference));
         self.postings.last_listed_round += 1;
-        self.list_postings(self.postings.last_listed_round, resolved);
+        self.list_postings(self.postings.last_listed_round, resolved, protocol);
     }
 
     /// Appends the postings that stand to the round's listing. No number that is given changes.
-    fn list_postings(&mut self, round: u64, resolved: Vec<Resolved>) {
+    fn list_postings(&mut self, round: u64, resolved: Vec<Resolved>, protocol: ProtocolVersion) {
         let listed_before = self.auctions(round);
         work::charge(Work::Lookup, listed_before.len() + resolved.len());
         let mut owners = BTreeMap::new();
@@ -315,7 +321,7 @@ impl Deployment {
 
         let overdrawn = self.overdrawn_posters(round - 1, &resolved);
         let mut next_auction = listed_before.len() as AuctionId;
-        let mut spare_keys = self.state_keys_spare();
+        let mut spare_keys = self.state_keys_for_former_quotas(protocol);
         let mut added = Vec::new();
         let mut postings = Vec::with_capacity(resolved.len());
         for posting in resolved {

@@ -13,6 +13,7 @@ use super::{
     require, require_now,
 };
 use crate::{
+    account::RoleBudget,
     limits::{Capacity, Pool, QUOTAS_MAX, Quota},
     motion::Bidder,
 };
@@ -148,12 +149,24 @@ impl Deployment {
 
     /// The same, if the round listed so many auctions.
     pub fn load_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> Load {
-        self.load_in_full(listed, self.pool(round), round, changes)
+        self.load_in_full(listed, self.pool(round), round, changes, &[])
     }
 
     /// [`Self::load`], if the round had this pool.
     pub fn load_with(&self, pool: Pool, round: u64, changes: &[(Party, Quota)]) -> Load {
-        self.load_in_full(self.most_auctions(round), pool, round, changes)
+        self.load_in_full(self.most_auctions(round), pool, round, changes, &[])
+    }
+
+    /// [`Self::load_of`] with this pool, and with all whom the registrar may still admit. They come with no
+    /// further motion, so whatever only operators check must allow for them.
+    pub fn promised_load(
+        &self,
+        listed: u64,
+        pool: Pool,
+        round: u64,
+        changes: &[(Party, Quota)],
+    ) -> Load {
+        self.load_in_full(listed, pool, round, changes, self.registrar.budget())
     }
 
     fn load_in_full(
@@ -162,15 +175,27 @@ impl Deployment {
         pool: Pool,
         round: u64,
         changes: &[(Party, Quota)],
+        awaited: &[RoleBudget],
     ) -> Load {
         let program = &self.program;
         let form = &program.form;
         let sharding = self.sharding(round);
         let clearing_shards = u64::from(sharding.even_parts());
         let changes = BTreeMap::from_iter(changes.iter().copied());
-        let census = self
-            .admissions
-            .census(self.sharding(round).count(), round, &changes);
+        let mut census = self.admissions.census(sharding.count(), round, &changes);
+        for budget in awaited {
+            let first = Party {
+                role: budget.role,
+                number: self.registrar.next_number,
+            };
+            self.admissions.add_run(
+                &mut census,
+                sharding.count(),
+                first,
+                budget.parties,
+                budget.quota,
+            );
+        }
 
         let lent = Intake {
             sheets: pool.sheets,
@@ -290,8 +315,14 @@ impl Deployment {
                 && load.intake_postings <= capacity.auctions.saturating_mul(skew),
             "the parties of one intake shard would have too large a part of the quotas",
         )?;
+        // Saved postings may have taken the keys into the surplus. That must not hold up a change that adds none.
+        let adds_no_keys = || {
+            round >= self.first_future_round()
+                && capacity.auctions >= self.capacity.auctions
+                && load.state_keys <= self.state_keys_promised(round, &BTreeMap::new())
+        };
         require_now(
-            load.state_keys <= capacity.auctions,
+            load.state_keys <= capacity.auctions || adds_no_keys(),
             "the keys of persistent state, with those that parties may post, would be more than the capacity",
         )?;
         self.has_room_to_clear(capacity, &load)?;

@@ -2,7 +2,7 @@
 
 use super::{Deployment, Ledger, Line, Rejection, line::LINES_SINCE, require, successors};
 use crate::{
-    account::{Appointment, Mandate, WorkingKey},
+    account::{Appointment, Mandate, RoleBudget, WorkingKey},
     motion::{ApprovedMotion, Bidder, Change},
     release::ProtocolVersion,
 };
@@ -23,6 +23,11 @@ pub struct Registrar {
 }
 
 impl Registrar {
+    /// What is left of it.
+    pub fn budget(&self) -> &[RoleBudget] {
+        self.mandate.as_ref().map_or(&[], |it| &it.budget)
+    }
+
     /// Under protocol 12, the number under which an applicant is known already.
     pub(super) fn number_in_range(
         &self,
@@ -82,6 +87,13 @@ impl Registrar {
 impl Deployment {
     pub fn registrar(&self) -> &Registrar {
         &self.registrar
+    }
+
+    /// As it would be with no registrar.
+    pub fn without_registrar(&self) -> Self {
+        let mut changed = self.clone();
+        changed.registrar.mandate = None;
+        changed
     }
 
     pub(super) fn parties_numbered(&self, numbers: Range<u32>) -> Vec<Party> {

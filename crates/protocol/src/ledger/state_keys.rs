@@ -3,9 +3,18 @@
 //! State is never deleted, and every window carries all of it on. So the capacity bounds the keys of
 //! a deployment's whole life, whether administrators list them or parties post them. Room is kept for
 //! [`STATE_KEYS_A_POSTING`] keys for each posting of a party's quota.
+//!
+//! A revocation or a lower quota frees that room at once, although the party may have saved postings.
+//! Those are listed all the same. The capacity pays for [`QUOTAS_MAX`] times its auctions wherever parties
+//! post, and the rounds that await their listing can bring only a part of that surplus.
 
-use super::{Deployment, Rejection, require, require_now};
-use crate::{limits::Quota, posting::STATE_KEYS_A_POSTING};
+use super::{Deployment, Ledger, OPEN_ROUNDS, Rejection, require, require_now};
+use crate::{
+    limits::{QUOTAS_MAX, Quota},
+    motion::Change,
+    posting::STATE_KEYS_A_POSTING,
+    release::ProtocolVersion,
+};
 use bulkhead_primitives::{
     Party,
     work::{self, Work},
@@ -15,6 +24,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
+
+/// Under an earlier protocol, a posting is left out if its party's room has gone to others.
+const SURPLUS_USED_SINCE: ProtocolVersion = 13;
+// The open rounds and the last agreed one may await their listing.
+const _: () = assert!((OPEN_ROUNDS + 1) * QUOTAS_MAX <= (QUOTAS_MAX - 1) * STATE_KEYS_A_POSTING);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct StateKeys {
@@ -27,6 +41,31 @@ impl StateKeys {
     pub fn is_possible(&self) -> bool {
         let posted: u128 = self.posted.values().copied().map(u128::from).sum();
         posted <= self.listed.len() as u128
+    }
+}
+
+impl Ledger {
+    /// A smaller capacity has a smaller surplus.
+    pub(super) fn leaves_room_for_saved_postings(&self, change: &Change) -> Result<(), Rejection> {
+        let (Change::Limit {
+            deployment,
+            capacity: Some(capacity),
+            ..
+        }
+        | Change::Reshard {
+            deployment,
+            capacity,
+            ..
+        }) = change
+        else {
+            return Ok(());
+        };
+        let surplus = capacity.auctions.saturating_mul(QUOTAS_MAX - 1);
+        require_now(
+            self.protocol() < SURPLUS_USED_SINCE
+                || self.known(*deployment)?.state_keys_under_way() <= surplus,
+            "the open rounds' postings could bring more keys of persistent state than that capacity pays for; try again when they are listed",
+        )
     }
 }
 
@@ -85,6 +124,28 @@ impl Deployment {
         self.capacity.auctions.saturating_sub(promised)
     }
 
+    /// The room for postings that were sent under a quota which has ended since.
+    pub(super) fn state_keys_for_former_quotas(&self, protocol: ProtocolVersion) -> u64 {
+        if protocol < SURPLUS_USED_SINCE {
+            return self.state_keys_spare();
+        }
+        u64::MAX
+    }
+
+    /// The most that the rounds can bring which have opened, and whose postings are not listed.
+    fn state_keys_under_way(&self) -> u64 {
+        if self.program.form.state_key.is_none() {
+            return 0;
+        }
+        let opened = self.first_in_backlog().round..self.first_future_round();
+        let unlisted = opened.filter(|round| !self.has_postings_for(round + 1));
+        let posters = unlisted.flat_map(|round| self.posters(round));
+        let postings = posters.map(|((_, quota), count)| quota.postings.saturating_mul(count));
+        postings
+            .fold(0, u64::saturating_add)
+            .saturating_mul(QUOTAS_MAX)
+    }
+
     /// Two auctions of a round with one key would both start from its state, and each leave
     /// another, unless the state is their group's.
     pub(super) fn allows_state_keys(
@@ -125,7 +186,7 @@ impl Deployment {
     }
 
     /// Registers the key of a posting that was sent in this round. Returns false if it is new, and
-    /// the party may add no more. `spare` is what is left of [`Self::state_keys_spare`].
+    /// the party may add no more. `spare` is what is left of [`Self::state_keys_for_former_quotas`].
     pub(super) fn register_posted_key(
         &mut self,
         key: &[u64],

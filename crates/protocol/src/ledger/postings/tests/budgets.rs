@@ -248,6 +248,67 @@ fn a_revoked_posters_room_for_keys_is_not_given_twice() {
     );
 }
 
+fn without_postings(numbers: Range<u32>) -> Vec<(Party, Quota)> {
+    let quota = Quota {
+        postings: 0,
+        ..QUOTA
+    };
+    Vec::from_iter(numbers.map(|number| (party(number), quota)))
+}
+
+#[test]
+fn saved_postings_are_listed_although_their_posters_room_for_keys_has_gone_to_another() {
+    let take_room: [fn(&mut Ledger); 2] = [
+        |ledger| revoke(ledger, 0),
+        |ledger| limit(ledger, None, &without_postings(0..1)).unwrap(),
+    ];
+    for take_room in take_room {
+        let mut ledger = with_keys(0);
+        raise_protocol(&mut ledger);
+        take_room(&mut ledger);
+        enact(&mut ledger, admit(party(9), QUOTA)).unwrap();
+        assert_eq!(
+            post(&mut ledger, 0, &lanes(0, 0..2)),
+            [Listed(0), Listed(1)]
+        );
+        assert_eq!(
+            post(&mut ledger, 1, &lanes(0, 2..4)),
+            [Listed(0), Listed(1)]
+        );
+
+        // Nobody gets more room until those keys are paid for, and all else goes on.
+        let more_postings = Quota {
+            postings: QUOTA.postings + 1,
+            ..QUOTA
+        };
+        assert_not_now(
+            limit(&mut ledger, None, &[(party(9), more_postings)]),
+            "keys of persistent state",
+        );
+        assert_not_now(
+            list(&mut ledger, 9, vec![load(9, 0)]),
+            "keys of persistent state",
+        );
+        limit(&mut ledger, None, &[(party(9), Quota { bids: 1, ..QUOTA })]).unwrap();
+    }
+}
+
+#[test]
+fn the_capacity_pays_for_the_keys_of_saved_postings_until_they_are_listed() {
+    let mut ledger = with_keys(0);
+    raise_protocol(&mut ledger);
+    limit(&mut ledger, None, &without_postings(0..BIDDERS)).unwrap();
+    let small = Some(Capacity {
+        auctions: ALL_POSTINGS,
+        ..deployment(&ledger).capacity()
+    });
+    for round in 0..2 {
+        assert_not_now(limit(&mut ledger, small, &[]), "the open rounds' postings");
+        post(&mut ledger, round, &lanes(0, 0..1));
+    }
+    limit(&mut ledger, small, &[]).unwrap();
+}
+
 /// As its bids count in the rounds that were open, if their sheets are in the agreed set.
 #[test]
 fn what_a_party_posted_before_its_revocation_is_listed_after_it() {
