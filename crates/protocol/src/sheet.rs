@@ -194,7 +194,7 @@ pub enum Refusal {
     #[error("the sheet is not signed by its party's key")]
     BadSignature,
     #[error(
-        "the sheet would take the party past its quota of {0} bids in the auctions of one shard"
+        "the sheet would take the party past its quota of {0} bids in the auctions of one shard, or of all shards if the rule has groups"
     )]
     OverBidQuota(u64),
     #[error("the party has used up its quota of {0} sheets in the window")]
