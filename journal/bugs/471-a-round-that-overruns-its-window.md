@@ -42,3 +42,5 @@ The tests are in `limits::tests::side_by_side`, and `an_administrator_who_has_ap
 - One administrator gives both commands at once, or speaks for a quorum and gives the second while the first still waits. The test above stays an expected failure, since it asks the ledger to refuse.
 - A registrar's budget is checked when it is given, and later changes do not count what is left of it. We found that while reading for this mend. `a_window_stays_long_enough_for_those_whom_the_registrar_may_still_admit` is expected to fail.
   To count it, the defaults and the pool must count it too, or the next plain `admit` is refused.
+
+Both cases were mended later, as findings [1464](1464-changes-side-by-side.md) and [1466](1466-a-registrars-budget-takes-time.md).

@@ -19,3 +19,5 @@ The bound never rises above that of the deployment, since the prices in memory a
 **Still open.** `the_open_rounds_stay_within_their_time_after_a_move_to_a_slower_network` in `cli` is expected to fail. No mend was tried: the slots of an open round may hold saved bids, and a refusal of the move does not make the network faster.
 
 It was found by a developer, while going through the exceptions in the limits.
+
+The open rounds were mended later, as [finding 1465](1465-open-rounds-on-a-slower-network.md).

@@ -9,7 +9,6 @@ mod access;
 mod application;
 mod cold_store;
 pub mod commands;
-mod cost;
 mod deployment;
 mod device;
 mod disk_room;

@@ -98,6 +98,7 @@ pub struct Admin {
     committee: Committee,
     operators: Vec<OperatorId>,
     rpc: Arc<QuorumRpc<Reply>>,
+    checks_time: bool,
     _connections: Arc<Vec<Task>>,
 }
 
@@ -134,6 +135,7 @@ impl Admin {
             committee,
             operators,
             rpc,
+            checks_time: false,
             _connections: Arc::new(connections),
         })
     }
@@ -145,6 +147,16 @@ impl Admin {
             keys.insert(OperatorId(number), key.clone());
         }
         Self::new(host, cluster, keys)
+    }
+
+    /// A clone whose operators refuse any motion after which a round could overrun its window. The cluster
+    /// must be on protocol [`TIME_CHECKED_SINCE`](bulkhead_protocol::admin::TIME_CHECKED_SINCE) or later.
+    #[must_use]
+    pub fn checking_time(&self) -> Self {
+        Self {
+            checks_time: true,
+            ..self.clone()
+        }
     }
 
     /// The operators' addresses and public keys, as they were given.
@@ -181,9 +193,16 @@ impl Admin {
             Reply::Refused { attempt, .. } => *attempt == ours,
             _ => false,
         };
-        let request = Request::Approve {
-            motion,
-            attempt: ours,
+        let request = if self.checks_time {
+            Request::ApproveIfInTime {
+                motion,
+                attempt: ours,
+            }
+        } else {
+            Request::Approve {
+                motion,
+                attempt: ours,
+            }
         };
         let mut inquiry = self.rpc.ask(self.operators.clone(), &request, is_answer);
         // A long motion takes a while to judge, and each copy would add to that.

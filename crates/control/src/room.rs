@@ -50,6 +50,7 @@ impl Room<'_> {
                 *capacity
             }
             Change::Limit { deployment, .. }
+            | Change::Registrar { deployment, .. }
             | Change::Admit { deployment, .. }
             | Change::List { deployment, .. }
             | Change::Succeed {
@@ -62,7 +63,6 @@ impl Room<'_> {
             | Change::Roster(_)
             | Change::SwitchCircuits { .. }
             | Change::RaiseProtocol { .. }
-            | Change::Registrar { .. }
             | Change::MoveCircuits { .. } => return Ok(()),
         };
         if capacity == Capacity::UNLIMITED {
@@ -137,14 +137,15 @@ impl Room<'_> {
                 | Change::Succeed { .. } => {
                     additions.push(change);
                 }
-                Change::Limit { .. } | Change::Reshard { .. } => limits.push(change),
+                Change::Limit { .. } | Change::Reshard { .. } | Change::Registrar { .. } => {
+                    limits.push(change)
+                }
                 Change::Revoke { .. }
                 | Change::Reschedule { .. }
                 | Change::Retire { .. }
                 | Change::Roster(_)
                 | Change::SwitchCircuits { .. }
                 | Change::RaiseProtocol { .. }
-                | Change::Registrar { .. }
                 | Change::MoveCircuits { .. } => {}
             }
         }
@@ -195,6 +196,7 @@ impl Room<'_> {
 mod tests {
     use super::*;
     use bulkhead_protocol::{
+        account::{Appointment, Mandate, RoleBudget},
         fixtures::{self, CAPACITY, QUOTA, bidder_key, party},
         limits::Quota,
         motion::{Bidder, Program, Schedule},
@@ -279,6 +281,43 @@ mod tests {
             assert_eq!(check(&ledger, &admit(2, 4), &[]), Err(said));
             enact(&mut ledger, admit(2, 1));
         }
+    }
+
+    #[test]
+    fn the_parties_that_a_registrar_may_admit_need_room_as_any_others_do() {
+        let mut ledger = fixtures::ledger(1);
+        for _ in 0..2 {
+            let change = deploy(&ledger, 1, WORKER.memory_bytes, GIB);
+            enact(&mut ledger, change);
+        }
+        let appoint = |deployment, parties| {
+            let budget = vec![RoleBudget {
+                name: "carrier".into(),
+                role: 0,
+                parties,
+                quota: QUOTA,
+            }];
+            let key = bidder_key(party(99)).public().clone();
+            let mandate = Some(Mandate {
+                key,
+                first_number: 100,
+                budget,
+            });
+            let appointment = Appointment {
+                serial: 0,
+                mandate,
+                revoke_from: None,
+            };
+            Change::Registrar {
+                deployment,
+                appointment,
+            }
+        };
+        let said = check(&ledger, &admit(2, 4), &[&appoint(1, 4)]).unwrap_err();
+        enact(&mut ledger, appoint(1, 4));
+        assert_eq!(check(&ledger, &admit(2, 4), &[]), Err(said.clone()));
+        assert_eq!(check(&ledger, &appoint(2, 4), &[]), Err(said));
+        enact(&mut ledger, appoint(2, 1));
     }
 
     #[test]

@@ -42,7 +42,8 @@ impl Demand {
 
     fn in_round(deployment: &Deployment, round: u64, capacity: Capacity) -> Self {
         let program = &deployment.program;
-        let load = deployment.load(round, &[]);
+        let listed = deployment.most_auctions(round);
+        let load = deployment.promised_load(listed, deployment.pool(round), round, &[]);
         let auctions = load.auctions.max(load.state_keys);
 
         // A capacity pays for all its limits at once. Bids and sheets take about the same.

@@ -6,10 +6,14 @@
 //! - [Transcripts](Engine::transcript) of some sample rules, which each process makes at its start.
 //!   They are there to show what another rustc, library or processor does to the same tokens.
 
+use anyhow::{Result, ensure};
 use bulkhead_compiler::{Compiled, Network};
 use bulkhead_engine::{Engine, Version};
 use bulkhead_primitives::{Digest, codec};
-use bulkhead_protocol::release::{PROTOCOLS, Release};
+use bulkhead_protocol::{
+    ledger::Ledger,
+    release::{PROTOCOLS, Release},
+};
 use std::sync::{Arc, LazyLock};
 
 const NEWEST_TOKENS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/newest"));
@@ -41,6 +45,27 @@ pub fn release() -> String {
     this_release().title()
 }
 
+/// The circuits with which a command of this release deploys a rule. In mid-upgrade they are the previous
+/// ones, which more operators have. So administrators on either release arrive at the same motion.
+pub fn first_circuits(ours: &Release, ledger: &Ledger, name: &str) -> Result<Digest> {
+    if let Some(deployed) = ledger.deployment_named(name) {
+        return Ok(deployed.program.first_circuits.hash);
+    }
+    let lacking = |hash| ledger.count_releases(|release| !release.has_circuits(hash));
+    let hash = match ours.previous_circuits {
+        Some(previous) if lacking(previous) < lacking(ours.circuits) => previous,
+        _ => ours.circuits,
+    };
+    ensure!(
+        lacking(hash) <= ledger.roster().committee().faults(),
+        "{} operators cannot run the circuits of this release, {}, so the rule would stall; deploy it with \
+         their release, which `bulkhead status` shows, or after their upgrade",
+        lacking(hash),
+        ours.title()
+    );
+    Ok(hash)
+}
+
 fn circuits_hash(tokens: &[u8], version: Version) -> Digest {
     // A build that cannot run the samples shares no hash with one that can.
     Digest::of("circuits", &(tokens, transcripts(version)))
@@ -65,6 +90,39 @@ fn samples() -> Option<Vec<Compiled>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use bulkhead_primitives::OperatorId;
+    use bulkhead_protocol::{fixtures, ledger::Entry};
+
+    #[test]
+    fn no_rule_is_deployed_with_circuits_that_no_quorum_has() {
+        let [old, new] = ["old", "new"].map(|name| Release {
+            circuits: Digest::of("circuits", &name),
+            previous_circuits: None,
+            ..this_release().clone()
+        });
+        let with_both = Release {
+            previous_circuits: Some(old.circuits),
+            ..new.clone()
+        };
+        for upgraded in 0..=7 {
+            let mut ledger = fixtures::ledger(1);
+            for operator in (0..7).map(OperatorId) {
+                let release = if operator.0 < upgraded {
+                    &with_both
+                } else {
+                    &old
+                };
+                let word = ledger.next_release(operator, release.clone());
+                ledger
+                    .apply(&Entry::Release(fixtures::sign(&ledger, operator, word)))
+                    .unwrap();
+            }
+            let chosen = |ours| first_circuits(ours, &ledger, "another").ok();
+            assert_eq!(chosen(&new), (upgraded >= 5).then_some(new.circuits));
+            let common = if upgraded == 7 { &new } else { &old };
+            assert_eq!(chosen(&with_both), Some(common.circuits));
+        }
+    }
 
     #[test]
     fn the_golden_vectors_of_the_circuits_run_and_give_the_same_transcripts_each_time() {

@@ -23,6 +23,8 @@ pub const MOTION_BYTES_MAX: usize = 1_000_000;
 /// So many admissions fit that, whatever their quotas.
 pub const BIDDERS_IN_A_MOTION: usize = 10_000;
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
+/// Under an earlier protocol, some nodes may not know [`Request::ApproveIfInTime`].
+pub const TIME_CHECKED_SINCE: ProtocolVersion = 13;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -67,6 +69,12 @@ pub enum Request {
     /// [codes](Status::founding_code). They must be a quorum's or more, and this node's among them. Answered
     /// with `Status`.
     Found(BTreeSet<u64>),
+    /// As `Approve`, but refused if a round could then overrun its window, alone or beside the other motions
+    /// that this operator approves. It is sent from protocol [`TIME_CHECKED_SINCE`] on.
+    ApproveIfInTime {
+        motion: Motion,
+        attempt: u64,
+    },
 }
 
 /// What only an administrator can know about disks.

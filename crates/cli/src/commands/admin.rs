@@ -9,7 +9,6 @@ mod roster;
 mod shards;
 mod side_by_side;
 mod successor;
-mod time;
 
 use super::status::describe_circuits;
 use crate::{
@@ -21,7 +20,10 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
-use bulkhead_deployment::{sizing, this_release};
+use bulkhead_deployment::{
+    sizing, this_release,
+    time::{self, Windows},
+};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Digest, Party, Time};
@@ -34,7 +36,6 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
-use time::Windows;
 use tokio::sync::Notify;
 
 /// How long to wait before the log is read again.
@@ -414,7 +415,8 @@ impl AdminSession {
         let name = name.unwrap_or_else(|| rule.interface().name.clone());
         let workers = access::most_workers(self.admin.cluster());
         let mut program = compilation.describe(&name, &rule, workers);
-        program.first_circuits.hash = release::first_circuits(&self.ledger().await?, &name);
+        program.first_circuits.hash =
+            bulkhead_deployment::first_circuits(this_release(), &self.ledger().await?, &name)?;
         let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
         ensure!(
             most_bids > 0,
@@ -636,7 +638,7 @@ impl AdminSession {
         ))
     }
 
-    /// For a trial's short windows, and for commands that were given in the same moment.
+    /// For a trial's short windows, and for quotas that were too high already.
     async fn warn_of_overrun(&self, name: &str) -> Result<()> {
         let (deployment, _) = self.find(name).await?;
         if let Some(reason) = Windows::of(&deployment)?.overrun() {
@@ -661,7 +663,7 @@ impl AdminSession {
         if !self.is_alone {
             eprintln!("The others can also run `bulkhead admin approve {id}`.");
         }
-        self.admin.enact(motion).await?;
+        self.approver().await.enact(motion).await?;
         loop {
             let ledger = self.ledger().await?;
             if ledger.has_enacted(&id)

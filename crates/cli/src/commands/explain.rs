@@ -1,12 +1,12 @@
 mod bits;
 
 use crate::{
-    cost::{self, FORECAST_ERROR},
     files, print, print_line,
     rule::{RuleFile, Selection, as_deployed, split},
     values::seconds,
 };
 use anyhow::Result;
+use bulkhead_deployment::cost::{self, FORECAST_ERROR};
 use bulkhead_engine::Engine;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 

@@ -1,6 +1,6 @@
 //! What the administrator may ask.
 
-use super::{ControlNode, publishing::Series};
+use super::{ControlNode, motions::TimeCheck, publishing::Series};
 use crate::Error;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Time, Window, codec};
@@ -27,7 +27,12 @@ impl ControlNode {
                 Some(Reply::Status(self.status().into()))
             }
             _ if !self.rejoin.is_caught_up() => None,
-            Request::Approve { motion, attempt } => self.approve(motion, attempt, &admin),
+            Request::Approve { motion, attempt } => {
+                self.approve(motion, attempt, TimeCheck::Waived, &admin)
+            }
+            Request::ApproveIfInTime { motion, attempt } => {
+                self.approve(motion, attempt, TimeCheck::Wanted, &admin)
+            }
             Request::Proposals => Some(Reply::Proposals(self.motions.proposals(&self.ledger))),
             Request::Proposal(motion) => self.fetch_motion(motion, &admin),
             Request::CatchUp { nonce } => {

@@ -10,6 +10,7 @@
 
 use super::{ControlNode, proposals::Wanted, publishing::SHARDS_IN_A_FRAME};
 use crate::{message::ControlMessage, room::Room};
+use bulkhead_deployment::side_by_side;
 use bulkhead_host::{Sender, Task};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
@@ -38,6 +39,13 @@ const HEARTBEATS_TO_RESUBMIT: u32 = 10;
 const HEARTBEATS_REMEMBERED: u64 = 20;
 
 type Verdict = Result<(), String>;
+
+/// Whether a motion must leave every round within its window. Trials and benchmarks go beyond that on purpose.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum TimeCheck {
+    Wanted,
+    Waived,
+}
 
 #[derive(Default)]
 pub(super) struct Motions {
@@ -239,6 +247,7 @@ impl ControlNode {
         &mut self,
         motion: Motion,
         attempt: u64,
+        time_check: TimeCheck,
         admin: &Sender,
     ) -> Option<Reply> {
         let id = motion.id();
@@ -253,24 +262,41 @@ impl ControlNode {
         if let Some((_, reason)) = refused.find(|(other, _)| *other == attempt) {
             return Some(self.motions.refuse(id, attempt, reason.clone()));
         }
-        if !self.motions.pending.contains_key(&id)
-            && let Err(reason) = self.has_room_for(&motion.change)
-        {
-            return Some(self.motions.refuse(id, attempt, reason));
+        if !self.motions.pending.contains_key(&id) {
+            if let Err(reason) = self.has_room_for(&motion.change) {
+                return Some(self.motions.refuse(id, attempt, reason));
+            }
+            let check = self.start_check(motion.clone(), time_check);
+            self.motions
+                .pending
+                .insert(id, Pending::new(motion, Some(check)));
         }
-        let pending = self.motions.pending.entry(id).or_insert_with(|| {
-            let copy = motion.clone();
-            let committee = self.context.committee;
-
-            let check = Some(self.context.host.compute(move || check(&copy, committee)));
-            Pending::new(motion, check)
-        });
+        let pending = self.motions.pending.get_mut(&id)?;
         pending.listeners.push_front((attempt, admin.clone()));
         pending.listeners.truncate(LISTENERS_MAX);
         if pending.check.is_none() {
             self.sign_approval(id);
         }
         None
+    }
+
+    /// The motions that are still being checked count as approved, so of any two the later sees the earlier.
+    fn start_check(&self, motion: Motion, time_check: TimeCheck) -> Task<Verdict> {
+        let committee = self.context.committee;
+        let mut beside = None;
+        if time_check == TimeCheck::Wanted && side_by_side::bears_on_time(&motion.change) {
+            let pending = self.motions.pending.values().map(|it| &it.motion.change);
+            let others = pending.filter(|it| it.deployment() == motion.change.deployment());
+            beside = Some((self.ledger.clone(), Vec::from_iter(others.cloned())));
+        }
+        self.context.host.compute(move || {
+            check(&motion, committee)?;
+            let Some((ledger, others)) = beside else {
+                return Ok(());
+            };
+            side_by_side::check(&ledger, &others, &[motion.change])
+                .map_err(|error| format!("{error:#}"))
+        })
     }
 
     /// The one motion that takes no administrator: see [`Self::raise_a_new_cluster`].

@@ -1,6 +1,6 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
-use super::{AdminSession, line, party, pool, time::Windows};
+use super::{AdminSession, line, party, pool};
 use crate::{
     access,
     deployment::{Compilation, check_disk},
@@ -8,7 +8,7 @@ use crate::{
     values::size,
 };
 use anyhow::{Context, Result, bail, ensure};
-use bulkhead_deployment::{crowd, disk, sizing};
+use bulkhead_deployment::{crowd, disk, sizing, time::Windows};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{OperatorId, Party, PublicKey};
 use bulkhead_protocol::{
@@ -241,7 +241,10 @@ impl AdminSession {
         };
         for change in changes {
             let serial = deployment.serials().next_for(&change);
-            self.admin.enact(Motion { serial, change }).await?;
+            self.approver()
+                .await
+                .enact(Motion { serial, change })
+                .await?;
             self.progress.notify_one();
         }
         self.enact(&deployment, last).await

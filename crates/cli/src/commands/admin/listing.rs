@@ -3,9 +3,10 @@
 //! The ledger would refuse most of what is checked here, but only once the first part of the file is
 //! listed for good.
 
-use super::{AdminSession, time::Windows};
+use super::AdminSession;
 use crate::tables;
 use anyhow::{Context, Result, ensure};
+use bulkhead_deployment::time::Windows;
 use bulkhead_language::interface::Interface;
 use bulkhead_protocol::{ledger::Deployment, motion::Change};
 use bulkhead_workload::{Listing, check_state_keys};
@@ -50,9 +51,10 @@ impl AdminSession {
             .await
             .context("nothing was listed")?;
 
+        let approver = self.approver().await;
         for run in auctions.chunk_by(is_next) {
             let parameters = run.iter().map(|listing| listing.parameters.clone());
-            self.admin
+            approver
                 .list(deployment.id, run[0].round, run[0].auction, parameters)
                 .await
                 .with_context(|| {

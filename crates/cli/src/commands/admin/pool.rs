@@ -1,8 +1,7 @@
 //! Opening and sizing a deployment's pool.
 
-use super::time::Windows;
 use anyhow::Result;
-use bulkhead_deployment::crowd;
+use bulkhead_deployment::{crowd, time::Windows};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     ledger::Deployment,

@@ -2,8 +2,9 @@
 //!
 //! Any one of them can make any motion, so what is shown comes from the motion itself, which its id covers.
 
-use super::{AdminSession, side_by_side};
+use super::AdminSession;
 use anyhow::{Context, Result, bail};
+use bulkhead_deployment::side_by_side;
 use bulkhead_primitives::{Digest, OperatorId, Party};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -95,7 +96,7 @@ impl AdminSession {
         } else {
             self.check_beside_approved(changes).await?;
         }
-        self.admin.enact(motion.clone()).await?;
+        self.approver().await.enact(motion.clone()).await?;
         while !self.ledger().await?.has_enacted(&id) {
             self.host.sleep(super::POLL).await;
         }

@@ -254,7 +254,8 @@ fn set_quotas(
         let role = entry.role;
         parties.extend((first..first + entry.parties).map(|number| Party { number, role }));
     }
-    let Plan { room, newcomers } = plan(deployment, &parties, options.quota)?;
+    // The new budget takes the old one's place.
+    let Plan { room, newcomers } = plan(&deployment.without_registrar(), &parties, options.quota)?;
     for entry in budget {
         let example = newcomers.iter().find(|(party, _)| party.role == entry.role);
         (_, entry.quota) = *example.context("a role has got no quota")?;

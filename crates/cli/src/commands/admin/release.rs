@@ -2,8 +2,7 @@
 
 use super::AdminSession;
 use anyhow::{Result, ensure};
-use bulkhead_primitives::Digest;
-use bulkhead_protocol::{ledger::Ledger, motion::Change};
+use bulkhead_protocol::motion::Change;
 
 impl AdminSession {
     pub(super) async fn move_to_release(&self) -> Result<String> {
@@ -40,19 +39,5 @@ impl AdminSession {
             ));
         }
         Ok(lines.join("\n"))
-    }
-}
-
-/// The circuits to deploy a rule with. In mid-upgrade they are the previous ones, which more
-/// operators have. So administrators on either release arrive at the same motion.
-pub(super) fn first_circuits(ledger: &Ledger, name: &str) -> Digest {
-    let ours = bulkhead_deployment::this_release();
-    if let Some(deployed) = ledger.deployment_named(name) {
-        return deployed.program.first_circuits.hash;
-    }
-    let having = |hash| ledger.count_releases(|release| release.has_circuits(hash));
-    match ours.previous_circuits {
-        Some(previous) if having(previous) > having(ours.circuits) => previous,
-        _ => ours.circuits,
     }
 }

@@ -1,110 +1,32 @@
-//! Whether a round still fits its window if a change is enacted beside those that await approval.
-//!
-//! Any two quorums share an honest operator. So of two motions that are both enacted, one was checked
-//! against the other by that operator's administrator, unless it gave both commands in the same moment.
+//! Having a change checked for time beside those that await approval.
 
-use super::{AdminSession, time::Windows};
-use anyhow::{Context, Result};
-use bulkhead_primitives::DeploymentId;
-use bulkhead_protocol::{ledger::Ledger, motion::Change};
-
-/// How a change bears on the time of a round. Of the motions that wait, any number of additions
-/// can be enacted, but only one of each other kind.
-#[derive(Clone, Copy, PartialEq)]
-enum Bearing {
-    Addition,
-    Limits,
-    Period,
-    Network,
-}
-
-fn bearing(change: &Change) -> Option<(DeploymentId, Bearing)> {
-    let bearing = match change {
-        Change::Admit { .. } | Change::Succeed { .. } | Change::List { .. } => Bearing::Addition,
-        Change::Limit { .. } => Bearing::Limits,
-        Change::Reschedule { .. } => Bearing::Period,
-        Change::MoveCircuits { .. } => Bearing::Network,
-        _ => return None,
-    };
-    Some((change.deployment()?, bearing))
-}
+use super::AdminSession;
+use anyhow::Result;
+use bulkhead_client::Admin;
+use bulkhead_deployment::side_by_side::{bears_on_time, check};
+use bulkhead_protocol::{admin::TIME_CHECKED_SINCE, motion::Change};
 
 impl AdminSession {
-    /// The changes are all of one kind, and to one deployment.
-    pub(super) async fn check_beside_approved(&self, changes: &[Change]) -> Result<()> {
-        if changes.first().and_then(bearing).is_none() {
-            return Ok(());
+    /// Only a control node knows of a command that is given in the same moment, so it makes the check
+    /// that counts.
+    pub(super) async fn approver(&self) -> Admin {
+        let can_check = self
+            .admin
+            .agreed(|status| Some(status.protocol >= TIME_CHECKED_SINCE));
+        if can_check.await {
+            return self.admin.checking_time();
         }
-        // An administrator who speaks for a quorum leaves no motion waiting for others.
-        if self.is_alone {
+        self.admin.clone()
+    }
+
+    /// The same check beforehand, which refuses all of a command's changes or none.
+    pub(super) async fn check_beside_approved(&self, changes: &[Change]) -> Result<()> {
+        // One who speaks for a quorum would have to take the waiting motions from whoever answers first.
+        if self.is_alone || !changes.iter().any(bears_on_time) {
             return Ok(());
         }
         // In this order, a motion that is enacted meanwhile is in one or the other.
         let approved = self.approved_changes().await;
         check(&self.ledger().await?, &approved, changes)
     }
-}
-
-pub(super) fn check(ledger: &Ledger, approved: &[Change], changes: &[Change]) -> Result<()> {
-    // A refusal would not take back an approval that stands.
-    let changes = Vec::from_iter(changes.iter().filter(|it| !approved.contains(it)));
-    let Some((id, ours)) = changes.first().copied().and_then(bearing) else {
-        return Ok(());
-    };
-    let of_kind = |kind| {
-        approved
-            .iter()
-            .filter(move |it| bearing(it) == Some((id, kind)))
-    };
-    let mut outcomes = vec![Vec::new()];
-    let additions = Vec::from_iter(of_kind(Bearing::Addition));
-    if !additions.is_empty() {
-        outcomes.push(additions);
-    }
-    for kind in [Bearing::Limits, Bearing::Period, Bearing::Network] {
-        if kind == ours {
-            continue;
-        }
-        for outcome in outcomes.clone() {
-            outcomes.extend(of_kind(kind).map(|other| [&outcome[..], &[other]].concat()));
-        }
-    }
-    check_after(ledger, id, &[], &changes)?;
-    for others in &outcomes[1..] {
-        check_after(ledger, id, others, &changes)
-            .context("beside the motions that you have approved, which `admin pending` lists")?;
-    }
-    Ok(())
-}
-
-fn check_after(
-    ledger: &Ledger,
-    id: DeploymentId,
-    others: &[&Change],
-    changes: &[&Change],
-) -> Result<()> {
-    let before = ledger.deployments_after(others.iter().copied());
-    let Some(before) = before.get(id as usize) else {
-        return Ok(());
-    };
-    let before = Windows::of(before)?;
-    let mut all = others.to_vec();
-    for &change in changes {
-        if let Change::List {
-            round,
-            first,
-            parameters,
-            ..
-        } = change
-        {
-            before.check_listing(*round, u64::from(*first) + parameters.len() as u64)?;
-        } else {
-            all.push(change);
-        }
-    }
-    if all.len() == others.len() {
-        return Ok(());
-    }
-    let after = ledger.deployments_after(all);
-    Windows::of(&after[id as usize])?.check(&before, &[])
 }

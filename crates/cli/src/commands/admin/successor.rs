@@ -4,10 +4,9 @@ use super::{
     AdminSession,
     limits::{QuotaOptions, RoomToMake, check_fit, describe},
     pool,
-    time::Windows,
 };
 use anyhow::{Result, ensure};
-use bulkhead_deployment::{crowd, sizing};
+use bulkhead_deployment::{crowd, sizing, time::Windows};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     ledger::{Deployment, Line},

@@ -15,7 +15,7 @@ pub fn field_costs(engine: &Engine, auctions: usize, bids_per_input: &[usize]) -
     if costs.is_empty() {
         return costs;
     }
-    let bids = crate::cost::in_round(auctions, bids_per_input);
+    let bids = bulkhead_deployment::cost::in_round(auctions, bids_per_input);
     let round = Round {
         engine,
         auctions,

@@ -3,15 +3,20 @@ mod listings;
 mod side_by_side;
 
 use super::*;
-use crate::{
-    commands::admin::{successor, time},
+use crate::{commands::admin::successor, deployment::Rule};
+use bulkhead_deployment::{
     cost::{FORECAST_ERROR, most_bids, of_round},
-    deployment::Rule,
+    demand::Demand,
+    time,
 };
-use bulkhead_deployment::demand::Demand;
 use bulkhead_engine::Engine;
 use bulkhead_language::Source;
-use bulkhead_protocol::{fixtures, ledger::Ledger, motion::Schedule};
+use bulkhead_protocol::{
+    fixtures,
+    ledger::{Entry, Ledger},
+    motion::Schedule,
+    posting::PostingsVote,
+};
 use bulkhead_workload::Tidewater;
 use clap::Parser;
 use std::collections::BTreeSet;
@@ -52,6 +57,23 @@ fn deployed_on_workers(example: &str, workers: usize) -> (Ledger, Interface) {
 
 fn enact(ledger: &mut Ledger, change: Change) {
     ledger.replay(&fixtures::motion(ledger, change)).unwrap();
+}
+
+/// The rule must have one stage and one shard.
+fn close_a_round(ledger: &mut Ledger) -> u64 {
+    let shard = ledger.deployments()[1].first_open().shard(0);
+    for signer in (0..5).map(OperatorId) {
+        ledger
+            .apply(&Entry::Seal(fixtures::held_seal(ledger, shard, signer)))
+            .unwrap();
+    }
+    if ledger.deployments()[1].lacks_postings_of(shard) {
+        for signer in (0..3).map(OperatorId) {
+            let vote = fixtures::sign(ledger, signer, PostingsVote::on(shard, &[]));
+            ledger.apply(&Entry::PostingsVote(vote)).unwrap();
+        }
+    }
+    shard.window.round
 }
 
 fn admit(ledger: &mut Ledger, parties: &[Party], options: QuotaOptions) {
@@ -423,7 +445,7 @@ fn cost_of_divisions(cheap_inputs: usize) -> bulkhead_compiler::explain::Cost {
     let auctions = load.bids.div_ceil(load.largest_auction) as usize;
     let mut bids_per_input = vec![0; 1 + cheap_inputs];
     bids_per_input[0] = load.bids as usize / auctions;
-    crate::cost::of_round(&rule.engine, auctions, &bids_per_input)
+    of_round(&rule.engine, auctions, &bids_per_input)
 }
 
 #[test]
@@ -493,6 +515,8 @@ fn move_to_a_slower_network(period_s: u64) {
     enact(&mut ledger, limit(1));
     // It would let the slots be raised again afterwards.
     assert!(!is_enacted(&mut ledger, without_a_bound));
+    close_a_round(&mut ledger);
+    close_a_round(&mut ledger);
     let change = time::move_to(&ledger.deployments()[1], circuits).unwrap();
     // The slots may have been raised again since the motion was made.
     let mut raised_again = ledger.clone();
@@ -560,32 +584,6 @@ fn two_versions_of_lane_with_all_of_tidewater_fit_one_worker() {
     assert!(demand.plus(demand).is_within(worker), "{demand:?}");
 }
 
-/// Both commands are given in the same moment, so neither sees the other's approval.
-#[test]
-#[should_panic(expected = "two changes that each fit admit a round that overruns its window")]
-fn changes_that_are_enacted_side_by_side_keep_a_round_within_its_window() {
-    let (mut ledger, _) = deployed_far(&source_of("capacity"), 600);
-    let before = ledger.deployments()[1].clone();
-    let period = Duration::from_secs(60);
-    Windows::of(&before).unwrap().check_period(period).unwrap();
-
-    admit(&mut ledger, &first_carriers(40), QuotaOptions::default());
-    assert_eq!(overrun(&ledger), None);
-    let schedule = Schedule {
-        period,
-        ..before.schedule
-    };
-    let change = Change::Reschedule {
-        deployment: 1,
-        schedule,
-    };
-    // To refuse the second would do.
-    ledger.replay(&fixtures::motion(&ledger, change)).ok();
-    if let Some(reason) = overrun(&ledger) {
-        panic!("two changes that each fit admit a round that overruns its window: {reason}");
-    }
-}
-
 /// `docs/limits.md` says how low a forecast can be.
 #[test]
 fn the_default_quotas_allow_for_a_forecast_that_is_as_low_as_any_has_been() {
@@ -595,7 +593,7 @@ fn the_default_quotas_allow_for_a_forecast_that_is_as_low_as_any_has_been() {
     admit(&mut ledger, &parties, QuotaOptions::default());
 
     // A round takes 1 / 0.6 of such a forecast. The check adds its own margin to this period.
-    let period = Duration::from_secs(600).mul_f64(0.6 * (1.0 + crate::cost::FORECAST_ERROR));
+    let period = Duration::from_secs(600).mul_f64(0.6 * (1.0 + FORECAST_ERROR));
     let windows = Windows::of(&ledger.deployments()[1]).unwrap();
     if let Err(reason) = windows.check_period(period) {
         panic!("a round whose forecast is 40% low overruns its window: {reason}");
@@ -603,7 +601,6 @@ fn the_default_quotas_allow_for_a_forecast_that_is_as_low_as_any_has_been() {
 }
 
 #[test]
-#[should_panic(expected = "an auction of a round that was open at the move can pass its budget")]
 fn the_open_rounds_stay_within_their_time_after_a_move_to_a_slower_network() {
     let (mut ledger, rule) = deployed_far(
         include_str!("../../../../../engine/tests/loops/pairs.bh"),
@@ -627,16 +624,27 @@ fn the_open_rounds_stay_within_their_time_after_a_move_to_a_slower_network() {
     let mut network = before.network;
     network.round_trip_micros = 300_000;
     let circuits = before.next(before.hash, network);
+    let with_open_slots = ledger.clone();
+    // Their slots may hold saved bids, so the move has to wait for them.
+    while time::move_to(&ledger.deployments()[1], circuits).is_err() {
+        let round = close_a_round(&mut ledger);
+        assert!(round < 2, "the move waits for a round with few slots");
+    }
     let change = time::move_to(&ledger.deployments()[1], circuits).unwrap();
-    enact(&mut ledger, change);
+    enact(&mut ledger, change.clone());
 
     let deployment = &ledger.deployments()[1];
     let engine = bulkhead_deployment::tuned(&rule.engine, &circuits);
-    let bids = deployment.load(0, &[]).largest_auction;
-    assert!(
-        engine.auction_time(bids) <= deployment.program.auction_time,
-        "an auction of a round that was open at the move can pass its budget"
-    );
+    for round in deployment.first_open().round..deployment.first_future_round() {
+        let bids = deployment.load(round, &[]).largest_auction;
+        assert!(
+            engine.auction_time(bids) <= deployment.program.auction_time,
+            "an auction of a round that was open at the move can pass its budget"
+        );
+    }
+    // Nor would a control node have approved that motion sooner.
+    let refusal = bulkhead_deployment::side_by_side::check(&with_open_slots, &[], &[change]);
+    assert!(refusal.unwrap_err().to_string().contains("round 1 is open"));
 }
 
 fn tidewaters_parties() -> Vec<Party> {

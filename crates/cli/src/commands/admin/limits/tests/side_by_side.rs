@@ -1,12 +1,17 @@
 //! Two changes that each fit, of which one still awaits other operators' approval.
 
 use super::*;
-use crate::commands::admin::side_by_side::check;
+use bulkhead_deployment::side_by_side::check;
 use bulkhead_protocol::account::{Appointment, Mandate, RoleBudget};
 
 /// A ledger, an admission that fills its window, and a window that is a tenth as long.
 fn two_changes() -> (Ledger, [Change; 1], [Change; 1]) {
-    let (ledger, _) = deployed_far(&source_of("capacity"), 600);
+    two_changes_at("1000")
+}
+
+/// At 100 Mbit/s, the admission's quotas have been cut to fit the longer window.
+fn two_changes_at(mbit: &str) -> (Ledger, [Change; 1], [Change; 1]) {
+    let (ledger, _) = deployed_for(&source_of("capacity"), 600, "60", mbit);
     let deployment = &ledger.deployments()[1];
     let with_key = |party| (party, fixtures::bidder_key(party).public().clone());
     let keys = Vec::from_iter(first_carriers(40).into_iter().map(with_key));
@@ -63,10 +68,7 @@ fn a_command_may_be_repeated_while_its_approval_stands() {
     check(&ledger, &[admission.clone(), haste].concat(), &admission).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "the window is too short for the registrar's budget")]
-fn a_window_stays_long_enough_for_those_whom_the_registrar_may_still_admit() {
-    let (mut ledger, [admission], haste) = two_changes();
+fn budget_for(admission: &Change) -> Change {
     let Bidder { key, quota, .. } = admission.bidders()[0].clone();
     let budget = vec![RoleBudget {
         name: "carrier".into(),
@@ -83,15 +85,97 @@ fn a_window_stays_long_enough_for_those_whom_the_registrar_may_still_admit() {
         }),
         revoke_from: None,
     };
-    enact(
-        &mut ledger,
-        Change::Registrar {
-            deployment: 1,
-            appointment,
-        },
+    Change::Registrar {
+        deployment: 1,
+        appointment,
+    }
+}
+
+#[test]
+fn an_admission_gets_only_the_time_that_the_registrars_budget_leaves() {
+    let (mut ledger, admission, _) = two_changes_at("100");
+    enact(&mut ledger, budget_for(&admission[0]));
+    let refusal = check(&ledger, &[], &admission).unwrap_err().to_string();
+    assert!(
+        refusal.contains("40 parties that the registrar"),
+        "{refusal}"
     );
+    admit(&mut ledger, &first_carriers(1), QuotaOptions::default());
+    assert_eq!(overrun(&ledger), None);
+}
+
+#[test]
+fn a_window_stays_long_enough_for_those_whom_the_registrar_may_still_admit() {
+    let (mut ledger, [admission], haste) = two_changes();
+    let appointment = [budget_for(&admission)];
+    let before = ledger.clone();
+    enact(&mut ledger, appointment[0].clone());
     assert!(
         check(&ledger, &[], &haste).is_err(),
         "the window is too short for the registrar's budget"
+    );
+    assert!(check(&before, &appointment, &haste).is_err());
+    assert!(check(&before, &haste, &appointment).is_err());
+}
+
+/// Its open rounds are full, and its later ones almost empty.
+fn with_lowered_quotas() -> (Ledger, [Change; 1]) {
+    let (mut ledger, [admission], haste) = two_changes_at("100");
+    let lower = |it: &Bidder| {
+        (
+            it.party,
+            Quota {
+                bids: 1,
+                slots: 1,
+                ..it.quota
+            },
+        )
+    };
+    let quotas = admission.bidders().iter().map(lower).collect();
+    enact(&mut ledger, admission);
+    enact(
+        &mut ledger,
+        Change::Limit {
+            deployment: 1,
+            capacity: None,
+            quotas,
+        },
+    );
+    (ledger, haste)
+}
+
+#[test]
+fn a_shorter_period_waits_for_the_open_rounds_that_keep_higher_quotas() {
+    let (mut ledger, haste) = with_lowered_quotas();
+    for _ in 0..2 {
+        let refusal = check(&ledger, &[], &haste).unwrap_err().to_string();
+        assert!(refusal.contains("round 1 is open"), "{refusal}");
+        close_a_round(&mut ledger);
+    }
+    check(&ledger, &[], &haste).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "an open round has the time of its earlier members given twice")]
+fn newcomers_join_no_open_round_whose_time_is_taken() {
+    let (mut ledger, _) = with_lowered_quotas();
+    admit(
+        &mut ledger,
+        &first_carriers(80)[40..],
+        QuotaOptions::default(),
+    );
+    // Only a later round is forecast, so it gets the quotas of round 0.
+    let quotas = Vec::from_iter(ledger.deployments()[1].quotas(0));
+    enact(
+        &mut ledger,
+        Change::Limit {
+            deployment: 1,
+            capacity: None,
+            quotas,
+        },
+    );
+    assert!(
+        overrun(&ledger).is_none(),
+        "an open round has the time of its earlier members given twice"
     );
 }

@@ -1,17 +1,17 @@
 //! Whether the largest auction fits its budget for time, and the largest round its window.
 //!
-//! The largest round is the one in which every party uses up its quota, and all of the pool is lent.
+//! The largest round is the one in which every party uses up its quota, all of the pool is lent, and the registrar
+//! has spent its budget.
 
-use crate::cost;
-use anyhow::{Result, bail, ensure};
-use bulkhead_deployment::{
-    crowd,
+use crate::{
+    cost, crowd,
     sizing::{self, CountedQuotas},
 };
+use anyhow::{Result, bail, ensure};
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
-    circuits::Circuits,
+    circuits::{Circuits, Network},
     ledger::{Deployment, Load},
     limits::{Capacity, Pool, Quota},
     motion::{Change, Program},
@@ -29,9 +29,10 @@ const SMALL_AUCTION_BIDS: u64 = 128;
 const USUAL_LISTING: u64 = 2_000;
 
 /// A deployment's windows, under some period and circuits.
-pub(super) struct Windows<'a> {
+pub struct Windows<'a> {
     deployment: &'a Deployment,
     period: Duration,
+    network: Network,
     pool: Pool,
     /// `None` if the windows are closed by hand, and so have no length, or if no capacity is stated.
     engine: Option<Engine>,
@@ -61,8 +62,8 @@ struct LargestRound {
 }
 
 fn engine_for(deployment: &Deployment, circuits: &Circuits) -> Result<Engine> {
-    let engine = bulkhead_deployment::load(&deployment.program)?;
-    Ok(bulkhead_deployment::tuned(&engine, circuits))
+    let engine = crate::load(&deployment.program)?;
+    Ok(crate::tuned(&engine, circuits))
 }
 
 fn most_bids_in(engine: &Engine, time: Duration) -> u64 {
@@ -89,6 +90,7 @@ impl<'a> Windows<'a> {
         Ok(Self {
             deployment,
             period,
+            network: circuits.network,
             pool: deployment.capacity().pool,
             engine,
             forecasts: RefCell::default(),
@@ -100,11 +102,17 @@ impl<'a> Windows<'a> {
         sizing::default_auction_time(Some(self.period))
     }
 
+    fn future_load(&self, pool: Pool, changes: &[(Party, Quota)]) -> Load {
+        let round = self.deployment.first_future_round();
+        let listed = self.deployment.most_auctions(round);
+        self.deployment.promised_load(listed, pool, round, changes)
+    }
+
     /// With the longest listing of any round that has not closed.
     fn load(&self, changes: &[(Party, Quota)]) -> Load {
         let deployment = self.deployment;
         let round = deployment.first_future_round();
-        let mut load = deployment.load_with(self.pool, round, changes);
+        let mut load = self.future_load(self.pool, changes);
         for open in deployment.first_open().round..round {
             let listed = deployment.auctions(open).len() as u64;
             load.auctions = load.auctions.max(self.in_one_shard(listed));
@@ -114,8 +122,7 @@ impl<'a> Windows<'a> {
 
     /// What defaults and pools are cut for. Where nobody posts, no listing has a say in it.
     fn planned_load(&self, pool: Pool, changes: &[(Party, Quota)]) -> Load {
-        let round = self.deployment.first_future_round();
-        let mut load = self.deployment.load_with(pool, round, changes);
+        let mut load = self.future_load(pool, changes);
         if load.postings == 0 {
             load.auctions = 0;
         }
@@ -184,7 +191,7 @@ impl<'a> Windows<'a> {
             let entry = known.entry((auctions, bids_per_input.to_vec()));
             *entry.or_insert_with(|| {
                 let cost = cost::of_round(engine, auctions as usize, bids_per_input);
-                let megabits = self.deployment.circuits().network.megabits_per_second;
+                let megabits = self.network.megabits_per_second;
                 Forecast {
                     wait_s: cost.wait.total_s,
                     line_s: cost.sent_bytes as f64 / (f64::from(megabits) * 125_000.0),
@@ -223,14 +230,22 @@ impl<'a> Windows<'a> {
     }
 
     fn describe(&self, round: &LargestRound) -> String {
-        format!(
+        let mut text = format!(
             "the largest round that these quotas allow may not fit its window of {} s: {} auctions of {} bids may \
              take {:.0} s on the declared network. Lower --bids, --slots or --postings with `admin limit`, or lengthen the --period",
             self.period.as_secs_f64(),
             round.auctions,
             round.bids,
             round.seconds_max
-        )
+        );
+        let budget = self.deployment.registrar().budget();
+        let awaited: u64 = budget.iter().map(|it| u64::from(it.parties)).sum();
+        if awaited > 0 {
+            text += &format!(
+                " (the round includes {awaited} parties that the registrar may still admit, and `admin registrar` can give it less)"
+            );
+        }
+        text
     }
 
     /// Why the largest round that the latest quotas allow may not fit its window. `None` if it fits.
@@ -250,6 +265,27 @@ impl<'a> Windows<'a> {
         if part > 1.0 && part > before.part_taken(&before.largest_round(before.load(&[]))) {
             bail!(self.describe(&round));
         }
+        // Rounds that are closed by hand would keep the clock from being started.
+        if before.engine.is_some() && (self.period, self.network) != (before.period, before.network)
+        {
+            self.check_quotas_of_open_rounds(before)?;
+        }
+        Ok(())
+    }
+
+    /// A period or a network holds at once, and lower quotas only after the open rounds.
+    fn check_quotas_of_open_rounds(&self, before: &Self) -> Result<()> {
+        let deployment = self.deployment;
+        for round in (deployment.first_open().round..deployment.first_future_round()).rev() {
+            let load = deployment.load(round, &[]);
+            let part = self.part_taken(&self.largest_round(load));
+            ensure!(
+                part <= 1.0 || part <= before.part_taken(&before.largest_round(load)),
+                "round {round} is open and keeps its quotas, with which it may not fit its window of {} s; try \
+                 again when it has closed",
+                self.period.as_secs_f64()
+            );
+        }
         Ok(())
     }
 
@@ -267,12 +303,14 @@ impl<'a> Windows<'a> {
 
     /// Refuses to give a round so many listed auctions if it could then overrun.
     pub fn check_listing(&self, round: u64, listed: u64) -> Result<()> {
-        let largest = self.largest_round(self.deployment.load_of(listed, round, &[]));
+        let pool = self.deployment.pool(round);
+        let load_of = |listed| self.deployment.promised_load(listed, pool, round, &[]);
+        let largest = self.largest_round(load_of(listed));
         if self.part_taken(&largest) <= 1.0 {
             return Ok(());
         }
         // No listing is short enough for quotas that are too high in any case, and trade must go on.
-        let unlisted = self.largest_round(self.deployment.load_of(0, round, &[]));
+        let unlisted = self.largest_round(load_of(0));
         ensure!(
             self.part_taken(&unlisted) > 1.0,
             "with {listed} auctions in round {round}, {}, or list fewer",
@@ -389,8 +427,21 @@ fn fewest_cuts(fits: impl Fn(i32) -> bool) -> i32 {
     enough
 }
 
+/// A move takes the open rounds along. They keep their slots, which may hold saved bids.
+pub(crate) fn check_slots_of_open_rounds(deployment: &Deployment, most_bids: u64) -> Result<()> {
+    for round in (deployment.first_open().round..deployment.first_future_round()).rev() {
+        let bids = deployment.load(round, &[]).largest_auction;
+        ensure!(
+            bids <= most_bids,
+            "round {round} is open and keeps its slots, with which one auction can have {bids} bids. On that network \
+             its budget pays for {most_bids}; try again when that round has closed"
+        );
+    }
+    Ok(())
+}
+
 /// The change that moves a deployment to these circuits, if its quotas fit their network.
-pub(super) fn move_to(deployment: &Deployment, circuits: Circuits) -> Result<Change> {
+pub fn move_to(deployment: &Deployment, circuits: Circuits) -> Result<Change> {
     let mut auction_bids_max = None;
     // A move to a new release must not wait for the quotas to be right. A rehearsal has none.
     let is_retuned = circuits.network != deployment.circuits().network;
@@ -409,6 +460,7 @@ pub(super) fn move_to(deployment: &Deployment, circuits: Circuits) -> Result<Cha
                 engine.auction_time(bids).as_secs_f64(),
                 budget.as_secs_f64()
             );
+            check_slots_of_open_rounds(deployment, most_bids)?;
             auction_bids_max = Some(most_bids);
         }
         after.check(&Windows::of(deployment)?, &[])?;

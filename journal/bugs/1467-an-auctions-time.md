@@ -1,0 +1,8 @@
+# An auction's budget for time, and a cost that a bidder chooses (finding 1467, open in part)
+
+**How it showed.** The documents admitted both.
+
+**The period.** The budget is still the one that was deployed. But the check of a new period includes the price of the largest auction that the slots allow.
+It could be passed [side by side](1464-changes-side-by-side.md), [in the open rounds](1465-open-rounds-on-a-slower-network.md) and [through a registrar](1466-a-registrars-budget-takes-time.md). Those are mended, and have the tests.
+
+**Still open.** A rule whose work follows the value of a plaintext bid lets that bidder choose the cost. It was not reproduced, no mend was tried, and it has no test.
