@@ -1,5 +1,5 @@
 // A cluster of real processes, with nginx as its proxy and as the page's host, set up from the manual's own files.
-// NGINX_BINARY names another executable. The agent's `visit.js` has the other settings.
+// NGINX_BINARY names another executable, and PHONE_PAGE another build of the page. The agent's `visit.js` has the other settings.
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
@@ -51,13 +51,15 @@ async function startNginx(cwd, workers) {
 }
 
 // `loads` are rows of the listing. With `misleads`, the proxy takes calls for the last operator to the first.
-export async function openExchange(context, rule, loads, { misleads = false } = {}) {
+// `prepare` may put a cluster into the folder, which is then started in place of a new one.
+export async function openExchange(context, rule, loads, { prepare, misleads = false } = {}) {
   const cwd = mkdtempSync(join(tmpdir(), "bulkhead-phone-"));
   const endings = [() => rmSync(cwd, { recursive: true })];
   context.after(async () => {
     for (const end of endings.reverse()) await end();
   });
   writeFileSync(join(cwd, "loads.csv"), ["shipper,origin,destination,distance,pickup,equipment,weight", ...loads].join("\n"));
+  await prepare?.(cwd);
   const running = await start(["up", "cluster", join(root, `examples/${rule}.bh`), "--auctions", "loads.csv", "--workers", "2"], { cwd });
   endings.push(() => running.stop());
   const type = async (line, ...more) => (await run([...line.split(" "), ...more], { cwd })).stdout;
@@ -82,11 +84,11 @@ export async function openExchange(context, rule, loads, { misleads = false } = 
   const nginx = await startNginx(cwd, addresses.map((it) => [it, reached(it)]));
   const [site, proxy] = await Promise.all(["page", "proxy"].map((it) => network(join(cwd, `${it}.sock`))));
   endings.push(() => nginx.kill("SIGKILL"), site.close, proxy.close);
-  cpSync(join(root, "target/phone"), join(cwd, "phone"), { recursive: true });
+  cpSync(process.env.PHONE_PAGE ?? join(root, "target/phone"), join(cwd, "phone"), { recursive: true });
   // As Notepad saves them.
   const publish = (name, text) => writeFileSync(join(cwd, "phone", name), `\ufeff${text.replaceAll("\n", "\r\n")}`);
   publish("cluster.toml", cluster);
-  publish("exchange.json", JSON.stringify({ deployment: rule, proxies: { "127.0.0.1:*": `wss://${proxy.address}` } }));
+  publish("exchange.json", JSON.stringify({ deployment: rule, proxies: { [addresses[0].replace(/\d+$/, "*")]: `wss://${proxy.address}` } }));
 
   const mistakes = [];
   const origin = `https://${site.address}`;
@@ -119,7 +121,7 @@ export async function openExchange(context, rule, loads, { misleads = false } = 
     }
     return { openTab, kill, whileLocked };
   }
-  return { cwd, origin, joining, proxy, site, mistakes, type, withCode, admin, admit, publish, openPhone };
+  return { cwd, origin, joining, proxy, site, mistakes, type, withCode, admin, admit, publish, stop: running.stop, openPhone };
 }
 
 // From a browser's first screen to the question of what to follow.

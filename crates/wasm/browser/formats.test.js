@@ -1,0 +1,69 @@
+// What an earlier release stored on a phone opens whole. verify/formats/README.md says what that is.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, symlinkSync } from "node:fs";
+import { readFile, readdir, rm } from "node:fs/promises";
+import { createServer } from "node:net";
+import { join } from "node:path";
+import { test } from "node:test";
+import { PATIENCE_MS, root, until } from "../../agent/browser/visit.js";
+import { openExchange } from "./exchange.js";
+
+const LOADS = Array(2).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000");
+const FOLDER = "phone-of-format-12";
+
+async function prepare(cwd) {
+  // The nodes' addresses are stored, so only whoever has this port may run a copy.
+  await until("no other copy runs", () => once(createServer().listen(23799, "127.12.12.13").unref(), "listening").catch(() => false));
+  // The witnesses of an earlier copy would show this one to be an old disk. Each names its data folder.
+  for (const name of (await readdir("/dev/shm")).filter((it) => it.startsWith("bulkhead-witness-"))) {
+    const file = join("/dev/shm", name);
+    if ((await readFile(file).catch(() => "")).includes(FOLDER)) await rm(file);
+  }
+  execFileSync("tar", ["-xf", join(root, "verify/formats/12/phone.tar.xz")], { cwd });
+  symlinkSync(FOLDER, join(cwd, "cluster"));
+}
+
+// Runs in the browser.
+async function writeStorage(text) {
+  const withBytes = (_, it) => (it?.Uint8Array && new Uint8Array(it.Uint8Array)) ?? (it?.ArrayBuffer && new Uint8Array(it.ArrayBuffer).buffer) ?? it;
+  const opening = indexedDB.open("bulkhead /");
+  opening.onupgradeneeded = () => {
+    const stores = {};
+    for (const [name, key, value] of JSON.parse(text, withBytes)) (stores[name] ??= opening.result.createObjectStore(name)).put(value, key);
+  };
+  await new Promise((resolve) => (opening.onsuccess = resolve));
+  opening.result.close();
+}
+
+// A later release may add fields, and change none.
+function withFieldsOf(old, now) {
+  if (old === null || now === null || typeof old !== "object" || typeof now !== "object") return now;
+  if (Array.isArray(now)) return now.map((it, index) => withFieldsOf(old[index], it));
+  return Object.fromEntries(Object.keys(old).map((name) => [name, withFieldsOf(old[name], now[name])]));
+}
+
+test("a phone of format 12 lists all that it did, and its saved bid wins", { timeout: 4 * PATIENCE_MS }, async (context) => {
+  const exchange = await openExchange(context, "freight", LOADS, { prepare });
+  const stored = (name) => readFileSync(join(exchange.cwd, name), "utf8");
+  const { page, enter, button, see, tab } = await (await exchange.openPhone("profile")).openTab();
+  await page.goto(`${exchange.origin}/icon.svg`);
+  await page.evaluate(() => void indexedDB.deleteDatabase("bulkhead /"));
+  await page.evaluate(writeStorage, stored("storage.json"));
+  await page.goto(exchange.origin);
+  await enter("#screen", { passphrase: "format twelve" });
+  await button("Unlock").click();
+  await see("#tally", "1 saved");
+  for (const [path, old] of JSON.parse(stored("answers.json"))) {
+    const now = await page.evaluate(async (path) => (await import("./api.js")).call(path), path);
+    assert.deepEqual(withFieldsOf(old, now), old, path);
+  }
+
+  await exchange.admin("close freight");
+  await tab("Awards");
+  await see("#awards h2", "All your awards");
+  for (const round of [0, 1]) await see("#awards tbody tr", `round ${round}`);
+  assert.deepEqual(exchange.mistakes, []);
+});

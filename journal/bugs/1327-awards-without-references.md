@@ -1,0 +1,17 @@
+# A shipper that was away got awards without references
+
+**Found by** an independent test of the agent.
+
+**How it showed.** A shipper posted, and came back eight rounds later. Its award had no reference, and never got one.
+
+**Cause.** Only the ledger said which posting became which auction, and it forgets a listing after four rounds.
+
+**Mend.** `Client::postings` rebuilds the listing from the records, which are kept. It takes the party's sheets on which a quorum agree, resolves their postings as the workers did, and pairs them with the certified results: one party's postings are listed next to each other, in order of reference. Awards and events that were stored without a reference are given it, under the same ids and keys.
+
+The records do not say who listed an auction. If administrators have listed one in the party's name with just the same parameters, so that two pairings fit, the answer is "unknown" and the award has no reference. Under a rule with state, such an auction is taken for the posting whose key it took.
+
+**Considered.** To keep listings in the ledger would make it grow with every round. To put references into results would change the protocol, and help no round that is over. To believe t + 1 operators about the sheets is unsafe, since an honest worker that is far behind shows sheets that did not count.
+
+**Cost.** An old listing takes two readings of records at five operators.
+
+**Test.** `an_award_has_its_reference_long_after_the_ledger_has_forgotten_the_listing` in `crates/cli/tests/cluster/agent/awards.rs`, which fails with 8ac24a05, and the tests in `crates/client/src/old_postings.rs`. One of those is expected to fail, and shows the case that is left. The test of format 12 heals an old folder.
