@@ -52,8 +52,8 @@ async function startNginx(cwd, workers) {
 
 // `loads` are rows of the listing. With `misleads`, the proxy takes calls for the last operator to the first.
 // `prepare` may put a cluster into the folder, which is then started in place of a new one.
-export async function openExchange(context, rule, loads, { prepare, misleads = false } = {}) {
-  const cwd = mkdtempSync(join(tmpdir(), "bulkhead-phone-"));
+export async function openExchange(context, rule, loads, { prepare, prefix = "bulkhead-phone-", misleads = false } = {}) {
+  const cwd = mkdtempSync(join(tmpdir(), prefix));
   const endings = [() => rmSync(cwd, { recursive: true })];
   context.after(async () => {
     for (const end of endings.reverse()) await end();

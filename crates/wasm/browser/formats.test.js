@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, symlinkSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { readFile, readdir, rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { join } from "node:path";
@@ -12,7 +12,7 @@ import { PATIENCE_MS, root, until } from "../../agent/browser/visit.js";
 import { openExchange } from "./exchange.js";
 
 const LOADS = Array(2).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000");
-const FOLDER = "phone-of-format-12";
+const FOLDER_PREFIX = "bulkhead-phone-of-format-12-";
 
 async function prepare(cwd) {
   // The nodes' addresses are stored, so only whoever has this port may run a copy.
@@ -20,10 +20,9 @@ async function prepare(cwd) {
   // The witnesses of an earlier copy would show this one to be an old disk. Each names its data folder.
   for (const name of (await readdir("/dev/shm")).filter((it) => it.startsWith("bulkhead-witness-"))) {
     const file = join("/dev/shm", name);
-    if ((await readFile(file).catch(() => "")).includes(FOLDER)) await rm(file);
+    if ((await readFile(file).catch(() => "")).includes(FOLDER_PREFIX)) await rm(file);
   }
   execFileSync("tar", ["-xf", join(root, "verify/formats/12/phone.tar.xz")], { cwd });
-  symlinkSync(FOLDER, join(cwd, "cluster"));
 }
 
 // Runs in the browser.
@@ -46,7 +45,7 @@ function withFieldsOf(old, now) {
 }
 
 test("a phone of format 12 lists all that it did, and its saved bid wins", { timeout: 4 * PATIENCE_MS }, async (context) => {
-  const exchange = await openExchange(context, "freight", LOADS, { prepare });
+  const exchange = await openExchange(context, "freight", LOADS, { prepare, prefix: FOLDER_PREFIX });
   const stored = (name) => readFileSync(join(exchange.cwd, name), "utf8");
   const { page, enter, button, see, tab } = await (await exchange.openPhone("profile")).openTab();
   await page.goto(`${exchange.origin}/icon.svg`);
@@ -57,7 +56,7 @@ test("a phone of format 12 lists all that it did, and its saved bid wins", { tim
   await button("Unlock").click();
   await see("#tally", "1 saved");
   for (const [path, old] of JSON.parse(stored("answers.json"))) {
-    const now = await page.evaluate(async (path) => (await import("./api.js")).call(path), path);
+    const now = await page.evaluate(async (path) => (await import("./api.js")).call(path).catch((it) => it.error), path);
     assert.deepEqual(withFieldsOf(old, now), old, path);
   }
 

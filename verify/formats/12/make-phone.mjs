@@ -2,14 +2,14 @@
 // Usage: BULKHEAD=FILE PHONE_PAGE=FOLDER node make-phone.mjs     Both are those of commit 8ac24a05.
 
 import { execFileSync } from "node:child_process";
-import { symlinkSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { run } from "../../../crates/agent/browser/visit.js";
 import { TRUCK, addDevice, firstBid, follow, openExchange } from "../../../crates/wasm/browser/exchange.js";
 
 const LOADS = Array(2).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000");
-const FOLDER = "phone-of-format-12";
+const FOLDER_PREFIX = "bulkhead-phone-of-format-12-";
 const PASSPHRASE = "format twelve";
 const PATHS = ["awards", "events", "following", "standing-bids", "account", "rounds/0/bids", "rounds/0/results", "rounds/1/bids"];
 const STANDING = { input: "offers", value: { linehaul: 2000, ...TRUCK }, limits: { distance: { max: 9 } } };
@@ -36,8 +36,7 @@ async function readStorage() {
  * @param {string} cwd
  */
 async function prepare(cwd) {
-  await run(`configure ${FOLDER} --port 23700${" --operator 127.12.12.13".repeat(7)}`.split(" "), { cwd });
-  symlinkSync(FOLDER, join(cwd, "cluster"));
+  await run(`configure cluster --port 23700${" --operator 127.12.12.13".repeat(7)}`.split(" "), { cwd });
   for (let operator = 0; operator < 7; operator += 1) {
     const words = ["folder", "--config", `cluster/operator-${operator}/operator.toml`];
     for (const node of [[], ["--index", "0"]]) await run([...words, ...node], { cwd });
@@ -45,7 +44,7 @@ async function prepare(cwd) {
 }
 
 test("a phone wins in one round, and bids in the next", async (context) => {
-  const exchange = await openExchange(context, "freight", LOADS, { prepare });
+  const exchange = await openExchange(context, "freight", LOADS, { prepare, prefix: FOLDER_PREFIX });
   const { cwd, admin, type } = exchange;
   /** @param {number} round */
   const stateTerms = (round) => type(`bidder cluster/bidders/shipper-0 --round ${round} bid terms 0 {"reserve":3000,"max_transit":48}`);
@@ -74,5 +73,5 @@ test("a phone wins in one round, and bids in the next", async (context) => {
   writeFileSync(join(cwd, "storage.json"), await tab.page.evaluate(readStorage));
   await exchange.stop();
   const options = ["--sort=name", "--owner=0", "--group=0", "--numeric-owner", "--exclude=*.log"];
-  execFileSync("tar", [...options, "-cJf", join(import.meta.dirname, "phone.tar.xz"), FOLDER, "answers.json", "storage.json"], { cwd });
+  execFileSync("tar", [...options, "-cJf", join(import.meta.dirname, "phone.tar.xz"), "cluster", "answers.json", "storage.json"], { cwd });
 });
