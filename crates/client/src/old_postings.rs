@@ -181,6 +181,13 @@ mod tests {
         );
     }
 
+    /// The records do not say which of the two the administrators have listed.
+    #[test]
+    #[should_panic(expected = "its award has no reference")]
+    fn a_posting_is_told_from_an_equal_auction_of_the_administrators() {
+        paired(&[5], &[(0, 5), (1, 5)], false).expect("its award has no reference");
+    }
+
     #[test]
     fn nothing_is_guessed() {
         assert_eq!(paired(&[5], &[(0, 5), (1, 5)], false), None);
