@@ -23,6 +23,8 @@ use tokio::sync::Semaphore;
 
 /// In a node's data folder. It has two lines: the store's path, and where its disk is mounted.
 pub(super) const MOUNT_NOTE: &str = "cold-store-mount";
+/// An object that is written only to see whether any can be read.
+const PROBE: &str = "probe";
 /// A call that hangs keeps its thread, however soon its caller gives up.
 pub(super) const CALLS_MAX: usize = 32;
 /// How long a start waits to hear that the folder does not exist.
@@ -47,8 +49,16 @@ pub fn folder(path: &Path, data_folder: &Path) -> Result<ColdStore, Failure> {
     };
     if folder.noted_mount().is_none() {
         let (answer, answered) = mpsc::channel();
-        let sought = folder.path.clone();
-        thread::spawn(move || answer.send(sought.try_exists()));
+        let sought = folder.clone();
+        // An empty data folder may be a mount that has failed, and must stay empty.
+        let has_data = fs::read_dir(data_folder).is_ok_and(|mut it| it.next().is_some());
+        thread::spawn(move || {
+            // A spare makes no call before it takes over.
+            if has_data {
+                sought.check_mount().ok();
+            }
+            answer.send(sought.path.try_exists())
+        });
         if let Ok(Ok(false)) = answered.recv_timeout(START_PATIENCE) {
             return Err(unreachable(format!("{} does not exist", path.display())));
         }
@@ -70,7 +80,13 @@ impl Objects for Folder {
                 Ok(Some(bytes)) => Ok(bytes),
                 Err(error) if !is_damage(&error) => Err(unreachable(error)),
                 // The object is lost only if the store itself is still there.
-                Ok(None) | Err(_) => folder.open().await.and(Err(Failure::Lost)),
+                Ok(None) => folder.open().await.and(Err(Failure::Lost)),
+                // A mount whose server is away may fail every read in the same way.
+                Err(_) => {
+                    put(&files, PROBE, Bytes::from_static(b"probe")).await?;
+                    get(&files, PROBE).await.map_err(unreachable)?;
+                    get(&files, &name).await.ok().flatten().ok_or(Failure::Lost)
+                }
             }
         }))
     }

@@ -126,3 +126,12 @@ async fn only_a_missing_key_is_a_lost_object() {
         );
     }
 }
+
+#[test]
+fn a_node_that_has_made_no_call_also_starts_while_its_store_is_away() {
+    let (data, store) = (tempdir().unwrap(), tempdir().unwrap());
+    fs::create_dir(data.path().join("journal-folder")).unwrap();
+    folder(store.path(), data.path()).unwrap();
+    fs::remove_dir(store.path()).unwrap();
+    folder(store.path(), data.path()).unwrap();
+}
