@@ -260,7 +260,16 @@ impl<'a> Table<'a> {
     fn pass_titles(&mut self) -> Result<(), String> {
         let mut above = Records::new(self.records.text, self.records.delimiter);
         while let Some(line) = above.advance().filter(|line| *line < self.header_line) {
-            let quotes = above.check_quotes(self.row_cells_min(), &[]);
+            // An address has commas too, but none of its lines is as wide as the table.
+            let delimiter = char::from(above.delimiter);
+            let mut lines = above.record.iter().flat_map(|it| it.split(['\r', '\n']));
+            let has_row = lines.any(|it| it.split(delimiter).count() >= self.headings.len());
+            let cells_min = if has_row {
+                self.row_cells_min()
+            } else {
+                COLUMNS_MAX
+            };
+            let quotes = above.check_quotes(cells_min, &[]);
             quotes.map_err(|flaw| format!("in line {line}, {flaw}"))?;
             let cells: Vec<_> = self
                 .found
@@ -391,7 +400,8 @@ impl<'a> Table<'a> {
                 ));
             }
             if let Some(name) = &own.rival_of
-                && is_amount(cell)
+                // A currency may come first, as in `USD 900`.
+                && is_amount(cell.trim_start_matches(|it: char| it.is_ascii_uppercase()))
             {
                 return Err(format!(
                     "the unknown column `{heading}` has {cell}, which may be meant for `{name}`; remove the column, or {OWN_COLUMN_ADVICE}"
