@@ -14,6 +14,6 @@
 | Make every inferred type 32 or 64 bits wide | `let x: u16.1 = n * 1.5` would be refused, and at 64 bits so would most divisions |
 | A primitive in `std.bh` that widens a total's rows | It was built, and worked. But a rule's hash covers places in the library's text, so nearly every rule got a new hash. A large deployed rule, which is compiled again at each start, would have stopped. `combine` now notices such a total by itself |
 
-**Cost.** A source that adds inferred amounts compiles to another program. If it puts the sum into a declared type that may not hold it, it is refused until its author writes `as` or `+|`. A deployed rule runs as the log has it.
+**Cost.** A source that adds inferred amounts compiles to another program. If it puts the sum into a declared type that may not hold it, it is refused until its author writes `as` or `+|`. A deployed rule keeps its meaning. The first mend had three faults of its own: 1711, 1712 and 1713.
 
 **Tests.** `inferred_widths` (language). Four of its five failed before the mend, and the fifth pins what must not change.

@@ -6,7 +6,7 @@
 
 **Cause.** The language defines these as wrapping. The lint follows only unsigned sums and products of bids.
 
-**What is mended.** No width that the compiler chose wraps any more ([1304](1304-a-sum-wrapped-in-an-inferred-width.md)).
+**What is mended.** No width that the compiler chose wraps below 64 bits ([1304](1304-a-sum-wrapped-in-an-inferred-width.md)).
 
 **What failed.** e9e47c77 made the lint treat every integer as it treats amounts, wherever the value comes from, so that a possible wrap could be refused. It flagged 10 of the 45 examples that stand alone, `market` and `budget` among them. The lint reads no conditions, so it cannot see a guard. To refuse those would break rules that follow the manual, and to saturate would change what they mean.
 

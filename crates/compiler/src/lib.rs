@@ -138,3 +138,17 @@ impl Split {
         projection::project(&self.choreography, self.options)
     }
 }
+
+/// The programs that a release may have deployed for this source, for a caller that knows the hash of the
+/// right one. That release has validated it.
+pub fn reproduce(source: &str, options: Options) -> impl Iterator<Item = Compiled> {
+    use bulkhead_language::{Sums, lower_with};
+    [Sums::Exact, Sums::Wrapping]
+        .into_iter()
+        .filter_map(move |sums| {
+            let central = lower_with(source, sums).ok()?;
+            let mut labels = labels::check_deployed(&central).ok()?;
+            let (choreography, _) = selection::select(&central, &mut labels, options).ok()?;
+            Some(projection::project(&choreography, options))
+        })
+}

@@ -10,7 +10,7 @@ use super::{
     scope::Kind,
     term::Term,
     types::Type,
-    widths::Width,
+    widths::{Sums, Width},
 };
 use crate::{
     ir::Var,
@@ -130,7 +130,13 @@ impl<'a> Lowerer<'a> {
                 let common = self.type_of_sum(binary, common, [&first, &second]);
                 let (left, measure) = self.coerce(left, &common)?.into_steps();
                 let (right, _) = self.coerce(right, &common)?.into_steps();
-                let steps = self.arithmetic(binary, left, right)?;
+                let mut steps = self.arithmetic(binary, left, right)?;
+                if binary == Binary::SaturatingSubtract
+                    && common.width() == Width::InferredWithSign
+                    && let Term::Scalar(difference) = steps
+                {
+                    steps = Term::Scalar(self.at_least_zero(difference));
+                }
                 Ok(self.result(steps, measure, common.width()))
             }
         }
@@ -163,7 +169,7 @@ impl<'a> Lowerer<'a> {
                 let left = self.as_scalar(left, scalar)?;
                 let right = self.as_scalar(right, scalar)?;
                 let product = self.builder.binary(binary, left, right);
-                (Term::Scalar(product), Width::Inferred)
+                (Term::Scalar(product), Width::inferred_from(&first, &second))
             }
         };
         Ok(self.result(steps, measure, width))
@@ -224,7 +230,7 @@ impl<'a> Lowerer<'a> {
                 let width = if is_as_dividend {
                     first.width
                 } else {
-                    Width::Inferred
+                    Width::inferred_from(&first, &second)
                 };
                 (Term::Scalar(self.builder.cast(quotient, scalar)), width)
             }
@@ -319,7 +325,7 @@ impl<'a> Lowerer<'a> {
     /// A quantity of these steps, whose measure messages and reports will name.
     pub fn result(&mut self, steps: Term<'a>, measure: Measure, width: Width) -> Term<'a> {
         if let Term::Scalar(var) = steps {
-            if measure.is_plain() && width == Width::Inferred {
+            if measure.is_plain() && width.is_inferred() && self.sums == Sums::Exact {
                 return self.inferred_integer(var);
             }
             self.remember(var, &measure);

@@ -157,7 +157,16 @@ impl<'a> Type<'a> {
             default_scalar(range.lowest, range.highest)?;
             (Self::Literal(range.lowest, range.highest), Width::Written)
         } else {
-            (Self::Scalar(range.narrowest()?), Width::Inferred)
+            let width = Width::inferred_from(&first, &second);
+            // A variable of 64 bits gives up the last for a sign, as a difference of such does.
+            let gains_sign = width == Width::InferredWithSign
+                && [&first, &second]
+                    .iter()
+                    .all(|it| it.width.is_inferred() && it.measure.places == places);
+            (
+                Self::Scalar(range.narrowest().or(gains_sign.then(|| range.widest()))?),
+                width,
+            )
         };
         let unit = if first.is_bare_zero() {
             second.measure.unit

@@ -20,12 +20,40 @@ const TOTAL_ROWS_MAX: i128 = 1 << 20;
 /// An author who writes `+|` asks for an end. It comes no sooner than that of a bare literal.
 const SATURATING_BITS_MIN: u32 = 32;
 
+/// What becomes of a sum whose width the author did not write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sums {
+    Exact,
+    /// It wraps around in that width. A rule that 8ac24a05 deployed keeps this meaning.
+    Wrapping,
+}
+
 /// Who chose the width of a quantity.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Width {
     /// The author did, or it is a literal and has none yet.
     Written,
     Inferred,
+    /// So is its sign: it follows from a difference of amounts that have none.
+    InferredWithSign,
+}
+
+impl Width {
+    pub fn is_inferred(self) -> bool {
+        self != Self::Written
+    }
+
+    /// Of a type that the compiler makes for a result of these two.
+    pub fn inferred_from(first: &Numeric, second: &Numeric) -> Self {
+        let has_inferred_sign = |it: &&Numeric| it.width == Self::InferredWithSign;
+        let has_no_own_sign = |it: &&Numeric| it.range.lowest >= 0 || has_inferred_sign(it);
+        let both = [first, second];
+        if both.iter().any(has_inferred_sign) && both.iter().all(has_no_own_sign) {
+            Self::InferredWithSign
+        } else {
+            Self::Inferred
+        }
+    }
 }
 
 impl Type<'_> {
@@ -50,19 +78,28 @@ impl Numeric {
         if self.width == Width::Written {
             return None;
         }
-        let range = self.range.or(value.range_at(self.measure.places)?);
-        let widest = range.widest();
-        range.fits(widest).then(|| self.in_steps_of(widest))
+        let values = value.range_at(self.measure.places)?;
+        values.narrowest()?;
+        Some(self.in_steps_of(
+            self.range.or(values).widest(),
+            Width::inferred_from(self, value),
+        ))
     }
 
     /// The narrowest type that holds its own values and these, or else one of 64 bits.
     fn widened_for<'a>(&self, results: Range) -> Type<'a> {
         let range = self.range.or(results);
-        self.in_steps_of(range.narrowest().unwrap_or(self.range.widest()))
+        let gains_sign = self.range.lowest >= 0 && range.lowest < 0;
+        let width = if gains_sign {
+            Width::InferredWithSign
+        } else {
+            self.width
+        };
+        self.in_steps_of(range.narrowest().unwrap_or(range.widest()), width)
     }
 
-    fn in_steps_of<'a>(&self, scalar: Scalar) -> Type<'a> {
-        Type::Scalar(scalar).measured(self.measure.clone(), self.width)
+    fn in_steps_of<'a>(&self, scalar: Scalar, width: Width) -> Type<'a> {
+        Type::Scalar(scalar).measured(self.measure.clone(), width)
     }
 }
 
@@ -74,7 +111,10 @@ impl<'a> Lowerer<'a> {
         common: Type<'a>,
         operands: [&Numeric; 2],
     ) -> Type<'a> {
-        let Some(number) = common.numeric().filter(|it| it.width == Width::Inferred) else {
+        if self.sums == Sums::Wrapping {
+            return common;
+        }
+        let Some(number) = common.numeric().filter(|it| it.width.is_inferred()) else {
             return common;
         };
         // The library subtracts only what is smaller, and adds only in totals, for which `combine` makes room.
@@ -97,10 +137,17 @@ impl<'a> Lowerer<'a> {
         }
     }
 
+    /// `-|` stops at zero unless the author has written a sign.
+    pub fn at_least_zero(&mut self, steps: Var) -> Var {
+        let zero = self.builder.constant(self.builder.scalar(steps), 0);
+        let is_negative = self.builder.less(vec![(steps, zero)]);
+        self.builder.select(is_negative, zero, steps)
+    }
+
     /// The same row, with each of its amounts in the type that a total of them has.
     pub fn with_room_for_total(&mut self, row: Term<'a>) -> Lowered<Term<'a>> {
         match (self.type_of(&row).numeric(), row) {
-            (Some(number), amount) if number.width == Width::Inferred => {
+            (Some(number), amount) if number.width.is_inferred() => {
                 let totals = number.range.times(Range::only(TOTAL_ROWS_MAX));
                 self.coerce(amount, &number.widened_for(totals))
             }

@@ -95,3 +95,26 @@ fn a_width_that_the_author_wrote_stays() {
     );
     gives("let it: u16 = 1000 miles / far; it", json!(2), "u16");
 }
+
+#[test]
+fn saturation_stops_at_zero_unless_the_author_wrote_a_sign() {
+    is("(top * 1.5 - 50) -| 400", "0.0");
+    is("(top * 1.5 - 50) * 2 / one + 1 -| 700", "0.0");
+    is("100 -| (top * 1.5 - 50)", "0.0");
+    is("(top * 1.5 - 50) -| 32", "300.5");
+    is("(cold * n - 50) -| 400", "-457.5");
+}
+
+#[test]
+fn a_difference_of_64_bits_has_a_sign_too() {
+    let gathered = "let mut t = 0.00; for _ in rows { t += 60.00 / n; }";
+    is(&format!("{gathered} t - 100.00"), "-40.00");
+    is(
+        &format!("{gathered} for _ in rows {{ t -= 30.00; }} t"),
+        "-30.00",
+    );
+    is(
+        "rows.sum_by(|_| price * far) - rows.sum_by(|_| price * (far + 1 mile))",
+        "-7201.50",
+    );
+}
