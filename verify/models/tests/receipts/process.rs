@@ -3,7 +3,7 @@
 //! An `Intake` can be neither copied nor hashed, and should not be for a test's sake. So a
 //! [`Process`] is a summary of one, with a history of inputs that leads to it. A step replays that
 //! history on a new `Intake`, gives it the input, and reads off the next summary and what was sent.
-//! Processes with equal summaries are taken to be equal, and each step that is reached by a second
+//! Processes with equal summaries are taken to be equal, and each step that is reached by another
 //! history is run on that too, to check it.
 
 use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
@@ -21,13 +21,11 @@ use bulkhead_protocol::{
     sighting::{self, SightedSheet},
 };
 use bytes::Bytes;
+use parking_lot::RwLock;
 use std::{
     fmt,
     hash::{Hash, Hasher},
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, LazyLock},
 };
 
 static SHEET: LazyLock<Sheet> = LazyLock::new(|| {
@@ -95,6 +93,9 @@ pub struct Summary {
     /// The same for a process that starts on its journal. Sightings that come after the close promise
     /// nothing, so they wait for the next record that must be synced.
     pub leaves_sheet_behind: bool,
+    /// It has taken the sheet, which its journal lacks, and heard its peers' present seals. To hear
+    /// them again syncs nothing, where the first time would take such sightings to the disk.
+    pub has_heard_seals_early: bool,
     pub is_closed: bool,
     /// The counts of moves under which it has first and last sealed a book without the sheet.
     pub empty_seals: Option<[u64; 2]>,
@@ -173,27 +174,24 @@ impl Process {
     }
 
     pub fn step(&self, input: Input) -> Step {
-        /// A step, the history that it was first run on, and whether it has been run on a second.
-        type Known = Arc<(Step, Arc<History>, AtomicBool)>;
+        /// A step, and the histories that it has been run on.
+        type Known = Arc<(Step, RwLock<Vec<Arc<History>>>)>;
         static STEPS: LazyLock<Memo<(Summary, Input), Known>> = LazyLock::new(Memo::default);
         let known = STEPS.get((self.summary, input.clone()), || {
-            Arc::new((
-                self.run(&input),
-                self.history.clone(),
-                AtomicBool::new(false),
-            ))
+            Arc::new((self.run(&input), RwLock::new(vec![self.history.clone()])))
         });
-        let (step, first_history, is_checked) = &*known;
-        if !Arc::ptr_eq(first_history, &self.history) && !is_checked.swap(true, Relaxed) {
-            let mut second = self.run(&input);
-            // Which step takes such sightings along to the disk may differ. The search reaches both states.
-            if !second.process.summary.has_sheet_in_book {
-                second.process.summary.leaves_sheet_behind =
-                    step.process.summary.leaves_sheet_behind;
-            }
+        let (step, histories) = &*known;
+        let is_checked = histories
+            .read()
+            .iter()
+            .any(|it| Arc::ptr_eq(it, &self.history));
+        if !is_checked {
+            histories.write().push(self.history.clone());
             assert_eq!(
-                &second, step,
-                "the summary {self:?} leaves out something that {input:?} shows"
+                &self.run(&input),
+                step,
+                "the summary {self:?} leaves out something that {input:?} shows after {:?}",
+                Vec::from_iter(histories.read().iter().map(|it| &it.inputs))
             );
         }
         step.clone()
@@ -230,6 +228,8 @@ struct Driver {
     recovery: Recovery,
     empty_seals: Option<[u64; 2]>,
     has_empty_list: bool,
+    /// The log under which its peers have last said that they have sealed.
+    heard_seals_under: Option<Log>,
     receipt: Option<Receipt>,
     outage_status: Option<OutageStatus>,
     roll_call: Option<RollCall>,
@@ -272,6 +272,7 @@ impl Driver {
             },
             empty_seals: None,
             has_empty_list: false,
+            heard_seals_under: None,
             receipt: None,
             outage_status: None,
             roll_call: None,
@@ -312,6 +313,7 @@ impl Driver {
                 self.receive(peer, IntakeMessage::Open(self.roll_call.unwrap()));
             }
             Input::Close => {
+                self.heard_seals_under = Some(self.view);
                 for peer in COMMITTEE.peers(self.me) {
                     let incarnation = self.view.incarnations[peer.index()];
                     let seal = Seal {
@@ -506,6 +508,10 @@ impl Driver {
         );
         heir.receive(CHEATER, IntakeMessage::WantSheets(vec![*SHEET_ID]));
         heir.settle();
+        let has_heard_seals = self.heard_seals_under.is_some_and(|then| {
+            then.moves() == self.view.moves() && then.incarnations == self.view.incarnations
+        });
+        let has_taken_sheet = self.roll_call.is_some() || self.has_signed_sighting;
         let summary = Summary {
             me: self.me,
             view: self.view,
@@ -516,6 +522,9 @@ impl Driver {
             has_sheet_in_book,
             has_sheet_on_disk: self.has_handed_sheet_over,
             leaves_sheet_behind: heir.has_handed_sheet_over,
+            has_heard_seals_early: has_heard_seals
+                && has_taken_sheet
+                && !heir.has_handed_sheet_over,
             is_closed: self.intake.is_closed(),
             empty_seals: self.empty_seals,
             has_empty_list: self.has_empty_list,
