@@ -21,6 +21,8 @@ test("confirming and dropping", async (context) => {
   for (const words of ["Confirmed", "Dropping", "Standing by"]) await see("#confirming td", `${words}saved`);
   await see("#unconfirmed", "2 auctions");
   await picture("confirming");
+  // Nobody in the demo has a profile.
+  assert.equal(await page.locator("#confirming th", { hasText: /with$/i }).count(), 0);
   assert.deepEqual(await ask("awards"), []);
   await page.setViewportSize(PHONE);
   await picture("confirming-phone", true);

@@ -123,11 +123,12 @@ export class Confirming {
     refill(this.#forAll, offers.length > 0 ? [this.#all(OURS, due), this.#all(OTHERS, others)] : []);
     const { headings, keys } = columnsOf(this.#program.parameters);
     const waiting = this.#round === null ? "Offers come a moment after the bidding closes." : "Waiting for the offers…";
+    const hasPartners = offers.some((it) => this.#partners(it).length > 0);
     this.#listing.show({
-      headings: ["Auction", ...headings, "Your bid", "With", "Status", "Answer"],
+      headings: ["Auction", ...headings, "Your bid", ...(hasPartners ? ["Trading with"] : []), "Status", "Answer"],
       keys: [(/** @type {OfferedAuction} */ it) => it.auction, ...keys],
       items: offers,
-      row: (/** @type {OfferedAuction} */ it) => this.#row(it),
+      row: (/** @type {OfferedAuction} */ it) => this.#row(it, hasPartners),
       words: (/** @type {OfferedAuction} */ it) => [it.auction, ...Object.values(it.parameters)],
       isChosen: (/** @type {OfferedAuction} */ it) => this.#isOurs(it),
       none: this.#offers ? "Nothing needs your answer in this round." : waiting,
@@ -148,9 +149,20 @@ export class Confirming {
     return make("button.writes", { onclick, disabled: offers.length === 0 || this.#isShutOut }, label);
   }
 
-  /** @param {OfferedAuction} offer */
-  #row(offer) {
-    const { auction, parameters, bids, answer, profiles = {} } = offer;
+  /**
+   * The other parties that the auction names, if they have profiles.
+   * @param {OfferedAuction} offer
+   */
+  #partners({ profiles = {} }) {
+    return Object.entries(profiles).filter(([party]) => party !== this.#program.party);
+  }
+
+  /**
+   * @param {OfferedAuction} offer
+   * @param {boolean} hasPartners Whether the table has a column for them.
+   */
+  #row(offer, hasPartners) {
+    const { auction, parameters, bids, answer } = offer;
     const round = this.#round;
     const words = this.#isOurs(offer) ? OURS : OTHERS;
     /** @type {(label: string, verb: string) => HTMLElement} */
@@ -169,7 +181,7 @@ export class Confirming {
       String(auction),
       ...cellsOf(parameters, this.#program.parameters),
       offered.length > 0 && make("div.offers", offered),
-      Object.entries(profiles).flatMap((it) => (it[0] === this.#program.party ? [] : showProfile(it))),
+      ...(hasPartners ? [this.#partners(offer).map(showProfile)] : []),
     ];
     return make(
       this.#isOurs(offer) ? "tr.marked" : "tr",

@@ -343,9 +343,15 @@ impl Attendance<'_> {
             let is_unknown = outcome
                 .as_ref()
                 .is_err_and(|it| matches!(it.downcast_ref(), Some(Error::Unknown)));
-            self.context.is_unknown.store(is_unknown, Relaxed);
+            let was_unknown = self.context.is_unknown.swap(is_unknown, Relaxed);
             if !is_unknown {
                 return outcome;
+            }
+            if !was_unknown {
+                tracing::warn!(
+                    "waiting for the registrar or the administrators to admit this party to `{name}`: {}",
+                    Error::Unknown
+                );
             }
             if let Some(account) = &self.context.account {
                 account.look_for_lost_key(self.config).await?;

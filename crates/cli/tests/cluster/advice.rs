@@ -1,6 +1,7 @@
 //! A newcomer's slips get messages that say what to do.
+#![cfg(target_os = "linux")]
 
-use crate::{Expect, Running, Turn, bulkhead, example};
+use crate::{Expect, Running, Turn, bulkhead, example, processes::until};
 use std::fs;
 use tempfile::TempDir;
 
@@ -55,4 +56,21 @@ fn a_refused_motion_names_the_line_or_the_command_that_mends_it() {
     deploy().succeeds();
     let said = bulkhead("admin --cluster {} shards lowest 64", &[&cluster]).fails();
     assert!(said.contains("with `admin limit`"), "{said}");
+}
+
+#[test]
+fn an_agent_says_that_it_waits_to_be_admitted() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let site = folder.path().join("cluster");
+    let _up = Running::up(bulkhead("up {} {}", &[&site, &example("lane")]));
+    let home = folder.path().join("newcomer");
+    let init = "bidder {} init --cluster {} --deployment lane";
+    bulkhead(init, &[&home, &site.join("cluster.toml")]).succeeds();
+
+    let log = folder.path().join("agent.log");
+    let mut agent = bulkhead("agent {}", &[&home]);
+    let agent = agent.stderr(fs::File::create(&log).unwrap());
+    let _agent = Running(agent.spawn().unwrap());
+    until(|| fs::read_to_string(&log).is_ok_and(|it| it.contains("waiting for the registrar")));
 }
