@@ -8,6 +8,6 @@
 
 **Mend.** Once the window that took the postings has closed, no auction of the next round is denied before its postings are known to be listed, nor one below the count that came with them. The command's patience, or the agent's 20 s and a 503, ends the wait. A bid for a known auction costs nothing more.
 
-**Test.** The first two of `late_listing` in `client`. Both fail without the mend.
+**Test.** The first two of `late_listing` in `client`. Both fail without the mend. On four real operators with 36,001 postings, 8ac24a05 refuses the bid, and this code saves it.
 
 **Not mended: `admin list` is quadratic.** By reading, each motion carries 50,000 words, and `Deployment::list` copies the round's whole listing whenever an older ledger shares it. The 36,000 auctions had 1,000 words each, which makes 720 motions that each copy up to 288 MB. No answer is wrong. Rows that ledgers share would mend it.

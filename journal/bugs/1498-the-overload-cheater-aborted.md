@@ -1,0 +1,13 @@
+# The overload cheater aborted, and its later floods never ran
+
+**Found by** an independent check of the promises (journal 1210).
+
+**How it showed.** In `far-overload` both cheaters' control nodes aborted in the ninth round. Nothing would have noticed a flood that was merely empty.
+
+**Cause.** The cheater forged a vote on postings as long as an honest one can be. Under a run's unlimited quotas that is 2^53 bytes. No honest node allocates by that number.
+
+**Mend.** The vote is at most as long as an entry. Each flood logs its link and kind once it is sent, and `faults.py` and the example `overload` demand all 13 kinds among entries and on each of four links. The benchmark has a case of 13 rounds, which has not been run.
+
+`faults.py --small --crowded --only far-overload` then kept all 29 rules, on the tests' build at a load of about 80. The longest wait was 4.69 s, and 218 of 3,346 sheets were late, so that run shows nothing about P50's 2 s.
+
+**Test.** `every_flood_is_sent_on_every_link_even_if_quotas_are_unlimited`, in the lab's example `overload`. It aborts without the mend, and takes about four minutes of one core.

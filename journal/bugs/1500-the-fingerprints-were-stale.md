@@ -1,0 +1,13 @@
+# The fingerprints were stale
+
+**Found by** an independent check of the promises (journal 1210).
+
+**How it showed.** They had not been pinned since 986be43d, so they could no longer show that a change altered nothing.
+
+**Cause.** CI did not check them, since the script needed a release build of its own, with the circuits' hash held fixed.
+
+**Mend.** `make fingerprints` is a stage of CI. It runs the same 200 seeds on the tests' build, with the true hash. So an edit to the circuits now needs a new pin, and `--fixed-hash` keeps the old comparison for such edits.
+
+**They do not depend on the machine.** At 8ac24a05, six seeds gave the same fingerprints in the tests' build and in the release build, with AVX-512. The same six did under Valgrind, which has only AVX2, and two did under QEMU's Westmere, which has no AVX.
+
+**Test.** The stage itself.
