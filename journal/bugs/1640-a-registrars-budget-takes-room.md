@@ -4,7 +4,7 @@
 
 **Cause.** A control node checks that the shards of all deployments fit a worker together when it approves a motion. It counted no registrar's budget, and the ledger holds a registrar only to its own deployment's capacity.
 
-**Mend.** A deployment's demand includes what is left of the budget, and an appointment is checked as an admission is. The keys of state that those parties may bring are not counted yet.
+**Mend.** A deployment's demand includes what is left of the budget, and an appointment is checked as an admission is.
 
 **Cost.** An unspent budget can have another rule's admission refused. `admin registrar` lowers it.
 

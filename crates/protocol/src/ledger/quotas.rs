@@ -249,7 +249,7 @@ impl Deployment {
             postings,
             largest_auction,
             auctions,
-            state_keys: self.state_keys_promised(round, &changes),
+            state_keys: self.state_keys_promised_to(&census, round, &changes),
             sender_entries,
         }
     }

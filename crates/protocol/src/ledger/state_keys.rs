@@ -8,7 +8,7 @@
 //! Those are listed all the same. The capacity pays for [`QUOTAS_MAX`] times its auctions wherever parties
 //! post, and the rounds that await their listing can bring only a part of that surplus.
 
-use super::{Deployment, Ledger, OPEN_ROUNDS, Rejection, require, require_now};
+use super::{Deployment, Ledger, OPEN_ROUNDS, Rejection, members::Census, require, require_now};
 use crate::{
     limits::{QUOTAS_MAX, Quota},
     motion::Change,
@@ -84,16 +84,26 @@ impl Deployment {
     /// The keys that are listed, and those that parties may yet post under a round's quotas with
     /// these changes.
     pub(super) fn state_keys_promised(&self, round: u64, changes: &BTreeMap<Party, Quota>) -> u64 {
+        let census = self
+            .admissions
+            .census(self.sharding(round).count(), round, changes);
+        self.state_keys_promised_to(&census, round, changes)
+    }
+
+    /// The same for a census that has those changes, and maybe more newcomers.
+    pub(super) fn state_keys_promised_to(
+        &self,
+        census: &Census,
+        round: u64,
+        changes: &BTreeMap<Party, Quota>,
+    ) -> u64 {
         let listed = self.state_keys.listed.len() as u64;
         if self.program.form.state_key.is_none() {
             return listed;
         }
         let allowance = |quota: Quota| quota.postings.saturating_mul(STATE_KEYS_A_POSTING);
         let mut keys = u128::from(listed);
-        for ((kind, quota), count) in
-            self.admissions
-                .census(self.sharding(round).count(), round, changes)
-        {
+        for (&(kind, quota), &count) in census {
             if kind.may_post {
                 keys += u128::from(allowance(quota)) * u128::from(count);
             }

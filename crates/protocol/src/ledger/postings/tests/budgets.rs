@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{
+    account::{Appointment, Mandate, RoleBudget},
     ledger::{Deployment, Snapshot, postings::Collection},
     limits::{Capacity, QUOTAS_MAX},
 };
@@ -245,6 +246,43 @@ fn a_revoked_posters_room_for_keys_is_not_given_twice() {
     assert_eq!(
         post(&mut ledger, 0, &lanes(0, 0..2)),
         [Listed(0), TooManyKeys]
+    );
+}
+
+#[test]
+fn a_registrars_budget_is_promised_what_its_parties_will_take() {
+    let mut ledger = postable(3, Some(&[0, 1]));
+    let budget = vec![RoleBudget {
+        name: "shipper".into(),
+        role: 0,
+        parties: 5,
+        quota: QUOTA,
+    }];
+    let key = bidder_key(party(99)).public().clone();
+    let mandate = Some(Mandate {
+        key,
+        first_number: 100,
+        budget,
+    });
+    let appointment = Appointment {
+        serial: 0,
+        mandate,
+        revoke_from: None,
+    };
+    enact(
+        &mut ledger,
+        Change::Registrar {
+            deployment: 1,
+            appointment,
+        },
+    )
+    .unwrap();
+
+    let deployment = deployment(&ledger);
+    let parties = Vec::from_iter((100..105).map(|number| (party(number), QUOTA)));
+    assert_eq!(
+        deployment.promised_load(0, deployment.pool(2), 2, &[]),
+        deployment.load(2, &parties)
     );
 }
 
