@@ -1,7 +1,7 @@
-//! No node outlives the command that started it.
+//! No node outlives the command that started it, and no process leaves its memory behind.
 #![cfg(target_os = "linux")]
 
-use crate::{Running, Turn, bulkhead};
+use crate::{Running, Turn, agent::without_a_cluster, bulkhead};
 use rustix::process::{Pid, Signal, kill_process};
 use std::{fs, path::Path, process::Stdio, thread, time::Duration};
 use tempfile::TempDir;
@@ -53,4 +53,17 @@ fn ctrl_c_leaves_no_process_behind() {
 fn nor_does_being_killed() {
     let (out, _) = end_a_run_with(Signal::KILL);
     until(|| nodes_in(out.path()).is_empty());
+}
+
+#[test]
+fn a_crash_can_leave_no_core_file() {
+    let home = TempDir::new().unwrap();
+    let agent = without_a_cluster(home.path());
+    let running = agent.serve(&mut bulkhead("agent {}", &[&agent.home]));
+    let limits = fs::read_to_string(format!("/proc/{}/limits", running.0.id())).unwrap();
+    let (_, of_core) = limits.split_once("Max core file size").unwrap();
+    assert_eq!(
+        Vec::from_iter(of_core.split_whitespace().take(2)),
+        ["0", "0"]
+    );
 }
