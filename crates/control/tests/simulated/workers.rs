@@ -544,31 +544,57 @@ fn when_all_operators_add_a_worker_at_once_all_get_to_move() {
     });
 }
 
+const CHEATER: OperatorId = OperatorId(6);
+
+/// Gives a function by which the cheater tells operator 0 where its workers are.
+async fn announcer(host: &bulkhead_host::Host) -> impl Fn(&str) {
+    let victim = operator_key(OperatorId(0));
+    let link = host
+        .connect("c0:1", &operator_key(CHEATER), victim.public(), LIMITS)
+        .await
+        .unwrap();
+    link.sender.send(codec::encode(&Greeting::Control));
+    move |address| {
+        let first = Window::first(0);
+        let standing = DeploymentProgress {
+            unpublished: first,
+            unstored: first,
+            routes: vec![address.to_owned(); 2],
+            serving: vec![true; 2],
+            motions_followed: 0,
+        };
+        // The receiving half must stay open too.
+        let link = &link;
+        link.sender
+            .send(codec::encode(&ControlMessage::Standing(0, vec![standing])));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a cheater has aimed our worker at a machine of our own")]
+fn a_cheater_cannot_choose_any_address_for_its_peers_to_dial() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        let host = cluster.control(6).boot();
+        let announce = announcer(&host).await;
+        for _ in 0..5 {
+            announce("c0:22");
+            cluster.pass(1).await;
+        }
+        let routes = cluster.told(0, 0, |told| told.routes.get(&CHEATER).cloned());
+        assert!(
+            routes.iter().flatten().all(|address| address != "c0:22"),
+            "a cheater has aimed our worker at a machine of our own"
+        );
+    });
+}
+
 #[test]
 fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is_heard() {
     simulate(1, async |cluster| {
         cluster.start().await;
-        let cheater = OperatorId(6);
         let host = cluster.control(6).boot();
-        let victim = operator_key(OperatorId(0));
-        let link = host
-            .connect("c0:1", &operator_key(cheater), victim.public(), LIMITS)
-            .await
-            .unwrap();
-        link.sender.send(codec::encode(&Greeting::Control));
-        let announce = |name: &str| {
-            let routes = vec![name.to_owned(); 2];
-            let first = Window::first(0);
-            let standing = DeploymentProgress {
-                unpublished: first,
-                unstored: first,
-                routes,
-                serving: vec![true; 2],
-                motions_followed: 0,
-            };
-            link.sender
-                .send(codec::encode(&ControlMessage::Standing(0, vec![standing])));
-        };
+        let announce = announcer(&host).await;
 
         cluster.pass(1).await;
         let before = cluster.told(0, 0, |told| told.routes_told);
@@ -582,7 +608,7 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
         cluster.pass(1).await;
         announce("last:1");
         cluster
-            .until(|| cluster.told(0, 0, |told| told.routes[&cheater][0] == "last:1"))
+            .until(|| cluster.told(0, 0, |told| told.routes[&CHEATER][0] == "last:1"))
             .await;
     });
 }

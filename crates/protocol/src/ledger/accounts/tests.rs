@@ -435,3 +435,24 @@ fn an_account_cannot_deny_its_adoption_and_so_take_its_number_in_another_role() 
     owner.join(&mut ledger).unwrap();
     assert_refused(denial.change(&mut ledger), "has taken over");
 }
+
+#[test]
+#[should_panic(expected = "no record can replace a recovery key")]
+fn an_owner_that_has_its_recovery_code_can_replace_it() {
+    let mut ledger = with_registrar();
+    raise_protocol(&mut ledger);
+    let owner = Owner::new("Acme", &["carrier"]);
+    let parties = owner.join(&mut ledger).unwrap();
+    // The old code, the new one, the working key and the registrar all sign.
+    let renewed = Owner {
+        recovery: key("a new code"),
+        adopts: Some(owner.recovery.clone()),
+        adopted_seed: Some([0; 32]),
+        ..owner
+    };
+    assert_eq!(
+        renewed.join(&mut ledger),
+        Ok(parties),
+        "no record can replace a recovery key"
+    );
+}
