@@ -13,4 +13,6 @@ No two releases of format 12 can do that, since they have the same circuits.
 | Move no window that is agreed | The move exists for a window that its own circuits cannot compute. Its saved bids would never be cleared |
 | Have the ledger compare the two releases' results on the sample rules | A `Release` may never change its bytes, and samples miss just the paths that tests miss |
 
+**A second, independent reading** agrees that this is a true bug, which no two releases so far can bring about. `PadDomain::Output` names only the window and the auction, and is hashed code. The first release whose circuits differ should mend it.
+
 **Test.** `a_window_that_may_have_opened_an_output_keeps_its_code_or_gets_new_pads` (protocol) is expected to fail.

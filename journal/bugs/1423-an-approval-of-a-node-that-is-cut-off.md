@@ -1,7 +1,9 @@
-# An approval cannot be taken back while its node is cut off (finding 1423, open)
+# An approval cannot be taken back while its node is cut off (finding 1423, no mend exists)
 
 **How it showed.** The documents admitted it. While three honest approvals stand, two cheaters choose whether and when the motion is enacted.
 
 **Why it is not mended.** This is [finding 293](593-a-restart-that-nobody-heard-of.md). The peers hold the signature, and a node that is cut off looks the same to them whether or not it has restarted.
+
+**A second, independent reading** agrees. Enacting could ask each signer once more, but that answer can be held back in the same way. Five administrators did approve, so P49 holds.
 
 **Test.** `a_restart_takes_an_approval_back_even_while_the_node_is_cut_off` (control) is expected to fail.

@@ -15,4 +15,9 @@ The numbers are fixed before anybody bids on them, and matter only between equal
 | Give a rule a hash of party and reference as its `auction` | `lane` is defined by the auction's number. The poster would also choose its own tie freely, by its reference |
 | Give a rule a random value as its `auction` | That ends the steering, and is another rule than `lane`. Any rule can do it today, with `random` |
 
+**A second, independent reading** finds a true bug, and that the argument proves too much. It assumes that numbers begin at 0, which neither P62 nor `lane` says.
+If each round's numbers began at a value that the operators open once its postings are fixed, the order would stay, and no poster could favour anybody.
+But a number is also the auction's place in the listing, its shard and its pads, all in hashed code, and programs that follow the manual count from 0. So that takes new circuits and breaks those programs, and was not built.
+The result is still the central program's on the listed auctions, and each carrier sees before it bids whom a tie favours.
+
 **Test.** `no_poster_changes_the_number_of_anothers_auction` (protocol) is expected to fail.

@@ -2,6 +2,15 @@
 
 **How it showed.** The documents admitted it. The compiler trusts who has bid, and accepts a lot that is drawn from one party's open input and from sealed bids.
 
-**Why it is not mended.** If presence were untrusted, every rule would need to endorse it, and the previous release's rules would be refused. The lot could be refused by itself. Neither was built.
+**Why it is not mended.** If presence were untrusted, every rule would need to endorse it, and the previous release's rules would be refused. The lot could be refused by itself.
 
-**Test.** None. It has not been reproduced.
+**A second, independent reading** finds both true gaps in P55, though each result is the central program's and each release is one that its labels allow. We built both mends, and kept neither.
+
+| commit | rule | of the 45 examples that stand alone |
+| --- | --- | --- |
+| 7a49b5c8 | Whether a single input was given is as untrusted as its value | 28 are refused, `lane` among them |
+| 3cc376c4 | An open input may not meet another party's sealed one of its stage | `vetted` and `guessing_game` are refused, though they draw no lot |
+
+Left to try: let `endorse` cover an input's presence too, and tell a lot from an announcement by whether the sealed bid can force every outcome.
+
+**Test.** `silence_steers_no_release_without_an_endorsement` and `no_lot_is_drawn_from_an_open_input_and_a_sealed_one` (compiler) are expected to fail.
