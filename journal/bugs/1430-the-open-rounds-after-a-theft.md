@@ -22,4 +22,4 @@ An account is named by its recovery key, from which its working keys are derived
 - The third rule held: each party seal says whether its worker saw the request before the close, and all is struck if an honest signer did. That changes no hashed code. It needs new forms of the declaration, the party seal and the snapshot, and agents must learn that saved bids and postings are void. It was not built, and would still confirm no offer.
 - Whoever has a stolen code can do all that its owner can. A way to replace the code would let the thief shut the owner out for good, unless the registrar had to agree.
 
-**Test.** `after_a_removal_the_owner_can_take_back_what_the_thief_has_saved` (protocol) and `an_owner_that_has_its_recovery_code_can_replace_it` (protocol) are expected to fail.
+**Test.** `after_a_removal_the_owner_can_take_back_what_the_thief_has_saved` (protocol) and `an_owner_that_has_its_recovery_code_can_replace_it` (protocol) are expected to fail. There is no request for a new code, so the second asks by an adoption, the only form that the old code can sign.

@@ -9,7 +9,7 @@
 | commit | rule | of the 45 examples that stand alone |
 | --- | --- | --- |
 | 7a49b5c8 | Whether a single input was given is as untrusted as its value | 28 are refused, `lane` among them |
-| 3cc376c4 | An open input may not meet another party's sealed one of its stage | `vetted` and `guessing_game` are refused, though they draw no lot |
+| 3cc376c4 | An open input may not meet another party's sealed one of its stage | `vetted` is refused, as any rule with a harmless announcement would be. So is `guessing_game`, rightly: an operator can show Bob the first guess |
 
 Left to try: let `endorse` cover an input's presence too, and tell a lot from an announcement by whether the sealed bid can force every outcome.
 

@@ -9,6 +9,7 @@ mod access;
 mod application;
 mod cold_store;
 pub mod commands;
+mod core_files;
 mod deployment;
 mod device;
 mod disk_room;

@@ -1,8 +1,6 @@
 //! One file for each subcommand. The documentation of its `Arguments` is its `--help`.
 //! The public ones are those that `bulkhead-lab` offers too.
 
-mod core_files;
-
 mod account;
 mod admin;
 mod agent;
@@ -50,7 +48,7 @@ macro_rules! subcommands {
 
         impl Command {
             pub fn run(self) -> anyhow::Result<()> {
-                core_files::forbid();
+                crate::core_files::forbid();
                 match self {
                     $(Self::$variant(arguments) => $module::run(arguments),)*
                 }
