@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{
+    account::{Appointment, Mandate, RoleBudget},
     ledger::{Deployment, Snapshot, postings::Collection},
     limits::{Capacity, QUOTAS_MAX},
 };
@@ -246,6 +247,104 @@ fn a_revoked_posters_room_for_keys_is_not_given_twice() {
         post(&mut ledger, 0, &lanes(0, 0..2)),
         [Listed(0), TooManyKeys]
     );
+}
+
+#[test]
+fn a_registrars_budget_is_promised_what_its_parties_will_take() {
+    let mut ledger = postable(3, Some(&[0, 1]));
+    let budget = vec![RoleBudget {
+        name: "shipper".into(),
+        role: 0,
+        parties: 5,
+        quota: QUOTA,
+    }];
+    let key = bidder_key(party(99)).public().clone();
+    let mandate = Some(Mandate {
+        key,
+        first_number: 100,
+        budget,
+    });
+    let appointment = Appointment {
+        serial: 0,
+        mandate,
+        revoke_from: None,
+    };
+    enact(
+        &mut ledger,
+        Change::Registrar {
+            deployment: 1,
+            appointment,
+        },
+    )
+    .unwrap();
+
+    let deployment = deployment(&ledger);
+    let parties = Vec::from_iter((100..105).map(|number| (party(number), QUOTA)));
+    assert_eq!(
+        deployment.promised_load(0, deployment.pool(2), 2, &[]),
+        deployment.load(2, &parties)
+    );
+}
+
+fn without_postings(numbers: Range<u32>) -> Vec<(Party, Quota)> {
+    let quota = Quota {
+        postings: 0,
+        ..QUOTA
+    };
+    Vec::from_iter(numbers.map(|number| (party(number), quota)))
+}
+
+#[test]
+fn saved_postings_are_listed_although_their_posters_room_for_keys_has_gone_to_another() {
+    let take_room: [fn(&mut Ledger); 2] = [
+        |ledger| revoke(ledger, 0),
+        |ledger| limit(ledger, None, &without_postings(0..1)).unwrap(),
+    ];
+    for take_room in take_room {
+        let mut ledger = with_keys(0);
+        raise_protocol(&mut ledger);
+        take_room(&mut ledger);
+        enact(&mut ledger, admit(party(9), QUOTA)).unwrap();
+        assert_eq!(
+            post(&mut ledger, 0, &lanes(0, 0..2)),
+            [Listed(0), Listed(1)]
+        );
+        assert_eq!(
+            post(&mut ledger, 1, &lanes(0, 2..4)),
+            [Listed(0), Listed(1)]
+        );
+
+        // Nobody gets more room until those keys are paid for, and all else goes on.
+        let more_postings = Quota {
+            postings: QUOTA.postings + 1,
+            ..QUOTA
+        };
+        assert_not_now(
+            limit(&mut ledger, None, &[(party(9), more_postings)]),
+            "keys of persistent state",
+        );
+        assert_not_now(
+            list(&mut ledger, 9, vec![load(9, 0)]),
+            "keys of persistent state",
+        );
+        limit(&mut ledger, None, &[(party(9), Quota { bids: 1, ..QUOTA })]).unwrap();
+    }
+}
+
+#[test]
+fn the_capacity_pays_for_the_keys_of_saved_postings_until_they_are_listed() {
+    let mut ledger = with_keys(0);
+    raise_protocol(&mut ledger);
+    limit(&mut ledger, None, &without_postings(0..BIDDERS)).unwrap();
+    let small = Some(Capacity {
+        auctions: ALL_POSTINGS,
+        ..deployment(&ledger).capacity()
+    });
+    for round in 0..2 {
+        assert_not_now(limit(&mut ledger, small, &[]), "the open rounds' postings");
+        post(&mut ledger, round, &lanes(0, 0..1));
+    }
+    limit(&mut ledger, small, &[]).unwrap();
 }
 
 /// As its bids count in the rounds that were open, if their sheets are in the agreed set.
