@@ -102,7 +102,7 @@ fn a_broker_and_a_carrier_trade_by_name_and_a_stolen_device_is_shut_out() {
     let post = |round| {
         let terms = r#"{"terms":{"reserve":900,"max_transit":9}}"#;
         run(&format!(
-            r#"bidder broker/shipper post 1 {{"miles":5}} --inputs {terms} --round {round}"#
+            r#"bidder broker/shipper post 1 {{"miles":5}} --inputs {terms} --round {round} --reaward"#
         ))
         .succeeds()
     };
