@@ -13,3 +13,5 @@
 **Cost.** A script that posts one reference in round after round needs `--repost`.
 
 **Test.** `loads::references::a_load_and_a_posting_from_another_folder_do_not_run_side_by_side` (cli).
+
+**Still open.** The exchange has no trace of a load that expired without ever running, so another folder posts its reference unasked. `another_folder_knows_of_a_load_that_expired_without_ever_running` is expected to fail.

@@ -14,6 +14,7 @@ use std::{
 };
 use tokio::sync::Mutex;
 
+const FOLDER: &str = "references";
 /// For how many rounds an auction without an award is remembered. At ten minutes a round, that is about a week.
 pub const UNSOLD_ROUNDS_MAX: u64 = 1_000;
 /// The file is written anew once it has so many rows for each reference, and [`SPARE_ROWS`] more.
@@ -71,20 +72,29 @@ fn is_remembered((round, fate): (u64, Fate), unread_round: u64) -> bool {
 }
 
 impl Store {
-    fn open(path: PathBuf, first_void_rounds: &[u64]) -> Result<Self> {
+    fn open(path: PathBuf, first_void_rounds: &[u64]) -> Self {
         let mut summary = Summary::default();
         let mut rows_in_file = 0;
-        let file = ChangeFile::open(path, |later: Summary| {
+        let opened = ChangeFile::open(path.clone(), |later: Summary| {
             rows_in_file += later.rows();
             summary.void(first_void_rounds.get(..later.refoundings).unwrap_or(&[]));
             summary.extend(later);
-        })?;
+        });
+        let file = match opened {
+            Ok(file) => file,
+            Err(error) => {
+                tracing::warn!(%error, "the list of used references is made anew");
+                summary = Summary::default();
+                rows_in_file = 0;
+                ChangeFile::anew(path)
+            }
+        };
         summary.void(first_void_rounds);
-        Ok(Self {
+        Self {
             summary,
             file,
             rows_in_file,
-        })
+        }
     }
 
     async fn add(&mut self, round: u64, fates: Vec<(u64, Fate)>) -> Result<()> {
@@ -114,18 +124,14 @@ impl Store {
 
 impl History {
     pub async fn open(home: &Path, client: &Client) -> Result<Self> {
-        let path = home.join(format!("references-{}.jsonl", market_of(client)));
+        // A checksum covers the name of its file's folder, and the bidder's own may be renamed.
+        let folder = home.join(FOLDER);
+        files::list_private_folder(&folder)?;
+        let path = folder.join(format!("{}.jsonl", market_of(client)));
         let welcome = client.welcome();
         let ancestors = client.roster().lineage().0.iter();
         let void = Vec::from_iter(ancestors.map(|it| it.first_void_round(welcome.deployment)));
-        let mut store = match Store::open(path.clone(), &void) {
-            Ok(store) => store,
-            Err(error) => {
-                tracing::warn!(%error, "the list of used references is made anew");
-                files::write_privately(path.clone(), Vec::new()).await?;
-                Store::open(path, &void)?
-            }
-        };
+        let mut store = Store::open(path, &void);
         let unread_round = &mut store.summary.unread_round;
         *unread_round = (welcome.since.round + 1).max(*unread_round);
         Ok(Self(Arc::new(Mutex::new(store))))
@@ -159,12 +165,12 @@ mod tests {
     async fn an_award_outlasts_later_rounds_and_only_its_refounding_ends_it() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("references.jsonl");
-        let mut store = Store::open(path.clone(), &[]).unwrap();
+        let mut store = Store::open(path.clone(), &[]);
         store.add(0, vec![(1, Fate::Awarded)]).await.unwrap();
         let second = vec![(1, Fate::Unsold), (2, Fate::Awarded), (3, Fate::Cancelled)];
         store.add(1, second).await.unwrap();
 
-        let mut store = Store::open(path.clone(), &[1]).unwrap();
+        let mut store = Store::open(path.clone(), &[1]);
         assert_eq!(store.summary.unread_round, 1);
         store.add(1, vec![(4, Fate::Awarded)]).await.unwrap();
         let expected = BTreeMap::from([
@@ -173,6 +179,6 @@ mod tests {
             (4, (1, Fate::Awarded)),
         ]);
         assert_eq!(store.summary.fates, expected);
-        assert_eq!(Store::open(path, &[1]).unwrap().summary.fates, expected);
+        assert_eq!(Store::open(path, &[1]).summary.fates, expected);
     }
 }

@@ -85,7 +85,7 @@ fn a_new_folder_knows_what_the_ledger_has_forgotten() {
 
     drop(running);
     let mut files = files_in(&market.shipper.home).into_iter();
-    let list = files.find(|it| it.to_string_lossy().contains("/references-"));
+    let list = files.find(|it| it.to_string_lossy().contains("/references/"));
     fs::write(list.unwrap(), "damaged\n").unwrap();
     let _running = market.shipper.start();
     assert_knows_their_ends(&market, 13);
@@ -105,6 +105,13 @@ fn so_does_the_command() {
     assert_command_knows_their_ends(&market, 13);
     let meant = r#"--round 13 post 1 {"miles":1} --reaward"#;
     market.by_command(meant).succeeds();
+
+    let renamed = market.back_up("renamed");
+    let said = bulkhead(r#"bidder {} --round 13 post 2 {"miles":2}"#, &[&renamed]).fails();
+    assert!(
+        said.contains("--revive") && !said.contains("damaged"),
+        "{said}"
+    );
 }
 
 #[test]
@@ -182,4 +189,23 @@ fn a_file_does_not_bring_back_what_was_cancelled_in_its_round() {
     market
         .by_command(r#"--round 1 post 2 {"miles":2}"#)
         .succeeds();
+}
+
+#[test]
+#[should_panic(expected = "an expired load's reference was posted unasked")]
+fn another_folder_knows_of_a_load_that_expired_without_ever_running() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let other = Agent::at(market.back_up("other"));
+    let running = market.shipper.start();
+    assert_eq!(market.add(1, "first_round=2&last_round=2").0, 200);
+    drop(running);
+    market.clear(0..2);
+    let _running = [market.shipper.start(), other.start()];
+    market.await_states(&["expired"]);
+    let status = &post(&other, 3, "1")[0];
+    assert_ne!(
+        status, 200,
+        "an expired load's reference was posted unasked"
+    );
 }

@@ -143,3 +143,15 @@ fn the_round_that_the_status_offers_takes_postings_with_their_terms() {
     }
     assert_eq!(offered, [Some(1), None, Some(2)]);
 }
+
+#[test]
+#[should_panic(expected = "round 2 has not opened")]
+fn terms_can_be_posted_by_hand_while_carriers_confirm() {
+    let _turn = Turn::take();
+    let cluster = TempDir::new().unwrap();
+    let _operators = up(cluster.path(), "freight_confirmed");
+    close(cluster.path(), "freight_confirmed");
+    let (shipper, _running) = agent_of(cluster.path(), "shipper-0");
+    let (status, answer) = shipper.ask("POST /v1/rounds/2/postings", &json!([load(1)]).to_string());
+    assert_eq!(status, 200, "{answer}");
+}
