@@ -6,6 +6,8 @@
 
 **Cause.** One EIO made an object lost, the horizon too, as long as the folder could be listed.
 
-**Mend.** It is lost only if another object can be written and read just then, and a second read fails too.
+**Mend.** An error in reading a horizon is an outage, and each look at the store begins there. A horizon on a bad sector needs the operator to delete it.
+
+**What failed.** A first mend wrote and read a probe, and took the object for lost if that worked. The original case still failed, since a file that has just been written can be read while the others cannot.
 
 **Test.** CI has none, since it takes injected errors. The original case and that of 1625 were run again on real processes.

@@ -31,6 +31,8 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt::Debug, sync::Arc, time::Duration};
 
+/// The note that says how far a folder of the store is filled.
+pub const HORIZON: &str = "horizon";
 /// Between two looks at a store, when nothing is left to move.
 pub const LOOK_PERIOD: Duration = Duration::from_secs(10);
 

@@ -1,12 +1,11 @@
 //! Numbered volumes in a store: rules F1, F2 and F5.
 
-use crate::{ColdStore, Failure, Losses, Retention, Scrub};
+use crate::{ColdStore, Failure, HORIZON, Losses, Retention, Scrub};
 use bulkhead_primitives::{Digest, Instant, codec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::marker::PhantomData;
 
-const HORIZON: &str = "horizon";
 const CONTENTS: &str = "contents";
 const PIECE_BYTES: usize = 1 << 20;
 

@@ -4,7 +4,7 @@
 //! emptied. So each node notes in its own data folder which mount it found the store on.
 
 use super::{get, in_time, put, unreachable};
-use crate::{ColdStore, Failure, Objects};
+use crate::{ColdStore, Failure, HORIZON, Objects};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::local::LocalFileSystem;
@@ -23,8 +23,6 @@ use tokio::sync::Semaphore;
 
 /// In a node's data folder. It has two lines: the store's path, and where its disk is mounted.
 pub(super) const MOUNT_NOTE: &str = "cold-store-mount";
-/// An object that is written only to see whether any can be read.
-const PROBE: &str = "probe";
 /// A call that hangs keeps its thread, however soon its caller gives up.
 pub(super) const CALLS_MAX: usize = 32;
 /// How long a start waits to hear that the folder does not exist.
@@ -79,14 +77,11 @@ impl Objects for Folder {
             match get(&files, &name).await {
                 Ok(Some(bytes)) => Ok(bytes),
                 Err(error) if !is_damage(&error) => Err(unreachable(error)),
+                // A mount whose server is away may fail every read so. Each look at the store begins with a
+                // horizon, and ends here. To lose that would be to lose everything.
+                Err(error) if name.ends_with(HORIZON) => Err(unreachable(error)),
                 // The object is lost only if the store itself is still there.
-                Ok(None) => folder.open().await.and(Err(Failure::Lost)),
-                // A mount whose server is away may fail every read in the same way.
-                Err(_) => {
-                    put(&files, PROBE, Bytes::from_static(b"probe")).await?;
-                    get(&files, PROBE).await.map_err(unreachable)?;
-                    get(&files, &name).await.ok().flatten().ok_or(Failure::Lost)
-                }
+                Ok(None) | Err(_) => folder.open().await.and(Err(Failure::Lost)),
             }
         }))
     }

@@ -23,7 +23,7 @@ use crate::{
         },
     },
 };
-use bulkhead_cold_store::{ColdStore, Failure, LOOK_PERIOD, Losses, Scrub};
+use bulkhead_cold_store::{ColdStore, Failure, HORIZON, LOOK_PERIOD, Losses, Scrub};
 use bulkhead_host::{DiskError, Task};
 use bulkhead_primitives::{Digest, OperatorId, Window, codec};
 use bulkhead_protocol::timing;
@@ -34,7 +34,6 @@ use std::{
     sync::Arc,
 };
 
-const HORIZON: &str = "horizon";
 /// Says that each ancestor's part of the store has had a horizon.
 const ADOPTED: &str = "ancestors-adopted";
 const CONTENTS: &str = "contents";
