@@ -10,6 +10,6 @@ The first reading feared a new analysis in the validator too. None is needed, si
 
 **What else we looked at.** Keeping the earlier stages' changes would alter what an abort means, in hashed code. Counting public state too would refuse any rule with a public score and a second stage, so a public count that meters a secret *input* is not covered.
 
-**Cost.** Some rules that the previous release took are refused, though no example is. One that is deployed runs on as it was, unless it is so large that the log has only its source.
+**Cost.** Some rules that the previous release took are refused, though no example is. One that is deployed runs on as it was. The first form of this mend stopped one so large that the log has only its source, so `reproduce` leaves the check out.
 
 **Test.** `undone_state` (compiler, `refusals`).

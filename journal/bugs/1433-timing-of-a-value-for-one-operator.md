@@ -4,7 +4,9 @@
 
 **Cause.** Plaintext at the operators counted as readable by `1 operator`. But a plaintext value shapes the circuits, so it is readable in part by anyone.
 
-**Mend.** Selection and the validator now let the operators hold in plaintext only what is public. That also ends the special check for values that outlast their stage.
+**Mend.** Selection and the validator now let the operators hold in plaintext only what is public.
+
+The first form of this mend stopped any deployed rule with such a value that is too large for the log, since that is compiled again at each start. `reproduce` now selects for it as the previous release did (`released.rs` in deployment).
 
 **Cost.** Such a value is computed on in shares. No example has one. A deployed rule keeps its compiled form, so it needs a successor.
 

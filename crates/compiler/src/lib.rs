@@ -67,6 +67,7 @@ pub use explain::Explanation;
 pub use mechanisms::Mechanism;
 
 use bulkhead_language::{Diagnostic, Span, ir::Program};
+use selection::Plaintext;
 
 /// Runs every pass. The same source and options always give the same program.
 ///
@@ -96,7 +97,8 @@ impl Split {
     pub fn of(source: &str, options: Options) -> Result<Self, Vec<Diagnostic>> {
         let central = bulkhead_language::lower(source)?;
         let mut labels = labels::check(&central)?;
-        let (choreography, fates) = selection::select(&central, &mut labels, options)?;
+        let (choreography, fates) =
+            selection::select(&central, &mut labels, options, Plaintext::Public)?;
         validator::validate(&choreography, &central, &mut labels).map_err(|flaw| {
             let error = Diagnostic::new(
                 "internal",
@@ -143,12 +145,16 @@ impl Split {
 /// right one. That release has validated it.
 pub fn reproduce(source: &str, options: Options) -> impl Iterator<Item = Compiled> {
     use bulkhead_language::{Sums, lower_with};
-    [Sums::Exact, Sums::Wrapping]
-        .into_iter()
-        .filter_map(move |sums| {
-            let central = lower_with(source, sums).ok()?;
-            let mut labels = labels::check_deployed(&central).ok()?;
-            let (choreography, _) = selection::select(&central, &mut labels, options).ok()?;
-            Some(projection::project(&choreography, options))
-        })
+    [
+        (Sums::Exact, Plaintext::Public),
+        (Sums::Wrapping, Plaintext::OfAnyOperator),
+    ]
+    .into_iter()
+    .filter_map(move |(sums, plaintext)| {
+        let central = lower_with(source, sums).ok()?;
+        let mut labels = labels::check_deployed(&central).ok()?;
+        let (choreography, _) =
+            selection::select(&central, &mut labels, options, plaintext).ok()?;
+        Some(projection::project(&choreography, options))
+    })
 }
