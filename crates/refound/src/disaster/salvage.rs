@@ -142,6 +142,7 @@ impl Survivors<'_> {
             );
         }
 
+        let first_void = *hopeless.unwrap_or(&deployment.first_future_round());
         let last_agreed = first_open.previous(deployment.program.form.stages);
         let void_rounds = first_void..deployment.first_future_round();
         let posted = void_rounds.filter_map(|round| deployment.posted(round));

@@ -62,6 +62,14 @@ impl Ledger {
         let state = &mut next.state;
         for deployment in &mut state.deployments {
             let round = ancestor.first_void_round(deployment.id);
+            if round == deployment.first_future_round {
+                // The open rounds stay open under their old genesis and seeds, with their books.
+                let mut circuits = deployment.circuits();
+                circuits.serial = CircuitsSerial(circuits.serial.0.saturating_add(SERIALS_SKIPPED));
+                deployment.circuits.move_all_rounds(circuits);
+                deployment.reschedule(Schedule::BY_HAND);
+                continue;
+            }
             if !(deployment.first_remembered.round..=deployment.first_open.round).contains(&round) {
                 return None;
             }
