@@ -5,9 +5,7 @@
 //! | --- | --- | --- | --- | --- |
 //! | `avx512` | VAES | VPCLMULQDQ | GFNI | 512 bits |
 //! | `avx2` | AES-NI | PCLMULQDQ | PSHUFB | 256 bits |
-//! | `portable` | the `aes` crate | integer products | tables | the target's default |
-//!
-//! The tables are indexed by shares, so at the last level a proof's timing depends on the cache.
+//! | `portable` | the `aes` crate | integer products | masks | the target's default |
 
 #![allow(unsafe_code)]
 
@@ -215,7 +213,7 @@ pub(crate) const LANES: usize = 64;
 pub(crate) struct ByteMaps(ByteMapsAt);
 
 enum ByteMapsAt {
-    Tables(Vec<portable::Table>),
+    Images(Vec<[Gf2p126; 8]>),
     #[cfg(target_arch = "x86_64")]
     Shuffles(Vec<avx2::Shuffles>),
     #[cfg(target_arch = "x86_64")]
@@ -226,7 +224,7 @@ impl ByteMaps {
     /// Each map is given by the images of a byte's eight bits.
     pub fn new(images: &[[Gf2p126; 8]]) -> Self {
         Self(match LEVEL.get() {
-            Level::Portable => ByteMapsAt::Tables(images.iter().map(portable::table).collect()),
+            Level::Portable => ByteMapsAt::Images(images.to_vec()),
             // SAFETY: a level is current only if its features were detected.
             #[cfg(target_arch = "x86_64")]
             Level::Avx2 => ByteMapsAt::Shuffles(unsafe { avx2::shuffles(images) }),
@@ -240,7 +238,7 @@ impl ByteMaps {
     /// Byte 16 i + j lands in lane 4 j + i, as the fastest kernel leaves it.
     pub fn apply(&self, lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
         match &self.0 {
-            ByteMapsAt::Tables(tables) => portable::apply(tables, lines, out),
+            ByteMapsAt::Images(images) => portable::apply(images, lines, out),
             // SAFETY: this variant is made only at a level that was detected.
             #[cfg(target_arch = "x86_64")]
             ByteMapsAt::Shuffles(shuffles) => unsafe { avx2::apply(shuffles, lines, out) },

@@ -92,8 +92,10 @@ pub fn multiply_each(values: &mut [Gf2p126], factors: &[Gf2p126]) {
 }
 
 /// The images of a byte's low half, and of its high half.
+#[cfg(target_arch = "x86_64")]
 pub type Table = [[Gf2p126; 16]; 2];
 
+#[cfg(target_arch = "x86_64")]
 pub fn table(images: &[Gf2p126; 8]) -> Table {
     from_fn(|half| {
         let mut table = [Gf2p126::ZERO; 16];
@@ -105,14 +107,18 @@ pub fn table(images: &[Gf2p126; 8]) -> Table {
     })
 }
 
-pub fn apply(tables: &[Table], lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
-    assert_eq!(tables.len(), lines.len());
+/// No address and no branch depends on a line, since that holds shares.
+pub fn apply(maps: &[[Gf2p126; 8]], lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
+    assert_eq!(maps.len(), lines.len());
     *out = [Gf2p126::ZERO; LANES];
-    for ([low, high], line) in tables.iter().zip(lines) {
+    for (images, line) in maps.iter().zip(lines) {
         let bytes: &[u8; LANES] = bytemuck::cast_ref(line);
         for (index, byte) in bytes.iter().enumerate() {
             let lane = &mut out[index % 16 * 4 + index / 16];
-            *lane = *lane + low[usize::from(byte & 15)] + high[usize::from(byte >> 4)];
+            for (bit, image) in images.iter().enumerate() {
+                let mask = std::hint::black_box(u128::from(byte >> bit & 1).wrapping_neg());
+                lane.0 ^= image.0 & mask;
+            }
         }
     }
 }
