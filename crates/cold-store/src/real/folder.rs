@@ -4,7 +4,7 @@
 //! emptied. So each node notes in its own data folder which mount it found the store on.
 
 use super::{get, in_time, put, unreachable};
-use crate::{ColdStore, Failure, Objects};
+use crate::{ColdStore, Failure, HORIZON, Objects};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::local::LocalFileSystem;
@@ -47,8 +47,16 @@ pub fn folder(path: &Path, data_folder: &Path) -> Result<ColdStore, Failure> {
     };
     if folder.noted_mount().is_none() {
         let (answer, answered) = mpsc::channel();
-        let sought = folder.path.clone();
-        thread::spawn(move || answer.send(sought.try_exists()));
+        let sought = folder.clone();
+        // An empty data folder may be a mount that has failed, and must stay empty.
+        let has_data = fs::read_dir(data_folder).is_ok_and(|mut it| it.next().is_some());
+        thread::spawn(move || {
+            // A spare makes no call before it takes over.
+            if has_data {
+                sought.check_mount().ok();
+            }
+            answer.send(sought.path.try_exists())
+        });
         if let Ok(Ok(false)) = answered.recv_timeout(START_PATIENCE) {
             return Err(unreachable(format!("{} does not exist", path.display())));
         }
@@ -69,6 +77,9 @@ impl Objects for Folder {
             match get(&files, &name).await {
                 Ok(Some(bytes)) => Ok(bytes),
                 Err(error) if !is_damage(&error) => Err(unreachable(error)),
+                // A mount whose server is away may fail every read so. Each look at the store begins with a
+                // horizon, and ends here. To lose that would be to lose everything.
+                Err(error) if name.ends_with(HORIZON) => Err(unreachable(error)),
                 // The object is lost only if the store itself is still there.
                 Ok(None) | Err(_) => folder.open().await.and(Err(Failure::Lost)),
             }
