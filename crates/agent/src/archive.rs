@@ -102,7 +102,12 @@ impl Archive {
         self.folder.join("following.json")
     }
 
-    /// It is there once the owner has accepted the rule's next version, and has its name.
+    /// Says which rule the owner's settings here are for.
+    pub fn rule_file(&self) -> PathBuf {
+        self.folder.join("rule.json")
+    }
+
+    /// It is there once the owner has accepted the rule's next version, and says which that is.
     pub fn successor_file(&self) -> PathBuf {
         self.folder.join("successor.json")
     }

@@ -6,6 +6,7 @@ use crate::{
     archive::Archive,
     arrivals::Arrivals,
     awards::{AWARDS_FOLDER, Awards},
+    consent::Rule,
     events::{Events, Webhook},
     files,
     following::Following,
@@ -270,7 +271,8 @@ impl Attendance<'_> {
     /// Bids under one version of the rule until the owner accepts the next, and then under that.
     async fn bid_from(&self, mut bidder: Arc<Bidder>) -> Result<Infallible> {
         loop {
-            let name = match bidder.accepted_successor()? {
+            bidder.review_acceptance().await?;
+            let name = match bidder.certain_successor()? {
                 Some(name) => name,
                 None => self.context.serve(&bidder).await?,
             };
@@ -285,10 +287,10 @@ impl Attendance<'_> {
         found: mpsc::UnboundedSender<Arc<Bidder>>,
     ) -> Result<Infallible> {
         let versions = &self.context.awards.versions;
-        let mut accepted = configured.accepted_successor()?;
+        let mut accepted = configured.certain_successor()?;
         while let Some(name) = accepted {
             let bidder = self.join_when_admitted(&name).await?;
-            accepted = bidder.accepted_successor()?;
+            accepted = bidder.certain_successor()?;
             found.unbounded_send(bidder)?;
         }
 
@@ -389,6 +391,7 @@ impl Attendance<'_> {
             .compute(move || Description::of(&subject))
             .await
             .context(Undescribed)?;
+        let former_rule = Rule::of(&client).displace_in(&archive).await?;
         let standing = StandingBids::open(archive.standing_bids_file())?;
         let following = Following::open(archive.following_file(), &client)?;
         let start = results::Start::find(&client, &archive).await?;
@@ -413,6 +416,7 @@ impl Attendance<'_> {
         });
         bidder.take_up_awards().await?;
         bidder.void_for_loads().await?;
+        bidder.take_archive_from(former_rule).await?;
         context.awards.versions.add(&bidder);
         Ok(bidder)
     }

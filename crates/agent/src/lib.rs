@@ -25,6 +25,7 @@ mod bids;
 mod caller;
 mod changes;
 pub mod confirming;
+mod consent;
 mod digits;
 mod events;
 mod files;

@@ -7,7 +7,8 @@
 use crate::{
     bidder::{AgentContext, Bidder},
     caller::Caller,
-    files, platform,
+    consent::Rule,
+    platform,
     problem::Problem,
     program::{Description, Release},
     routes::{IF_DEPLOYMENT, IF_REFOUNDINGS},
@@ -114,11 +115,6 @@ fn without_lines(sentence: &str) -> String {
 }
 
 impl Bidder {
-    /// The name of the successor that the owner has accepted, if it has.
-    pub fn accepted_successor(&self) -> Result<Option<String>> {
-        files::read_checked_blocking(&self.archive.successor_file())
-    }
-
     /// Waits until the administrators have named one.
     pub async fn await_successor(&self) -> String {
         let mut calendar = self.calendar();
@@ -192,10 +188,13 @@ async fn accept_successor(
         let other = Problem::new(StatusCode::CONFLICT, "another version is on offer");
         return Err(offer.map_or_else(none_offered, |_| other));
     };
-    let name = offer.deployment.clone();
+    let rule = Rule {
+        deployment: offer.deployment.clone(),
+        hash: offer.program.hash.clone(),
+    };
     // A caller that hangs up must not leave the disk accepted and the agent as it was.
     let accept = async move {
-        files::write_checked(bidder.archive.successor_file(), &name).await?;
+        bidder.keep_acceptance(rule).await?;
         context
             .bidder
             .send_if_modified(|current| current.take_if(|it| Arc::ptr_eq(it, &bidder)).is_some());

@@ -1,0 +1,23 @@
+# A standing bid was placed under a rule that its owner never accepted
+
+**Found by** an independent test of refoundings.
+
+**How it showed.** A carrier accepted `lane-2` and set a standing bid. A refounding lost that deployment, and the administrators deployed another source under the name, which published the sum of the quotes. The agent moved to it unasked, and the carrier's price became public.
+
+**Cause.** The acceptance held only a name, and standing bids and loads were filed by the deployment's number. Both are unique only until a refounding.
+
+**Mend.** `consent.rs` in the agent, which the phone runs too.
+
+- An acceptance holds the rule's name and hash. After each refounding it is compared with the versions that the operators have, and ends if its rule is not among them.
+- Each archive notes its rule in `rule.json`. If another rule has taken the number, the standing bids, what is followed and any acceptance are emptied, and the loads are cancelled, before anything runs. The note is written last, so a crash repeats this.
+
+Deciding by the calendar's successor alone was considered and dropped: operators that are behind may name none for a moment, and the agent would then bid under the version that its owner had left.
+
+**Cost.** One small file for each version. An earlier release cannot read the new `successor.json`. An earlier release's acceptance has no hash, so its owner is asked again if a refounding came between the two deployments.
+
+**Tests.** `disaster::lost_successors::another_rule_of_the_accepted_name_inherits_no_acceptance_and_no_standing_bid` (cli). `a_kept_successor_keeps_its_acceptance_and_its_standing_bid` is its control. The cancelling of loads has no test of its own.
+
+**Still open**, each with a test there that is expected to fail.
+
+- A folder that no release with this mend has used under the lost rule has no `rule.json`. Its standing bids pass to the rule that takes the number, once the owner accepts or configures that. Nothing in them says which rule they were for, and dropping them all would lose sound ones. Its loads are held, as after any refounding. `a_folder_that_never_noted_its_rule_passes_on_no_standing_bid`.
+- `bidder.toml` has only a name. If that is the lost one, `bidder` and the agent take a bid by hand under the rule that now has the name, and do not say that it is another. `a_configured_name_keeps_to_the_rule_that_it_stood_for`.
