@@ -16,3 +16,6 @@ The ledger cannot make the check: a forecast uses floating point, and differs be
 
 **Test.** `changes_that_are_enacted_side_by_side_keep_a_round_within_its_window` has moved from `cli` to `control`. The old one forged five approvals, and asked the ledger to refuse.
 The new one hands the same two changes to seven control nodes, with every split of which comes first.
+
+**Still open.** No mend has been tried for three motions. `three_changes_that_are_enacted_side_by_side_keep_a_round_within_its_window`, in `control`, is expected to fail.
+Each honest operator is handed two of three admissions, a cheater approves them all, and all are enacted.

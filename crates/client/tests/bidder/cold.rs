@@ -10,6 +10,7 @@ use crate::{
 use bulkhead_client::Focus;
 use bulkhead_cold_store::fixtures::{Conduct, Memory};
 use bulkhead_primitives::{Committee, OperatorId, Window};
+use bulkhead_simulator::Simulation;
 use std::{sync::Arc, time::Duration};
 
 /// Long enough for every worker to look at its store twice.
@@ -221,4 +222,38 @@ fn a_known_loss_outlasts_a_restart() {
             "the loss is forgotten"
         );
     });
+}
+
+/// Records are checked one at a time with a fixed pause, so the wait grows with their number.
+#[test]
+#[should_panic(expected = "a damaged record went unnoticed")]
+fn damage_to_one_of_a_hundred_records_is_noticed_within_five_minutes() {
+    // The checks start at a random record.
+    for seed in 1..=6 {
+        let simulation = Simulation::new(seed).time_limit(Duration::from_secs(3600));
+        simulation.run(async |world| {
+            let exchange = Exchange::open(world).await;
+            for round in 0..100 {
+                close(&exchange, round).await;
+            }
+            exchange.world.sleep(A_WHILE).await;
+            let mut random = exchange.world.rng();
+            let damaged = [1, 2].map(|it| {
+                exchange
+                    .node(0, it)
+                    .flip_a_bit("record-d0-r0-", &mut random)
+            });
+            assert!(damaged.contains(&true));
+            exchange.restart_operator(OperatorId(0));
+            let start = exchange.world.now();
+            while took(&exchange, "record-damaged") == 0 {
+                exchange.world.sleep(A_WHILE).await;
+            }
+            let wait = exchange.world.now().since(start);
+            assert!(
+                wait <= Duration::from_secs(300),
+                "a damaged record went unnoticed for {wait:?}"
+            );
+        });
+    }
 }

@@ -1,12 +1,12 @@
 //! A bidder that is over a second from the operators does not take that for silence.
 
-use crate::{exchange::*, set_reserves, test, won};
+use crate::{A_WHILE, exchange::*, set_reserves, test, won};
 use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::bidder::Reply;
 use bulkhead_simulator::LinkConditions;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// What the bidder has heard.
 #[derive(Default, Debug)]
@@ -123,4 +123,32 @@ fn a_bidder_trades_although_a_welcome_takes_longer_than_its_usual_patience() {
         exchange.world.set_distances(way_back);
         trade(&exchange, &exchange.client(CARRIER).await).await;
     });
+}
+
+#[test]
+#[should_panic(expected = "no result with a round trip of 12s to the control nodes")]
+fn a_round_ends_although_workers_are_far_from_their_control_nodes() {
+    for round_trip in [1, 12].map(Duration::from_secs) {
+        test(async |exchange| {
+            let carrier = exchange.client(CARRIER).await;
+            assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+            let mut far = BTreeSet::new();
+            for operator in 0..7 {
+                let name = |number| exchange.node(operator, number).name().to_owned();
+                far.extend(
+                    [(0, 1), (1, 0), (0, 2), (2, 0)].map(|(from, to)| (name(from), name(to))),
+                );
+            }
+            exchange.world.set_distances(move |from: &str, to: &str| {
+                round_trip / 2 * u32::from(far.contains(&(from.to_owned(), to.to_owned())))
+            });
+            exchange.world.sleep(A_WHILE).await;
+            let host = exchange.world.host();
+            let results = host.timeout(20 * A_WHILE, exchange.results(&carrier)).await;
+            assert!(
+                results.is_some(),
+                "no result with a round trip of {round_trip:?} to the control nodes"
+            );
+        });
+    }
 }

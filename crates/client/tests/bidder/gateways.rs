@@ -129,3 +129,25 @@ fn and_their_siblings_take_the_new_partys_bid() {
         }
     });
 }
+
+async fn is_bid_saved_in_two_minutes(exchange: &Exchange, party: Party) -> bool {
+    let bidding = async {
+        let host = exchange.machine(party).boot();
+        let client = Client::start(host, exchange.config(party)).await.unwrap();
+        send(&client, offer(0, 400)).await
+    };
+    exchange.world.host().timeout(6 * A_WHILE, bidding).await == Some(Fate::Saved)
+}
+
+#[test]
+#[should_panic(expected = "an admitted party cannot bid where others can")]
+fn a_party_that_is_admitted_while_workers_are_cut_off_can_bid() {
+    test(async |exchange| {
+        let newcomer = admit_during_a_cut(&exchange, true).await;
+        assert!(is_bid_saved_in_two_minutes(&exchange, CARRIER).await);
+        assert!(
+            is_bid_saved_in_two_minutes(&exchange, newcomer).await,
+            "an admitted party cannot bid where others can"
+        );
+    });
+}

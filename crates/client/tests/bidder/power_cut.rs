@@ -1,8 +1,12 @@
 //! Every operator loses power, and no connection is closed.
 
-use crate::{exchange::*, set_reserves, test, won};
+use crate::{A_WHILE, exchange::*, set_reserves, test, won};
 use bulkhead_client::{Fate, Focus};
-use bulkhead_protocol::{admin::Phase, bidder::Reply};
+use bulkhead_protocol::{
+    admin::Phase,
+    bidder::Reply,
+    motion::{Change, Schedule},
+};
 use bulkhead_simulator::Simulation;
 use std::{
     sync::{
@@ -127,4 +131,36 @@ fn a_bidder_that_only_waits_costs_each_operator_one_small_answer_in_ten_seconds(
             answers = watching => assert!(answers <= 7 * 30, "{answers} answers"),
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "the bidder has not noticed the power cut")]
+fn an_idle_bidder_notices_a_silent_power_cut_within_twenty_seconds() {
+    for idle in [60, 75, 90, 105].map(Duration::from_secs) {
+        test(async |exchange| {
+            let period = Duration::from_secs(600);
+            let close = exchange.world.host().wall_clock() + period;
+            let schedule = Schedule {
+                round: 0,
+                close,
+                period,
+            };
+            let change = Change::Reschedule {
+                deployment: 0,
+                schedule,
+            };
+            exchange.admin.change(change).await.unwrap();
+            let carrier = exchange.client(CARRIER).await;
+            exchange.world.sleep(idle).await;
+            assert_eq!(carrier.reachable().len(), 7);
+            for operator in 0..7 {
+                (0..3).for_each(|number| exchange.node(operator, number).crash_silently());
+            }
+            exchange.world.sleep(A_WHILE).await;
+            assert!(
+                carrier.reachable().len() < 5,
+                "the bidder has not noticed the power cut"
+            );
+        });
+    }
 }

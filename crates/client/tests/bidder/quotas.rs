@@ -9,6 +9,7 @@ use crate::{
 };
 use bulkhead_client::{Client, Error, Fate, Order, Post, PostingFate};
 use bulkhead_protocol::{bidder::Reply, limits::Quota};
+use bulkhead_simulator::LinkConditions;
 use serde_json::json;
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -233,4 +234,31 @@ fn processes_that_take_stock_at_once_leave_the_whole_quota() {
             assert!(!is_over_quota(outcome), "with {count} devices");
         });
     }
+}
+
+/// Each process signs bids that reach no operator, and then loses its disk.
+#[test]
+#[should_panic(expected = "a party with no bid in any book is over its quota")]
+fn bids_that_were_lost_with_a_disk_take_nothing_from_a_strict_quota() {
+    test_with(with_groups(), async |exchange| {
+        let machine = exchange.machine(CARRIER);
+        for _ in 0..2 {
+            let carrier = exchange.client(CARRIER).await;
+            carrier.submit(WINDOW, bids(12)).await.unwrap();
+            machine.set_weather(Some(LinkConditions {
+                loss: 1.0,
+                ..LinkConditions::CALM
+            }));
+            exchange.world.sleep(Duration::from_secs(1)).await;
+            machine.wipe();
+            machine.set_weather(None);
+        }
+        let carrier = exchange.client(CARRIER).await;
+        carrier.catch_up(0).await.unwrap();
+        assert!(carrier.sheets(0).await.unwrap().is_empty());
+        assert!(
+            !is_over_quota(carrier.submit(WINDOW, bids(1)).await),
+            "a party with no bid in any book is over its quota"
+        );
+    });
 }

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 const ROUNDS: u64 = 196;
 
 /// Gives each operator's store.
-fn give_stores(cluster: &mut Cluster) -> [Arc<Memory>; 7] {
+pub fn give_stores(cluster: &mut Cluster) -> [Arc<Memory>; 7] {
     ALL.map(|operator| {
         let store = Arc::new(Memory::default());
         cluster.retentions.insert(operator, store.retention());
@@ -35,7 +35,7 @@ async fn journals(cluster: &Cluster, operator: u8) -> Vec<String> {
 }
 
 /// Whether the disk has the first blocks, and whether it has the first results.
-async fn has_the_oldest(cluster: &Cluster, operator: u8) -> [bool; 2] {
+pub async fn has_the_oldest(cluster: &Cluster, operator: u8) -> [bool; 2] {
     let names = journals(cluster, operator).await;
     cluster.boot(operator);
     cluster.ready(&[operator]).await;

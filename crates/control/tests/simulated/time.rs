@@ -24,7 +24,7 @@ fn every(seconds: u64) -> Schedule {
 }
 
 /// A deployment, an admission that fills its window, and a window that is a tenth as long.
-fn motions() -> [Motion; 3] {
+pub fn motions() -> [Motion; 3] {
     let source = include_str!("../../../../examples/capacity.bh");
     let network = Network {
         round_trip_micros: 60_000,
