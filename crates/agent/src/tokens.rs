@@ -90,6 +90,7 @@ impl Tokens {
             }
             None if colleagues.is_empty() => {}
             // The previous release kept no roll.
+            None if platform::is_known_copy(&file)? => held.append(&mut colleagues),
             None => roll::write_blocking(&roll_file, colleagues.keys().cloned().collect())?,
         }
         if !held.is_empty() {

@@ -29,7 +29,7 @@ pub fn list_private_folder(folder: &Path) -> io::Result<Vec<String>> {
 }
 
 pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
-    unblock(move || write_with_identity(&path, |_| Ok(bytes))).await?
+    unblock(move || replace(&path, |_| Ok(bytes))).await?
 }
 
 /// Runs work that blocks where it holds up no task.
@@ -52,11 +52,29 @@ pub fn identity(path: &Path) -> io::Result<String> {
     )
 }
 
-/// Replaces a file, whose new content may depend on its new [`identity`]. It blocks.
+/// Whether a file was made after its last change, as by a copy that keeps the times of changes.
+pub fn is_known_copy(path: &Path) -> io::Result<bool> {
+    let metadata = fs::metadata(path)?;
+    let changed = metadata.modified()?;
+    Ok(metadata.created().is_ok_and(|made| made > changed))
+}
+
+/// Replaces a file, whose new content may depend on its new [`identity`]. The old one is emptied,
+/// since a hard link to it has its identity. It blocks.
 pub fn write_with_identity(
     path: &Path,
     content: impl FnOnce(String) -> io::Result<Vec<u8>>,
 ) -> io::Result<()> {
+    if !fs::metadata(path).is_ok_and(|it| it.nlink() > 1) {
+        return replace(path, content);
+    }
+    let old = fs::File::options().write(true).open(path)?;
+    replace(path, content)?;
+    old.set_len(0)?;
+    old.sync_all()
+}
+
+fn replace(path: &Path, content: impl FnOnce(String) -> io::Result<Vec<u8>>) -> io::Result<()> {
     let mut folder = std::path::absolute(path)?;
     folder.pop();
     let mut draft = tempfile::NamedTempFile::new_in(&folder)?;

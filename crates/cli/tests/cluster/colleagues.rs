@@ -217,6 +217,55 @@ fn no_backup_brings_a_revoked_token_back() {
     assert_eq!(statuses(), [200, 401]);
 }
 
+/// Backs the tokens' files up with `cp`, revokes a token, and restores them.
+fn assert_stays_revoked(options: &str, is_of_previous_release: bool) {
+    let home = TempDir::new().unwrap();
+    let backup = TempDir::new().unwrap();
+    let agent = without_a_cluster(home.path());
+    let running = share(&agent);
+    let colleague = Colleague::new(&agent, "leaves", false);
+    let status = || colleague.ask("GET /v1/status", b"").0;
+    drop(running);
+    let running = share(&agent);
+    assert_eq!(status(), 200);
+    let mut files = files_in(home.path());
+    files.retain(|it| it.ends_with("tokens.json") || it.ends_with("tokens-in-force.json"));
+    Command::new("cp")
+        .arg(options)
+        .args(&files)
+        .arg(backup.path())
+        .succeeds();
+    assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
+
+    drop(running);
+    for file in &files {
+        fs::rename(backup.path().join(file.file_name().unwrap()), file).unwrap();
+        if is_of_previous_release && file.ends_with("tokens-in-force.json") {
+            fs::remove_file(file).unwrap();
+        }
+    }
+    let _running = share(&agent);
+    assert_eq!(status(), 401, "the revoked token works");
+    assert_eq!(agent.ask("POST /v1/tokens/leaves/resume", "").0, 200);
+    assert_eq!(status(), 200);
+}
+
+#[test]
+fn a_backup_by_hard_links_brings_no_revoked_token_back() {
+    assert_stays_revoked("-l", false);
+}
+
+#[test]
+fn a_backup_of_the_previous_release_that_keeps_times_brings_no_revoked_token_back() {
+    assert_stays_revoked("-p", true);
+}
+
+#[test]
+#[should_panic(expected = "the revoked token works")]
+fn a_backup_of_the_previous_release_that_keeps_no_times_brings_no_revoked_token_back() {
+    assert_stays_revoked("-f", true);
+}
+
 #[test]
 fn silent_connections_close_no_colleagues_stream() {
     const BEYOND_THE_BOUND: usize = 600;

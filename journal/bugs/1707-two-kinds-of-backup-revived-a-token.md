@@ -1,0 +1,15 @@
+# Two kinds of backup still brought a revoked token back (finding 1707)
+
+**How it showed.** An independent test of protocol 13 and the rolling upgrade found it. A revoked token worked again after the restore of a backup by hard links, or of one that was made under the previous release.
+
+**Cause.** A hard link is the very file that the agent wrote, so it passes the test of 1369. And a folder without `tokens-in-force.json` passed for one that had just been upgraded.
+
+**Mend.** When the agent replaces that list, it empties the old file if another link leads to it. Without a list, the tokens are held if `tokens.json` was made after its last change, as it is by `cp -a`, `rsync -a` or `tar`.
+
+**What failed.** The first attempt emptied the old file in the function through which the agent replaces every file. That ruined the rest of a linked backup, and the test caught it.
+
+**Still open.** A backup of the previous release that is restored without its times (`cp -r`), by hard links, into the old file, or on a file system that records no time of birth. Nothing tells that from the folder of an upgrade. Holding the tokens of every upgraded folder would close it, but would lock out all colleagues and their programs until the owner resumed them.
+
+**Cost.** A folder that was moved under the previous release has its tokens held at the upgrade. In a backup by hard links, that one file changes afterwards.
+
+**Test.** `a_backup_by_hard_links_brings_no_revoked_token_back` and `a_backup_of_the_previous_release_that_keeps_times_brings_no_revoked_token_back` (cli). Its twin `..._keeps_no_times_...` is expected to fail.
