@@ -8,6 +8,6 @@
 
 **What else we looked at.** Asking for `--refill` always is simpler, but would have made the documented command do nothing. The log has the approvals too, but only the part since the last snapshot is cheap to read.
 
-**Cost.** Up to seven digests in the ledger for each appointment. To repeat an appointment of protocol 12, separate administrators need `--refill` once.
+**Cost.** Up to seven digests in the ledger for each appointment. For an appointment of protocol 12, see 1704.
 
 **Test.** `a_late_administrator_fills_no_budget_and_five_who_ask_again_do` (cli).

@@ -37,6 +37,27 @@ impl Market {
         code
     }
 
+    /// The folder has the party's name.
+    pub fn admit_bare(&self, party: &str) {
+        let key = self
+            .run(&format!("bidder {party} init {}", at("lane")))
+            .succeeds();
+        self.admin(&format!("admit lane {party}={}", key.trim()))
+            .succeeds();
+    }
+
+    fn adopt(&self, party: &str) {
+        let (role, _) = party.split_once('-').unwrap();
+        self.run(&format!(
+            "account {party} apply --keep-party --role {role} --company Keel"
+        ))
+        .succeeds();
+        self.run(&format!(
+            "registrar desk-lane accept {party}/application.txt"
+        ))
+        .succeeds();
+    }
+
     /// Those that are not revoked.
     fn parties(&self, home: &str, rule: &str) -> Vec<Json> {
         let shown: Json = self
@@ -141,4 +162,54 @@ fn a_late_administrator_fills_no_budget_and_five_who_ask_again_do() {
     assert_eq!(left(), 1);
     by_five();
     assert_eq!(left(), 2);
+}
+
+#[test]
+fn adopted_parties_keep_a_number_that_is_above_the_registrars_first() {
+    let market = Market::open();
+    let broker = ["carrier-123456", "shipper-123456"];
+    for party in broker {
+        market.admit_bare(party);
+    }
+    market
+        .admin(&market.desk("lane", "carrier=1 shipper=1"))
+        .succeeds();
+    for party in broker {
+        market.adopt(party);
+    }
+    for (old, new) in [("lane", "lane-2"), ("lane-2", "lane-3")] {
+        market.deploy(new);
+        market.admin(&format!("succeed {old} {new}")).succeeds();
+        for party in broker {
+            assert_eq!(market.parties(party, new), [party]);
+        }
+    }
+}
+
+#[test]
+fn a_dismissal_spares_the_numbers_that_an_appointment_has_skipped() {
+    let market = Market::open();
+    let [bare, adopted] = ["carrier-123456", "carrier-123457"];
+    market.admit_bare(bare);
+    market.admit_bare(adopted);
+    market.admin(&market.desk("lane", "carrier=2")).succeeds();
+    market.adopt(adopted);
+    market.join("fake", "lane", "carrier");
+    market.deploy("lane-2");
+    market.admin("succeed lane lane-2").succeeds();
+    market
+        .admin(&market.desk("lane-2", "carrier=1 --first-number 200000"))
+        .succeeds();
+    crate::processes::until(|| market.admin("release").status().unwrap().success());
+    for rule in ["lane", "lane-2"] {
+        market
+            .admin(&format!("registrar {rule} --dismiss --revoke-from 100000"))
+            .succeeds();
+        assert!(market.parties("fake", rule).is_empty());
+        assert_eq!(market.parties(adopted, rule), [adopted]);
+    }
+    // Only an account shows whether its party is revoked.
+    market.admin(&market.desk("lane", "carrier=1")).succeeds();
+    market.adopt(bare);
+    assert_eq!(market.parties(bare, "lane-2"), [bare]);
 }

@@ -93,11 +93,6 @@ impl<'a> Line<'a> {
     pub fn next_number(&self, version: &Deployment) -> u32 {
         self.first_unused_number(version.registrar.next_number)
     }
-
-    /// A version's parties from this number up to the last that any version has given out.
-    pub fn given_from(&self, version: &Deployment, first: u32) -> Vec<Party> {
-        version.parties_numbered(first..self.end_of_given_numbers().unwrap_or(first))
-    }
 }
 
 impl Deployment {

@@ -1,6 +1,8 @@
 //! A deployment's registrar: what it may still admit, and the numbers that its parties get.
 
-use super::{Deployment, Ledger, Line, Rejection, line::LINES_SINCE, require, successors};
+use super::{
+    Deployment, Ledger, Line, Rejection, accounts::Accounts, line::LINES_SINCE, require, successors,
+};
 use crate::{
     account::{Appointment, Mandate, RoleBudget, WorkingKey},
     motion::{ApprovedMotion, Bidder, Change},
@@ -129,16 +131,30 @@ impl Deployment {
 impl Ledger {
     /// The parties that an appointment with this [`Appointment::revoke_from`] would revoke now.
     pub fn revoked_from(&self, deployment: &Deployment, first: u32) -> Vec<Party> {
-        revoked_from(self.deployments(), deployment, first, self.protocol())
+        revoked_from(
+            self.deployments(),
+            &self.state.accounts,
+            deployment,
+            first,
+            self.protocol(),
+        )
     }
 
-    /// Whether an appointment was enacted with this operator's approval. The same command names a
-    /// registrar and fills its budget again, so this is what tells an administrator who is late
-    /// from one who asks anew. It is false for a motion of protocol 12.
-    pub fn has_appointed(&self, operator: OperatorId, motion: Digest) -> bool {
+    /// Those that it is meant to revoke. They are the same from protocol 13 on.
+    pub fn given_from(&self, deployment: &Deployment, first: u32) -> Vec<Party> {
         self.state
-            .enacted
-            .contains(&appointer_digest(operator, motion))
+            .accounts
+            .given_from(self.deployments(), deployment, first)
+    }
+
+    /// Whether an appointment was enacted without the approval of any of these operators. The same
+    /// command names a registrar and fills its budget again, so this is what tells an administrator
+    /// who is late from one who asks anew. It is false for a motion of protocol 12, whose approvers
+    /// are not noted.
+    pub fn was_appointed_without(&self, operators: &[OperatorId], motion: Digest) -> bool {
+        let has_approved = |it| self.state.enacted.contains(&appointer_digest(it, motion));
+        let are_noted = self.roster().committee().operators().any(has_approved);
+        are_noted && !operators.iter().copied().any(has_approved)
     }
 
     pub(super) fn note_appointers(&mut self, approved: &ApprovedMotion) {
@@ -159,6 +175,7 @@ pub(crate) fn appointer_digest(operator: OperatorId, motion: Digest) -> Digest {
 
 fn revoked_from(
     deployments: &[Deployment],
+    accounts: &Accounts,
     deployment: &Deployment,
     first: u32,
     protocol: ProtocolVersion,
@@ -166,18 +183,25 @@ fn revoked_from(
     if protocol < LINES_SINCE {
         return deployment.parties_numbered(first..deployment.registrar.next_number);
     }
-    Line::of(deployments, &[deployment.id]).given_from(deployment, first)
+    accounts.given_from(deployments, deployment, first)
 }
 
 pub(super) fn appoint(
     deployments: &mut [Deployment],
+    accounts: &Accounts,
     id: DeploymentId,
     appointment: &Appointment,
     protocol: ProtocolVersion,
 ) {
     let mut revoked = Vec::new();
     if let Some(first) = appointment.revoke_from {
-        revoked = revoked_from(deployments, &deployments[id as usize], first, protocol);
+        revoked = revoked_from(
+            deployments,
+            accounts,
+            &deployments[id as usize],
+            first,
+            protocol,
+        );
     }
     let deployment = &mut deployments[id as usize];
     let registrar = &mut deployment.registrar;

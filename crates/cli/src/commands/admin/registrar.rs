@@ -4,7 +4,7 @@ use super::{
     AdminSession,
     limits::{Plan, QuotaOptions, RoomToMake, describe, plan},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 use bulkhead_protocol::{
@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     motion::Change,
     timing,
 };
+use std::collections::BTreeSet;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -34,7 +35,7 @@ pub struct Options {
     /// Leave the deployment without a registrar. Its accounts stay
     #[arg(long, conflicts_with = "key")]
     dismiss: bool,
-    /// Also revoke every party from this number up to the last that a registrar of any version has given out
+    /// Also revoke every party from this number up to the last that this version's registrars have given out, and the later accounts that another version has numbered
     #[arg(long, value_name = "N", requires = "dismiss")]
     revoke_from: Option<u32>,
     #[command(flatten)]
@@ -113,8 +114,7 @@ impl AdminSession {
         };
         let ledger = self.ledger().await?;
         let motion = ledger.next_motion(change(deployment, appointment)).id();
-        let ours = self.admin.operators();
-        Ok(ledger.has_enacted(&motion) && !ours.iter().any(|it| ledger.has_appointed(*it, motion)))
+        Ok(ledger.was_appointed_without(self.admin.operators(), motion))
     }
 
     async fn dismiss(
@@ -123,14 +123,20 @@ impl AdminSession {
         revoke_from: Option<u32>,
     ) -> Result<Vec<String>> {
         let ledger = self.ledger().await?;
-        let reached = revoke_from.map(|first| ledger.revoked_from(deployment, first));
-        let revokes = reached
-            .iter()
-            .flatten()
-            .any(|it| !deployment.is_revoked(*it));
+        let mut reached = Vec::new();
+        if let Some(first) = revoke_from {
+            reached = ledger.revoked_from(deployment, first);
+            reached.retain(|it| !deployment.is_revoked(*it));
+            let given = BTreeSet::from_iter(ledger.given_from(deployment, first));
+            if let Some(Party { number, .. }) = reached.iter().rfind(|it| !given.contains(it)) {
+                bail!(
+                    "under protocol 12 that would also revoke the party with number {number}, which no registrar gave out; give a higher number, and use `admin revoke` for those below it"
+                );
+            }
+        }
         let registrar = deployment.registrar();
         // An administrator who comes after the others have done it must not start another motion.
-        if revokes || registrar.mandate.is_some() {
+        if !reached.is_empty() || registrar.mandate.is_some() {
             let appointment = Appointment {
                 serial: registrar.appointments,
                 mandate: None,
@@ -154,7 +160,7 @@ impl AdminSession {
     ) -> Result<Vec<String>> {
         let ledger = self.ledger().await?;
         let deployment = &ledger.deployments()[id as usize];
-        let parties = Line::of(ledger.deployments(), &[id]).given_from(deployment, first);
+        let parties = ledger.given_from(deployment, first);
         if parties.is_empty() {
             return Ok(vec![format!(
                 "nobody is revoked, since no party has a registrar's number from {first} on"

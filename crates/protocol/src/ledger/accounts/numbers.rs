@@ -1,9 +1,9 @@
 //! One number for each account, in all its roles and in all versions of a rule: rule AC8 of
 //! `docs/protocol/governance.md`. Rules rely on it to keep a broker off its own load.
 
-use super::store::KeyUse;
+use super::store::{Accounts, KeyUse};
 use crate::{
-    account::{AccountEntry, FIRST_NUMBER, KeyBytes, WorkingKey},
+    account::{AccountEntry, AccountRecord, FIRST_NUMBER, KeyBytes, WorkingKey},
     ledger::{Deployment, Ledger, Line, Rejection, require, require_now},
     motion::Bidder,
 };
@@ -18,6 +18,51 @@ struct Mover {
     places: Vec<usize>,
 }
 
+impl Accounts {
+    /// Whether this party has the number under which its account took over a bare key.
+    fn is_adopted(line: &Line, record: &AccountRecord, key: &KeyBytes, party: Party) -> bool {
+        line.versions().any(|version| {
+            let there = version.admissions.with_key_bytes(key);
+            let namesake = there.filter(|it| it.number == party.number);
+            // Any other change of key adds a secret to the keyring, so no record can feign this.
+            namesake
+                .and_then(|it| version.admission(it))
+                .is_some_and(|it| it.former_keys.len() > record.keyring.earlier_secrets.len())
+        })
+    }
+
+    fn was_admitted_as_an_account(&self, line: &Line, version: &Deployment, party: Party) -> bool {
+        version.admission(party).is_some_and(|admission| {
+            let key = admission.key.to_bytes();
+            let record = self
+                .with_key(&key, KeyUse::Working)
+                .and_then(|it| it.record());
+            record.is_some_and(|it| !Self::is_adopted(line, &it, &key, party))
+        })
+    }
+
+    /// A version's parties from this number up to the last that its own registrars have given out,
+    /// and the later ones that another version has numbered.
+    pub(in crate::ledger) fn given_from(
+        &self,
+        deployments: &[Deployment],
+        version: &Deployment,
+        first: u32,
+    ) -> Vec<Party> {
+        let line = Line::of(deployments, &[version.id]);
+        let is_given = |party: &Party| self.was_admitted_as_an_account(&line, version, *party);
+        // An appointment moves a registrar's next number too, past any that the administrators chose.
+        let mut parties =
+            version.parties_numbered(first..line.end_of_given_numbers().unwrap_or(first));
+        let mut own = parties
+            .iter()
+            .filter(|it| it.number < version.registrar.next_number);
+        let last_own = own.rfind(|it| is_given(it)).map(|it| it.number);
+        parties.retain(|it| Some(it.number) <= last_own || is_given(it));
+        parties
+    }
+}
+
 impl Ledger {
     /// The keys of the account whose number this party has. `None` if the administrators chose the
     /// number: in another role it may then be meant for somebody else, and have outputs or state.
@@ -29,6 +74,9 @@ impl Ledger {
     ) -> Option<Vec<WorkingKey>> {
         let key = version.admission(party)?.key.to_bytes();
         let (account, record) = self.account_with(&key, KeyUse::Working)?;
+        if Accounts::is_adopted(line, &record, &key, party) {
+            return None;
+        }
         let mut mandates = line.versions().flat_map(|it| &it.registrar.mandate);
         if mandates.any(|it| party.number >= it.first_number) {
             return Some(record.keys);

@@ -259,3 +259,35 @@ fn a_log_of_protocol_12_keeps_its_meaning_and_its_clashes_can_be_mended() {
     market.succeed(NEW, NEWEST);
     assert_eq!(market.numbers(NEWEST, &broker), [1001; 2]);
 }
+
+/// Whether an administrator who signed an appointment of protocol 12, and one who did not, pass for late.
+fn are_late_under_protocol_12() -> [bool; 2] {
+    let mut market = Market::on_protocol_12();
+    let appointment = Appointment {
+        serial: 1,
+        mandate: market.version(OLD).registrar.mandate.clone(),
+        revoke_from: None,
+    };
+    let change = Change::Registrar {
+        deployment: OLD,
+        appointment,
+    };
+    let id = market.0.next_motion(change.clone()).id();
+    market.enact(change).unwrap();
+    assert!(market.0.has_enacted(&id));
+    [0, 6].map(|it| market.0.was_appointed_without(&[OperatorId(it)], id))
+}
+
+#[test]
+fn who_made_an_appointment_of_protocol_12_is_not_late_for_it() {
+    assert!(!are_late_under_protocol_12()[0]);
+}
+
+#[test]
+#[should_panic(expected = "a late administrator proposes a refill")]
+fn who_had_no_part_in_an_appointment_of_protocol_12_is_late_for_it() {
+    assert!(
+        are_late_under_protocol_12()[1],
+        "a late administrator proposes a refill"
+    );
+}
