@@ -56,18 +56,17 @@ impl Contents {
         let mut is_plain = false;
         if bytes.starts_with(b"From ") {
             for (number, mail) in (1..).zip(mbox::MessageIterator::new(bytes)) {
-                let source = format!("{file}, mail {number}");
-                let before = contents.found.len();
-                contents.add_mail_or_text(&source, mail?.contents());
-                if contents.found.len() == before {
-                    contents.passed_over.push(source);
-                }
+                contents.add_one_of_several(file, number, mail?.contents());
+            }
+        } else if let mails @ [_, _, ..] = &pasted_mails(bytes)[..] {
+            for (number, mail) in (1..).zip(mails) {
+                contents.add_one_of_several(file, number, mail);
             }
         } else {
             is_plain = !contents.add_mail_or_text(file, bytes);
         }
 
-        // Mails that were pasted together are one mail to the parser, which drops what follows it.
+        // The parser drops what is in no part, or follows one that it cannot decode.
         let text = String::from_utf8_lossy(bytes);
         if !is_plain {
             let whole = in_text(file, &text).filter(|it| it.declaration.is_ok());
@@ -84,6 +83,17 @@ impl Contents {
             });
         }
         Ok(contents)
+    }
+
+    fn add_one_of_several(&mut self, file: &str, number: usize, bytes: &[u8]) {
+        let source = format!("{file}, mail {number}");
+        let before = self.found.len();
+        for mail in pasted_mails(bytes) {
+            self.add_mail_or_text(&source, mail);
+        }
+        if self.found.len() == before {
+            self.passed_over.push(source);
+        }
     }
 
     /// Gives whether it has MIME headers. Without any, nothing in it is encoded.
@@ -119,6 +129,31 @@ impl Contents {
             self.passed_over.push(source);
         }
     }
+}
+
+/// Cuts a text after each multipart mail that it begins with, since the parser reads no further.
+fn pasted_mails(mut rest: &[u8]) -> Vec<&[u8]> {
+    let mut mails = Vec::new();
+    while !rest.is_empty() {
+        let (mail, after) = rest.split_at(end_of_multipart(rest).unwrap_or(rest.len()));
+        mails.push(mail);
+        rest = after.trim_ascii_start();
+    }
+    mails
+}
+
+/// Just after the closing delimiter of the first mail, or of the mail that it forwards.
+fn end_of_multipart(bytes: &[u8]) -> Option<usize> {
+    let mail = MessageParser::default().parse(bytes)?;
+    let mut root = mail.parts.first()?;
+    while let PartType::Message(forwarded) = &root.body {
+        root = forwarded.parts.first()?;
+    }
+    let closing = format!("\n--{}--", root.content_type()?.attribute("boundary")?);
+    let start = bytes
+        .windows(closing.len())
+        .position(|it| it == closing.as_bytes())?;
+    Some(start + closing.len())
 }
 
 fn in_text(source: &str, text: &str) -> impl Iterator<Item = Found> {

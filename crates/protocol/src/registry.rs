@@ -17,9 +17,12 @@ pub enum Request {
     Registrar {
         deployment: String,
     },
-    /// For the log. Whether it has taken effect shows in its accounts.
+    /// For the log. Whether it has taken effect shows in its accounts. Its signatures are judged last, so
+    /// an entry with a false one asks whether the rest would do.
     Submit(AccountEntry),
     Directory(DeploymentId, DirectoryRequest),
+    /// For a key that has no account to show them. A gateway of protocol 12 hangs up.
+    Revocations(KeyBytes),
 }
 
 impl Request {
@@ -39,6 +42,8 @@ pub enum Reply {
     /// With the reason, if the ledger would not take it now.
     Submitted(Result<(), String>),
     Directory(DirectoryReply),
+    /// The key's revoked parties, each with its deployment's name.
+    Revocations(Vec<(String, Party)>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_client::account::Registry;
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_protocol::{
-    account::{APPLICATIONS_IN_A_BATCH, Declaration},
+    account::{APPLICATIONS_IN_A_BATCH, Declaration, KeyBytes},
     ledger::Rejection,
     registry::{AccountView, Lookup, Membership, RegistrarView},
     timing,
@@ -126,6 +126,10 @@ fn read(files: &[PathBuf]) -> Result<(Vec<Applicant>, usize)> {
 }
 
 impl Applicant {
+    fn adopted_key(&self) -> Option<KeyBytes> {
+        self.declaration.application.as_ref()?.adopts
+    }
+
     fn describe(&self) -> Value {
         let Declaration {
             record,
@@ -139,19 +143,26 @@ impl Applicant {
             "new_account": record.revision == 0,
             "profile": record.profile,
         });
-        if let Some(key) = application.as_ref().and_then(|it| it.adopts) {
+        if let Some(key) = self.adopted_key() {
             line["takes_over_key"] = hex::encode(key).into();
         }
         line
     }
 }
 
-/// The ledger keeps a revoked key out of its own rule. Another role or rule is the registrar's to judge.
-fn note_revocations(line: &mut Value, account: &AccountView) {
+fn revocations(account: &AccountView) -> Vec<Value> {
     let revoked = account.memberships.iter().filter(|it| it.is_revoked);
-    let named = Vec::from_iter(
-        revoked.map(|it| json!({"deployment": it.deployment, "party": party_name(it)})),
-    );
+    revoked
+        .map(|it| revocation(&it.deployment, &party_name(it)))
+        .collect()
+}
+
+fn revocation(deployment: &str, party: &str) -> Value {
+    json!({"deployment": deployment, "party": party})
+}
+
+/// The ledger keeps a revoked key out of its own rule. Another role or rule is the registrar's to judge.
+fn note_revocations(line: &mut Value, named: Vec<Value>) {
     if !named.is_empty() {
         line["revoked"] = named.into();
     }
@@ -178,26 +189,41 @@ impl Registrar {
 
     async fn review(&self, files: &[PathBuf]) -> Result<()> {
         let (applicants, damaged) = read(files)?;
-        let mut is_answered = true;
-        for applicant in applicants {
-            let mut line = applicant.describe();
-            let record = &applicant.declaration.record;
-            if record.revision > 0 && is_answered {
-                let asking = self.registry.account(record.recovery_key);
-                let patience = self.timeout.min(timing::STEP_TIMEOUT);
-                match self.host.timeout(patience, asking).await {
-                    Some(Some(account)) => note_revocations(&mut line, &account),
-                    Some(None) => {}
-                    None => is_answered = false,
-                }
-            }
-            print_line_and_go_on(line)?;
+        let mut lines = Vec::from_iter(applicants.iter().map(Applicant::describe));
+        // Operators of the previous release answer no question about a bare key, so those come last.
+        let mut questions = Vec::from_iter(applicants.iter().zip(&mut lines));
+        questions.sort_by_key(|(applicant, _)| applicant.adopted_key().is_some());
+        for (applicant, line) in questions {
+            let patience = self.timeout.min(timing::STEP_TIMEOUT);
+            let Some(named) = self
+                .host
+                .timeout(patience, self.revocations_of(applicant))
+                .await
+            else {
+                eprintln!("warning: too few operators answered, so not all revocations are shown");
+                break;
+            };
+            note_revocations(line, named.unwrap_or_default());
         }
-        if !is_answered {
-            eprintln!("warning: too few operators answered, so revocations are not shown");
-        }
+        lines.into_iter().try_for_each(print_line_and_go_on)?;
         ensure!(damaged == 0, "{damaged} of the applications cannot be read");
         Ok(())
+    }
+
+    /// Those of its account, or of the bare key that it would take over. `None` if it has neither.
+    async fn revocations_of(&self, applicant: &Applicant) -> Option<Vec<Value>> {
+        let record = &applicant.declaration.record;
+        if record.revision > 0 {
+            return Some(revocations(
+                &self.registry.account(record.recovery_key).await?,
+            ));
+        }
+        let role = &record.keys.first()?.role;
+        let parties = self.registry.revocations(applicant.adopted_key()?).await?;
+        let named = parties
+            .iter()
+            .map(|(deployment, party)| revocation(deployment, &format!("{role}-{}", party.number)));
+        Some(named.collect())
     }
 
     async fn accept(&self, files: &[PathBuf]) -> Result<()> {
@@ -225,7 +251,7 @@ impl Registrar {
             for (applicant, outcome) in batch.iter().zip(outcomes) {
                 let mut line = applicant.describe();
                 if let Ok(account) = &outcome {
-                    note_revocations(&mut line, account);
+                    note_revocations(&mut line, revocations(account));
                 }
                 match outcome.and_then(|account| self.parties_of(applicant, &account)) {
                     Ok(parties) => {

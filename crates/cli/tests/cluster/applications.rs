@@ -150,3 +150,58 @@ fn an_application_is_called_accepted_just_if_its_account_can_bid() {
     market.admin("revoke lane carrier-100000").succeeds();
     assert_status("lane", "first", "is revoked");
 }
+
+#[test]
+fn no_mail_that_is_pasted_after_a_multipart_one_is_skipped_in_silence() {
+    let market = Market::open();
+    market.admin(&market.desk("lane", "carrier=2")).succeeds();
+    let [one, two] = ["one", "two"].map(|home| {
+        market
+            .run(&format!(
+                "account {home} apply {} --role carrier --company {home}",
+                at("lane")
+            ))
+            .succeeds();
+        fs::read_to_string(market.folder.path().join(home).join("application.txt")).unwrap()
+    });
+    let review_with = |second: String| {
+        fs::write(
+            market.folder.path().join("inbox"),
+            format!("{}\n{second}", attached(&one)),
+        )
+        .unwrap();
+        market.run("registrar desk-lane review inbox")
+    };
+    for second in [html(&two), attached(&two), two.clone()] {
+        let (is_whole, companies) = printed(review_with(second), "/profile/company");
+        assert_eq!(companies, ["one", "two"]);
+        assert!(is_whole);
+    }
+    let (is_whole, statuses) = printed(review_with(plain(&two[..200])), "/status");
+    assert!(!is_whole && statuses[0].starts_with("damaged"));
+    let warned = review_with(plain("I forgot it.")).output().unwrap().stderr;
+    assert!(
+        str::from_utf8(&warned)
+            .unwrap()
+            .contains("mail 2 has no application")
+    );
+}
+
+#[test]
+fn a_review_shows_that_the_key_to_be_taken_over_is_revoked() {
+    let market = Market::open();
+    market.admit_bare("carrier-77");
+    market
+        .admin(&market.desk("lane", "carrier=1 shipper=1"))
+        .succeeds();
+    market
+        .run("account carrier-77 apply --keep-party --role carrier --role shipper --company Banned")
+        .succeeds();
+    let revoked = || {
+        let review = market.run("registrar desk-lane review carrier-77/application.txt");
+        printed(review, "/revoked/0/party")
+    };
+    assert_eq!(revoked(), (true, vec![]));
+    market.admin("revoke lane carrier-77").succeeds();
+    assert_eq!(revoked(), (true, vec!["carrier-77".into()]));
+}

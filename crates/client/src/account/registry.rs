@@ -7,7 +7,7 @@ use crate::{
     roster::KnownOperators,
 };
 use bulkhead_host::{Host, Limits, LinkKind, Task};
-use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, SecretKey};
+use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, Party, SecretKey};
 use bulkhead_protocol::{
     account::{Acceptance, AccountEntry, AccountRecord, Declaration, KeyBytes},
     genesis::{Cluster, Contact},
@@ -103,6 +103,16 @@ impl Registry {
         self.agreed(&Request::Registrar { deployment }, read).await
     }
 
+    /// The revoked parties of a key, each with its deployment's name. `None` if the operators do not know our
+    /// key. Those of the previous release do not answer.
+    pub async fn revocations(&self, key: KeyBytes) -> Option<Vec<(String, Party)>> {
+        let read = |reply: &Reply| match reply {
+            Reply::Revocations(parties) => Some(parties.clone()),
+            _ => None,
+        };
+        self.agreed(&Request::Revocations(key), read).await
+    }
+
     /// As [`Client::directory`](crate::Client::directory).
     pub async fn directory(&self, deployment: DeploymentId, lookup: Lookup) -> DirectoryPage {
         let reader = DirectoryReader {
@@ -153,17 +163,49 @@ impl Registry {
         registrar: &RegistrarView,
         batch: Vec<Declaration>,
     ) -> Result<Vec<AccountView>, AccountError> {
-        let acceptance =
-            Acceptance::new(&registrar.genesis, registrar.deployment, batch, &self.key);
-        self.submit(AccountEntry::Accepted(acceptance)).await
+        let signed_for = |genesis: &Digest| {
+            let acceptance =
+                Acceptance::new(genesis, registrar.deployment, batch.clone(), &self.key);
+            AccountEntry::Accepted(acceptance)
+        };
+        // One gateway can put into the log what all others refuse, as under protocol 12 one of the
+        // previous release does. So they first judge a copy that no ledger takes. They look at its
+        // signature last.
+        let trial = signed_for(&Digest::of("trial of an acceptance", &registrar.genesis));
+        match self.submit(trial).await {
+            Err(AccountError::Refused(reason)) if is_only_unsigned(&reason) => {}
+            outcome => return outcome,
+        }
+        let entry = signed_for(&registrar.genesis);
+        match self.submit(entry.clone()).await {
+            Err(AccountError::Refused(reason)) if !is_only_unsigned(&reason) => {
+                // Those that had nothing against the copy may have passed this on.
+                let enacting = self.until_enacted(&entry);
+                let views = self.host.timeout(timing::STEP_TIMEOUT, enacting).await;
+                views.ok_or(AccountError::Refused(reason))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Gives the entry's accounts once they have its records. A refusal is of this moment: an operator that keeps
     /// the entry could put it into the log when the reason has gone, unless one of its accounts has changed since.
     pub async fn submit(&self, entry: AccountEntry) -> Result<Vec<AccountView>, AccountError> {
+        let reason = tokio::select! {
+            biased;
+            views = self.until_enacted(&entry) => return Ok(views),
+            reason = self.press(Request::Submit(entry.clone())) => reason,
+        };
+        // The ledger also refuses an entry that it has taken.
+        let views = self.enacted(&entry).await;
+        views.ok_or(AccountError::Refused(reason))
+    }
+
+    /// The entry's accounts, if they have its records.
+    async fn enacted(&self, entry: &AccountEntry) -> Option<Vec<AccountView>> {
         let records = Vec::from_iter(entry.declarations().iter().map(|it| it.record.clone()));
         let question = Request::Accounts(records.iter().map(|it| it.recovery_key).collect());
-        let enacted = |reply: &Reply| {
+        let read = |reply: &Reply| {
             let Reply::Accounts(views) = reply else {
                 return None;
             };
@@ -171,24 +213,16 @@ impl Registry {
             let is_ours = views.iter().map(|it| &it.record).eq(&records);
             is_ours.then_some(views)
         };
-        let watching = async {
-            loop {
-                let answers = self.survey(&question).await;
-                if let Some(views) = self.vouched(&answers, &enacted) {
-                    return views;
-                }
-                self.host.sleep(POLL).await;
+        self.vouched(&self.survey(&question).await, &read)
+    }
+
+    async fn until_enacted(&self, entry: &AccountEntry) -> Vec<AccountView> {
+        loop {
+            if let Some(views) = self.enacted(entry).await {
+                return views;
             }
-        };
-        let reason = tokio::select! {
-            biased;
-            views = watching => return Ok(views),
-            reason = self.press(Request::Submit(entry)) => reason,
-        };
-        // The ledger also refuses an entry that it has taken.
-        let answers = self.survey(&question).await;
-        let views = self.vouched(&answers, &enacted);
-        views.ok_or(AccountError::Refused(reason))
+            self.host.sleep(POLL).await;
+        }
     }
 
     /// Submits an entry again and again, until t + 1 operators refuse it alike twice in a row, or a
@@ -203,9 +237,10 @@ impl Registry {
             let answers = self.survey(&submission).await;
             let reason = self.vouched(&answers, &refusal);
             let mut replies = answers.values().map(|named| &named.1);
-            let all_refuse = replies.all(|it| matches!(it, Reply::Submitted(Err(_))));
+            let all_refuse = replies
+                .all(|it| matches!(it, Reply::Submitted(Err(why)) if !is_only_unsigned(why)));
             if let Some(reason) = &reason
-                && (all_refuse || Some(reason) == last_reason.as_ref())
+                && (all_refuse || is_only_unsigned(reason) || Some(reason) == last_reason.as_ref())
             {
                 return reason.clone();
             }
@@ -251,6 +286,10 @@ impl Registry {
             self.host.sleep(POLL).await;
         }
     }
+}
+
+fn is_only_unsigned(reason: &str) -> bool {
+    reason == Rejection::Unsigned.to_string()
 }
 
 async fn follow(

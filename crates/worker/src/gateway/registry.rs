@@ -91,6 +91,7 @@ fn answer(worker: &Worker, request: Request) -> Option<Reply> {
             let page = ledger.directory(ledger.deployment(deployment)?, &request.lookup);
             Reply::Directory(request.reply(page))
         }
+        Request::Revocations(key) => Reply::Revocations(ledger.revocations_of(&key)),
     })
 }
 

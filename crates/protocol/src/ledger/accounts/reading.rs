@@ -6,7 +6,7 @@ use crate::{
     ledger::{Deployment, Ledger},
     registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership},
 };
-use bulkhead_primitives::PublicKey;
+use bulkhead_primitives::{Party, PublicKey};
 
 impl Ledger {
     /// Whether it is an account's recovery key or device, or a registrar.
@@ -56,6 +56,17 @@ impl Ledger {
             record,
             memberships,
         })
+    }
+
+    /// A key's revoked parties, each with its deployment's name.
+    pub fn revocations_of(&self, key: &KeyBytes) -> Vec<(String, Party)> {
+        let revoked = |deployment: &Deployment| {
+            let party = deployment.admissions.with_key_bytes(key)?;
+            deployment
+                .is_revoked(party)
+                .then(|| (deployment.program.name.clone(), party))
+        };
+        self.deployments().iter().filter_map(revoked).collect()
     }
 
     pub fn directory(&self, deployment: &Deployment, lookup: &Lookup) -> DirectoryPage {
