@@ -10,6 +10,6 @@
 
 **Still open.** A backup of the previous release that is restored without its times (`cp -r`), by hard links, into the old file, or on a file system that records no time of birth. Nothing tells that from the folder of an upgrade. Holding the tokens of every upgraded folder would close it, but would lock out all colleagues and their programs until the owner resumed them.
 
-**Cost.** A folder that was moved under the previous release has its tokens held at the upgrade. In a backup by hard links, that one file changes afterwards.
+**Cost.** A folder that was moved under the previous release has its tokens held at the upgrade. In a backup by hard links, that one file changes afterwards. The test of format 12 unpacks an archive in the place of an upgraded folder, so it now touches `tokens.json`.
 
 **Test.** `a_backup_by_hard_links_brings_no_revoked_token_back` and `a_backup_of_the_previous_release_that_keeps_times_brings_no_revoked_token_back` (cli). Its twin `..._keeps_no_times_...` is expected to fail.

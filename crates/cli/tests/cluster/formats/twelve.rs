@@ -1,7 +1,8 @@
 //! What the first release of format 12 stored opens whole, and goes on as it did under that release.
 
 use crate::{
-    Expect, Turn, agent::Agent, disaster::forget_witnesses, processes::until, refounding::Site,
+    Expect, Turn, agent::Agent, disaster::forget_witnesses, files_in, processes::until,
+    refounding::Site,
 };
 use serde_json::{Value as Json, json};
 use std::{
@@ -31,6 +32,13 @@ fn unpack() -> (TcpListener, Site) {
         .args(["-xf", ARCHIVE])
         .current_dir(&folder)
         .succeeds();
+    // The folders stand for ones that are upgraded in place. With the archive's time, this file
+    // would show them to be a restored backup, whose tokens are held.
+    for file in files_in(folder.path()) {
+        if file.ends_with("tokens.json") {
+            Command::new("touch").arg(file).succeeds();
+        }
+    }
     (receiver.into_inner().unwrap(), Site(folder))
 }
 
