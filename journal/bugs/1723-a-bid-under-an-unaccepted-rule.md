@@ -13,7 +13,7 @@
 
 Deciding by the calendar's successor alone was considered and dropped: operators that are behind may name none for a moment, and the agent would then bid under the version that its owner had left.
 
-**Cost.** One small file for each version. An earlier release cannot read the new `successor.json`. An earlier release's acceptance has no hash, so its owner is asked again if a refounding came between the two deployments.
+**Cost.** One small file for each version. An earlier release cannot read the new `successor.json`. An earlier release's acceptance has no hash, so its owner is asked again if the folder has pad keys of a deployment that is lost. The first attempt asked whenever a refounding came between the two deployments, and the kept folders of format 12 showed that this ends sound acceptances.
 
 **Tests.** `disaster::lost_successors::another_rule_of_the_accepted_name_inherits_no_acceptance_and_no_standing_bid` (cli). `a_kept_successor_keeps_its_acceptance_and_its_standing_bid` is its control. The cancelling of loads has no test of its own.
 

@@ -3,8 +3,8 @@
 //! Within one cluster, a deployment's name and number stand for one program for good. A refounding may
 //! lose a deployment, and then both can be given to another program, which releases other things.
 
-use crate::{archive::Archive, bidder::Bidder, files};
-use anyhow::Result;
+use crate::{archive::Archive, bidder::Bidder, files, platform};
+use anyhow::{Context, Result};
 use bulkhead_client::Client;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -79,7 +79,11 @@ impl Bidder {
             Some(_) => self.cancel_all_loads().await?,
             None => {}
         }
-        files::write_checked(self.archive.rule_file(), &rule).await
+        let file = self.archive.rule_file();
+        let writing = platform::write_at_start(file.clone(), files::to_checked(&file, &rule)?);
+        writing
+            .await
+            .with_context(|| format!("cannot write {}", file.display()))
     }
 
     /// A refounding may have lost it since.
@@ -107,9 +111,10 @@ impl Bidder {
             return Ok(());
         };
         let versions = self.awards.versions.all().await;
+        let is_name_in_doubt = self.client.has_known_lost_deployment().await?;
         let kept = versions.iter().find(|it| match &accepted {
             Accepted::Rule { rule, .. } => *rule == Rule::of(&it.client),
-            Accepted::Name(name) => *name == it.description.deployment && self.is_as_old_as(it),
+            Accepted::Name(name) => *name == it.description.deployment && !is_name_in_doubt,
         });
         if let Some(successor) = kept {
             return self.keep_acceptance(Rule::of(&successor.client)).await;
@@ -123,14 +128,6 @@ impl Bidder {
         self.standing.remove_all().await?;
         self.cancel_all_loads().await?;
         files::write_checked(self.archive.successor_file(), &None::<Accepted>).await
-    }
-
-    /// Whether no refounding came between the two deployments, so that no lost rule can have had the
-    /// successor's name.
-    fn is_as_old_as(&self, successor: &Self) -> bool {
-        let [own, later] = [self, successor].map(|it| it.client.welcome().deployment as usize);
-        let mut ancestors = self.client.roster().lineage().0.iter();
-        ancestors.all(|it| (own < it.void_from.len()) == (later < it.void_from.len()))
     }
 }
 

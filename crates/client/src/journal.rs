@@ -43,6 +43,10 @@ pub(crate) struct JournalNames {
     intake_shard: u16,
 }
 
+fn keys_prefix(cluster: &Digest) -> String {
+    format!("keys-{:.16}-", cluster.to_string())
+}
+
 impl JournalNames {
     pub fn new(host: Host, roster: &Roster, welcome: &Welcome, key: &PublicKey) -> Self {
         let Welcome {
@@ -55,7 +59,7 @@ impl JournalNames {
         } else {
             roster.genesis()
         };
-        let mut keys_journal = format!("keys-{:.16}-{owner}", cluster.to_string());
+        let mut keys_journal = keys_prefix(cluster) + &owner;
         // Each key has pads of its own, and a thief may have those of a former one.
         if !welcome.former_keys.is_empty() {
             keys_journal += &format!("-{:.16}", key.to_string());
@@ -85,6 +89,19 @@ impl JournalNames {
         let (mut journal, _) = self.host.open_journal(&self.keys_journal).await?;
         journal.append(codec::encode(&(epoch, keys)));
         journal.sync().await
+    }
+
+    /// Whether the disk has keys of a deployment that a refounding has lost since.
+    pub async fn has_keys_of_lost_deployment(&self) -> Result<bool, DiskError> {
+        let names = self.host.journals().await?;
+        let mut kept = usize::MAX;
+        Ok(self.roster.lineage().0.iter().rev().any(|ancestor| {
+            kept = kept.min(ancestor.void_from.len());
+            let prefix = keys_prefix(&ancestor.genesis) + "d";
+            let number =
+                |name: &String| name.strip_prefix(&prefix)?.split_once('-')?.0.parse().ok();
+            names.iter().filter_map(number).any(|it: usize| it >= kept)
+        }))
     }
 
     pub async fn rounds(&self) -> Result<BTreeSet<u64>, DiskError> {

@@ -33,6 +33,12 @@ impl Client {
         mentions.into_keys().collect()
     }
 
+    /// Whether this folder was used with a deployment that a refounding has lost, so that a name which it
+    /// remembers may now be another rule's.
+    pub async fn has_known_lost_deployment(&self) -> Result<bool, crate::Error> {
+        Ok(self.0.journal_names.has_keys_of_lost_deployment().await?)
+    }
+
     async fn versions_named_by(&self, operator: OperatorId) -> BTreeSet<String> {
         let is_answer = |reply: &Reply| matches!(reply, Reply::OtherVersions(_));
         match self

@@ -111,6 +111,10 @@ pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
     write.await.map_err(io::Error::other)?
 }
 
+pub async fn write_at_start(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
+    write_privately(path, bytes).await
+}
+
 /// The store takes only whole files.
 pub async fn write_from(
     path: PathBuf,

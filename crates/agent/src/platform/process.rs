@@ -32,6 +32,11 @@ pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
     unblock(move || replace(&path, |_| Ok(bytes))).await?
 }
 
+/// It blocks, so it is for a small file at the start.
+pub async fn write_at_start(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
+    replace(&path, |_| Ok(bytes))
+}
+
 /// Runs work that blocks where it holds up no task.
 pub async fn unblock<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
