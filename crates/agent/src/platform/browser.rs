@@ -76,6 +76,11 @@ pub fn identity(_: &Path) -> io::Result<String> {
     Err(ErrorKind::Unsupported.into())
 }
 
+/// Never, for the same reason.
+pub fn is_known_copy(_: &Path) -> io::Result<bool> {
+    Ok(false)
+}
+
 /// It keeps nothing, for the same reason.
 pub fn write_with_identity(
     _: &Path,
@@ -104,6 +109,10 @@ pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
         Ok(())
     });
     write.await.map_err(io::Error::other)?
+}
+
+pub async fn write_at_start(path: PathBuf, bytes: Vec<u8>) -> io::Result<()> {
+    write_privately(path, bytes).await
 }
 
 /// The store takes only whole files.

@@ -48,6 +48,7 @@ macro_rules! subcommands {
 
         impl Command {
             pub fn run(self) -> anyhow::Result<()> {
+                crate::core_files::forbid();
                 match self {
                     $(Self::$variant(arguments) => $module::run(arguments),)*
                 }

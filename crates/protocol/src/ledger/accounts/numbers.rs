@@ -1,10 +1,10 @@
 //! One number for each account, in all its roles and in all versions of a rule: rule AC8 of
 //! `docs/protocol/governance.md`. Rules rely on it to keep a broker off its own load.
 
-use super::store::KeyUse;
+use super::store::{Accounts, KeyUse};
 use crate::{
-    account::{FIRST_NUMBER, WorkingKey},
-    ledger::{Deployment, Ledger, Line, Rejection, require_now},
+    account::{AccountEntry, AccountRecord, FIRST_NUMBER, KeyBytes, WorkingKey},
+    ledger::{Deployment, Ledger, Line, Rejection, require, require_now},
     motion::Bidder,
 };
 use bulkhead_primitives::Party;
@@ -18,6 +18,51 @@ struct Mover {
     places: Vec<usize>,
 }
 
+impl Accounts {
+    /// Whether this party has the number under which its account took over a bare key.
+    fn is_adopted(line: &Line, record: &AccountRecord, key: &KeyBytes, party: Party) -> bool {
+        line.versions().any(|version| {
+            let there = version.admissions.with_key_bytes(key);
+            let namesake = there.filter(|it| it.number == party.number);
+            // Any other change of key adds a secret to the keyring, so no record can feign this.
+            namesake
+                .and_then(|it| version.admission(it))
+                .is_some_and(|it| it.former_keys.len() > record.keyring.earlier_secrets.len())
+        })
+    }
+
+    fn was_admitted_as_an_account(&self, line: &Line, version: &Deployment, party: Party) -> bool {
+        version.admission(party).is_some_and(|admission| {
+            let key = admission.key.to_bytes();
+            let record = self
+                .with_key(&key, KeyUse::Working)
+                .and_then(|it| it.record());
+            record.is_some_and(|it| !Self::is_adopted(line, &it, &key, party))
+        })
+    }
+
+    /// A version's parties from this number up to the last that its own registrars have given out,
+    /// and the later ones that another version has numbered.
+    pub(in crate::ledger) fn given_from(
+        &self,
+        deployments: &[Deployment],
+        version: &Deployment,
+        first: u32,
+    ) -> Vec<Party> {
+        let line = Line::of(deployments, &[version.id]);
+        let is_given = |party: &Party| self.was_admitted_as_an_account(&line, version, *party);
+        // An appointment moves a registrar's next number too, past any that the administrators chose.
+        let mut parties =
+            version.parties_numbered(first..line.end_of_given_numbers().unwrap_or(first));
+        let mut own = parties
+            .iter()
+            .filter(|it| it.number < version.registrar.next_number);
+        let last_own = own.rfind(|it| is_given(it)).map(|it| it.number);
+        parties.retain(|it| Some(it.number) <= last_own || is_given(it));
+        parties
+    }
+}
+
 impl Ledger {
     /// The keys of the account whose number this party has. `None` if the administrators chose the
     /// number: in another role it may then be meant for somebody else, and have outputs or state.
@@ -29,6 +74,9 @@ impl Ledger {
     ) -> Option<Vec<WorkingKey>> {
         let key = version.admission(party)?.key.to_bytes();
         let (account, record) = self.account_with(&key, KeyUse::Working)?;
+        if Accounts::is_adopted(line, &record, &key, party) {
+            return None;
+        }
         let mut mandates = line.versions().flat_map(|it| &it.registrar.mandate);
         if mandates.any(|it| party.number >= it.first_number) {
             return Some(record.keys);
@@ -39,6 +87,23 @@ impl Ledger {
         // The ledger forgets the first number of a registrar that has been replaced.
         let is_at_home = line.versions().any(|it| it.id == account.home);
         (is_at_home || party.number >= FIRST_NUMBER).then_some(record.keys)
+    }
+
+    /// Only its record shows that an account has taken over a bare key. If it could deny that, it
+    /// would get the administrators' number in another role, with whatever was output to that.
+    pub(super) fn require_true_adoptions(&self, entry: &AccountEntry) -> Result<(), Rejection> {
+        for declaration in entry.declarations() {
+            let record = &declaration.record;
+            let has_adopted = match self.account_with(&record.recovery_key, KeyUse::Recovery) {
+                Some((_, old)) => old.keyring.adopted_seed.is_some(),
+                None => declaration.application.iter().any(|it| it.adopts.is_some()),
+            };
+            require(
+                !has_adopted || record.keyring.adopted_seed.is_some(),
+                "the keyring must have the key that the account has taken over",
+            )?;
+        }
+        Ok(())
     }
 
     /// The number of the account with these keys in one version.
@@ -146,4 +211,21 @@ impl Ledger {
             "an account would have two numbers, or share one with another",
         )
     }
+}
+
+/// A number that the administrators chose is not the registrar's to give in a further role. With
+/// another number the account could win its own load, so it gets none.
+pub(super) fn require_one_number(
+    deployment: &Deployment,
+    keys: &[KeyBytes],
+    admitted: &[Bidder],
+) -> Result<(), Rejection> {
+    let members = &deployment.admissions;
+    let parties = keys.iter().filter_map(|key| members.with_key_bytes(key));
+    let trading = parties.filter(|party| !deployment.is_revoked(*party));
+    let numbers = BTreeSet::from_iter(trading.map(|party| party.number));
+    require_now(
+        numbers.is_empty() || admitted.iter().all(|it| numbers.contains(&it.party.number)),
+        "the account would have two numbers, since the administrators chose its first; for several roles, open a new account",
+    )
 }
