@@ -10,4 +10,6 @@
 
 `faults.py --small --crowded --only far-overload` then kept all 29 rules, on the tests' build at a load of about 80. The longest wait was 4.69 s, and 218 of 3,346 sheets were late, so that run shows nothing about P50's 2 s.
 
+**Still open.** The whole example, which CI does not run, now fails in its first setting: seven operators whose work takes time, at 1 ms a hop. Its longest wait was 725 ms, but kind 4 of notes and kinds 3 and 4 on the computation's link were never sent. We guess that the lines were still full of the flood before. Its other two settings were not reached.
+
 **Test.** `every_flood_is_sent_on_every_link_even_if_quotas_are_unlimited`, in the lab's example `overload`. It aborts without the mend, and takes about four minutes of one core.

@@ -11,3 +11,10 @@
 | `early_head` | Its 100 ms came to time only the path by proofs | **Open.** Its twin has the same limit on the usual path, and is expected to fail |
 
 The last is a fault of the product, and costs only time. A bidder that hears just three operators waits 253 ms for five equal extracts before it asks for proofs. Without that wait, one slow operator would turn a whole market to proofs. We did not try another design. `nor_does_it_wait_for_a_timer_if_it_has_asked_for_extracts` shows it.
+
+## Four more, when `grace` was removed
+A second reader found these.
+
+- Two tests of `intake` had come to start on a current disk, so that recovery could end before the cheaters were heard. They now restart in doubt, and get the word after 40 ticks, the first moment at which it is taken. Their limits are the old ones.
+- `a_backup_and_two_forgetful_cheaters` now demands that both cheaters went on from their old disks. It passes.
+- The power cut with seven operators had been given 0.5 s more. **Under its old limit of 9.5 s, with administrators, it takes 9.55 s and fails.** The cause was not looked for. `seven_whose_administrators_vouch_need_no_more_than_one_grace_period` keeps that limit, and is expected to fail.

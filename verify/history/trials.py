@@ -519,11 +519,15 @@ def a_backup_and_two_forgetful_cheaters(machines, clock):
     """Finding 36. A cheater's node that remembers tells the honest one that its disk is old. These take care to forget."""
 
     def vouch_for_the_cheaters() -> None:
+        vouched: set[int] = set()
         for second in range(30):
             clock.at(second)
             for node in machines.nodes([0, 1]):
                 for code in re.findall(r"bulkhead vouch (\d+)", machines.log(node).read_text()):
-                    machines.attempt("vouch", code, "--admin-key", f"{node[0]}=admin.key", seconds=5)
+                    exit_code, _ = machines.attempt("vouch", code, "--admin-key", f"{node[0]}=admin.key", seconds=5)
+                    if exit_code == 0:
+                        vouched.add(node[0])
+        demand(machines, vouched == {0, 1}, f"of the cheaters, only {sorted(vouched)} went on from an old disk")
 
     mishaps.put_back_backups(machines, clock, [0, 1, 2], vouch_for_the_cheaters)
 

@@ -415,7 +415,7 @@ fn saved_bids_outlive_every_disk_that_they_were_saved_on() {
 
 /// All machines lose power with bids saved, and stay dark past the close. Says how long after so
 /// many operators have started again a bidder reads the result of the following round.
-fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
+fn wait_after_a_power_cut(operators: u8, has_administrators: bool) -> anyhow::Result<Duration> {
     let workload = Arbitrary {
         rounds: 3,
         auctions: 2,
@@ -423,8 +423,7 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
         ..Arbitrary::default()
     };
     let mut scenario = Scenario::of_lane(&workload);
-    // All seven need nobody.
-    scenario.has_administrators = operators < 7;
+    scenario.has_administrators = has_administrators;
     let mut wait = Duration::MAX;
     let script = async |cluster: &Cluster| {
         let (first, rest): (Vec<_>, Vec<_>) = cluster
@@ -456,22 +455,33 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
     Ok(wait)
 }
 
-#[test]
-fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
-    let (grace, moment) = (
-        Duration::from_millis(Scenario::calm().policy.grace_ms),
-        Duration::from_millis(500),
-    );
+/// `delay` is what is due besides the time for bidding.
+fn assert_wait_after_a_power_cut(operators: u8, has_administrators: bool, delay: Duration) {
     // The close of round 0 moves by a second and its least time of 1.5 s, and round 1 then gets its
     // own.
     let bidding = Duration::from_secs(4);
-    // Seven trust no disk, and pass empty views until the log has named them.
+    let due = delay + bidding;
+    let moment = Duration::from_millis(500);
+    let wait = wait_after_a_power_cut(operators, has_administrators).unwrap();
+    assert!(
+        (due..due + moment).contains(&wait),
+        "{operators} operators took {wait:?}"
+    );
+}
+
+#[test]
+fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
+    let grace = Duration::from_millis(Scenario::calm().policy.grace_ms);
+    assert_wait_after_a_power_cut(5, true, 2 * grace);
+    // Seven need nobody. They trust no disk, and pass empty views until the log has named them.
     let wary_voting = Duration::from_millis(500);
-    for (operators, due) in [(5, 2 * grace + bidding), (7, grace + wary_voting + bidding)] {
-        let wait = wait_after_a_power_cut(operators).unwrap();
-        assert!(
-            (due..due + moment).contains(&wait),
-            "{operators} operators took {wait:?}"
-        );
-    }
+    assert_wait_after_a_power_cut(7, false, grace + wary_voting);
+}
+
+/// Open (journal/bugs/1505): they take 9.55 s, and had under 9.5 s while a timer vouched for disks.
+#[test]
+#[should_panic(expected = "7 operators took 9.")]
+fn seven_whose_administrators_vouch_need_no_more_than_one_grace_period() {
+    let grace = Duration::from_millis(Scenario::calm().policy.grace_ms);
+    assert_wait_after_a_power_cut(7, true, grace);
 }

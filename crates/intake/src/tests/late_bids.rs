@@ -91,8 +91,10 @@ fn two_cheaters_cannot_take_a_bid_five_minutes_late_while_a_third_operator_is_do
         bench.close(CHEATERS);
         bench.wait(50);
 
-        bench.restart(6, usize::MAX, Start::Current);
-        bench.wait(50);
+        bench.restart(6, usize::MAX, RESTARTED);
+        bench.wait(40);
+        bench.nodes[6].intake.vouch(Word::Current, &bench.ledger);
+        bench.wait(10);
         set_up(&mut bench, CHEATERS, false);
         let agreed = bench.agreed();
         let counts = agreed.contains(&bench.id(&late));
