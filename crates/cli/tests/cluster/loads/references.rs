@@ -209,3 +209,37 @@ fn another_folder_knows_of_a_load_that_expired_without_ever_running() {
         "an expired load's reference was posted unasked"
     );
 }
+
+#[test]
+#[should_panic(expected = "a cancelled load is posted")]
+fn a_load_that_is_cancelled_under_one_version_does_not_run_under_another() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let first = market.back_up("first");
+    let running = market.shipper.start();
+    market.accept_successor();
+    for reference in [1, 2] {
+        assert_eq!(market.add(reference, "first_round=2&last_round=9").0, 200);
+    }
+    drop(running);
+    let second = market.back_up("second");
+
+    let running = market.restore(&first);
+    assert_eq!(market.add(1, "first_round=2&last_round=9").0, 200);
+    assert_eq!(market.cancel(1), 202);
+    market.await_withdrawals(1, 1);
+    market.list(1, &[]);
+    market.await_states(&["cancelled"]);
+    drop(running);
+
+    market.admin("close lane-2").succeeds();
+    let _running = market.restore(&second);
+    let has = |all: &Json, reference: u64| {
+        let mut all = all.as_array().unwrap().iter();
+        all.any(|it| it["reference"] == reference && it["withdrawn"] == false)
+    };
+    let posted = market
+        .shipper
+        .until("/v1/rounds/2/postings", |all| has(all, 2));
+    assert!(!has(&posted, 1), "a cancelled load is posted");
+}
