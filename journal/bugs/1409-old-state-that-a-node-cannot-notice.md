@@ -24,3 +24,5 @@ C, D and E have the same memory, disks, witnesses and messages in both runs. So 
 So such an operator is a third fault.
 
 **Test.** `a_false_word_for_an_old_disk_beside_two_cheaters_does_not_fork_the_log` in `control` is expected to fail.
+
+[A second reading](../1261-a-review-of-the-bug-rounds-tests.md#three-arguments) found that for a false `vouch` this shows a trade, and not that no mend exists. A hypervisor's generation ID has not been tried.

@@ -1,7 +1,7 @@
 # Single bugs
 
-Each entry says how a bug showed, its cause, and its mend. Its number is 300 higher than that of its finding.
-The bugs that are still open are the [known issues](../../docs/known-issues.md). The decisions are in [the journal](../README.md).
+Each entry says how a bug showed, its cause, and its mend. Below 1300, its number is 300 higher than that of its finding.
+The bugs that are still open are the [known issues](../../README.md#known-issues). The decisions are in [the journal](../README.md).
 
 | entry | about |
 | --- | --- |
@@ -288,3 +288,217 @@ The bugs that are still open are the [known issues](../../docs/known-issues.md).
 | [623](623-requests-that-may-be-a-slip.md) | Requests that may be a slip (findings 323 to 326 and 329 to 333, in the API) |
 | [629](629-stumbles-on-the-board.md) | Stumbles on the board (findings 329 to 333) |
 | [634](634-long-comments-were-refused.md) | An ordinary long comment was a syntax error (finding 334) |
+| [1301](1301-a-report-left-out-the-former-worker.md) | A report left out the worker from which a shard had moved |
+| [1302](1302-a-result-before-its-agreement-was-stored.md) | A result was signed before its agreement was on any surviving disk |
+| [1303](1303-withdrawals-were-charged-as-bids.md) | Withdrawals past the 32nd were charged as bids |
+| [1304](1304-a-sum-wrapped-in-an-inferred-width.md) | A sum wrapped around in a width that nobody wrote |
+| [1305](1305-two-lone-quotes-swallowed-a-row.md) | Two lone quotes swallowed a row |
+| [1306](1306-no-awards-from-format-11.md) | After the upgrade from format 11, earlier wins were not listed |
+| [1307](1307-a-successor-gave-shippers-no-postings.md) | A successor gave shippers no postings (finding 1307) |
+| [1308](1308-a-void-posting-stayed-saved.md) | A void posting stayed `saved` |
+| [1309](1309-a-retired-posting-stayed-saved.md) | A posting that a retirement dropped stayed `saved` |
+| [1310](1310-the-stream-of-results-skipped-windows.md) | The stream of results skipped windows |
+| [1311](1311-a-void-award-came-back.md) | A void award was listed as real while the exchange was down |
+| [1312](1312-examples-against-their-comments.md) | Three examples did not do what their comments said |
+| [1313](1313-a-wrapped-remark-described-the-next-field.md) | The tail of a wrapped remark described the next field |
+| [1314](1314-a-large-record-was-called-damaged.md) | A large round's record was called damaged |
+| [1320](1320-a-kept-auction-lifted-a-hold.md) | An auction from before a refounding lifted its hold |
+| [1321](1321-a-successor-freed-references.md) | A new version of the rule freed every reference |
+| [1322](1322-a-load-ran-after-the-acceptance.md) | A load ran after its shipper had accepted a successor |
+| [1323](1323-a-standing-bid-won-twice-its-cap.md) | A standing bid won twice its cap |
+| [1324](1324-a-changed-standing-bid-left-its-open-bids.md) | A changed standing bid left its open bids as they were |
+| [1325](1325-the-results-command-hid-awards.md) | `bidder results` made the agent skip a round's awards |
+| [1326](1326-no-award-after-a-lost-disk.md) | After a lost disk, a saved bid's award was never listed |
+| [1327](1327-awards-without-references.md) | A shipper that was away got awards without references |
+| [1328](1328-a-confirmation-in-another-round.md) | `bidder confirm` answered in another round |
+| [1329](1329-a-dry-run-had-effects.md) | A dry run cancelled loads, and passed what the real request refused |
+| [1330](1330-trucks-were-not-stated.md) | A standing bid for trucks was left out |
+| [1331](1331-damage-hid-sound-events.md) | Damage hid sound events, and lost files passed in silence |
+| [1332](1332-applying-moved-the-folder.md) | Applying for another deployment took the folder off its first (finding 1332) |
+| [1333](1333-a-fast-clock-placed-no-standing-bid.md) | An agent with a fast clock placed no standing bid |
+| [1334](1334-a-standing-bid-slept-through-its-window.md) | After late results, a standing bid confirmed nothing |
+| [1335](1335-standing-bids-beyond-the-quota.md) | Standing bids that outgrew the quota saved nothing |
+| [1336](1336-loads-starved-under-short-quotas.md) | Loads starved under short quotas |
+| [1337](1337-a-revoked-shippers-loads-never-ended.md) | A revoked shipper's loads never ended |
+| [1338](1338-the-posting-round-took-no-terms.md) | The `posting_round` took no terms while carriers confirmed |
+| [1339](1339-a-time-was-taken-for-its-day.md) | The awards' `from` and `to` dropped a time and its offset |
+| [1340](1340-a-load-forgot-amended-terms.md) | A load ran again with terms that its owner had changed |
+| [1341](1341-cancelled-before-it-was.md) | The page called a load cancelled while it could be won |
+| [1342](1342-a-file-revived-what-was-cancelled.md) | A file brought back what had been cancelled |
+| [1343](1343-post-again-hid-an-award.md) | *Post again* did not say that the load was awarded |
+| [1344](1344-an-ended-load-seemed-to-run-again.md) | A load that had ended seemed to run again |
+| [1345](1345-clear-kept-repeat-until.md) | *Clear* kept *repeat until* |
+| [1346](1346-a-tab-missed-a-refounding.md) | A tab that missed a refounding showed void loads |
+| [1347](1347-smaller-faults-of-posting.md) | Smaller faults of the posting side |
+| [1348](1348-a-saved-bid-shown-as-pending.md) | After a device's removal, its saved bids were shown as pending |
+| [1349](1349-an-unsaved-answer-was-called-given.md) | An answer that never left was called given |
+| [1350](1350-the-wrong-offer-to-confirm.md) | *To confirm* showed an offer that did not count |
+| [1351](1351-drop-was-cut-off.md) | *Drop* and *Pass* were cut off on a phone |
+| [1352](1352-a-wrong-clock-showed-a-wrong-round.md) | A wrong clock showed a wrong close or round |
+| [1353](1353-asked-to-confirm-and-refused.md) | A recovered phone was asked to confirm, and could not |
+| [1354](1354-smaller-faults-of-the-phone.md) | Smaller faults of the phone's page |
+| [1360](1360-a-revoked-account-came-back.md) | A revoked account came back through the successor's registrar (finding 1360) |
+| [1361](1361-an-account-got-a-second-number.md) | An account got a revoked party's number, and won its own load (finding 1361) |
+| [1362](1362-a-dismissal-revoked-nobody.md) | A dismissal reported success, and revoked nobody (finding 1362) |
+| [1363](1363-two-versions-gave-out-one-name.md) | Two versions gave out one name, and no succession passed again (finding 1363) |
+| [1364](1364-init-locked-an-account-out.md) | `bidder init` locked an account's folder out (finding 1364) |
+| [1365](1365-an-audit-failed-after-a-removal.md) | A live audit failed once a device had been removed (finding 1365) |
+| [1366](1366-mailed-applications-were-skipped.md) | The registrar skipped mailed applications in silence (finding 1366) |
+| [1367](1367-a-late-administrator-refilled-the-budget.md) | A late administrator failed, and proposed to fill the budget again (finding 1367) |
+| [1368](1368-routes-without-the-limit-on-values.md) | Some routes had no limit on values |
+| [1369](1369-a-file-moved-every-phone.md) | Editing `exchange.json` moved every phone to another rule |
+| [1369](1369-a-backup-brought-revoked-tokens-back.md) | A backup brought revoked tokens back (finding 1369) |
+| [1370](1370-a-worker-that-calls-and-dies.md) | No spare took over from a worker that called and died |
+| [1371](1371-an-added-shard-was-not-watched.md) | An operator that was killed while a shard was added waited for a person |
+| [1372](1372-a-spare-was-used-up.md) | A worker that was down for 7 s used the spare up for good |
+| [1373](1373-standing-bids-froze-the-agent.md) | Standing bids froze the agent |
+| [1374](1374-agents-ended-at-a-refounding.md) | Busy agents ended at a refounding |
+| [1375](1375-a-change-of-shards.md) | A rule was refused its second shard again, and a change of shards loses the leases |
+| [1376](1376-a-list-that-doubles.md) | A list that doubles in each turn took all memory |
+| [1377](1377-an-absent-store-was-taken-for-an-emptied-one.md) | An absent cold store was taken for an emptied one, and a loss was forgotten |
+| [1378](1378-webhooks-needed-tls-1-3.md) | Webhooks never reached a receiver that has only TLS 1.2 |
+| [1378](1378-threads-of-a-hanging-store.md) | Each call to a hanging store kept a thread |
+| [1379](1379-an-auction-was-denied-during-its-listing.md) | An auction was denied while it was being listed |
+| [1401](1401-a-new-folder-reposts-what-has-ended.md) | A new folder posted what had been awarded or cancelled |
+| [1402](1402-a-long-absence-held-all-loads.md) | A long absence held all loads, and resuming revived cancelled ones |
+| [1403](1403-other-devices-post-a-loads-reference.md) | Other devices posted a load's reference unasked |
+| [1404](1404-an-old-file-of-bids.md) | An old file of bids goes to today's loads (open) |
+| [1405](1405-post-file-looked-back-one-round.md) | `post-file` looked back one round, and asked about no dates |
+| [1406](1406-words-in-a-files-own-columns.md) | A weekday that contradicted its date was ignored |
+| [1407](1407-a-repeat-after-a-lost-disk.md) | After a lost disk, a repeat replaced a later bid |
+| [1408](1408-a-setting-could-lose-a-saved-bid.md) | `grace = true` could lose a saved bid |
+| [1409](1409-old-state-that-a-node-cannot-notice.md) | A node goes on from old state that it cannot notice (open) |
+| [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids (open) |
+| [1411](1411-a-retirement-drops-a-saved-posting.md) | A retirement drops a saved posting |
+| [1413](1413-a-waiting-click-outranked-a-later-bid.md) | A click that waited outranked a later bid |
+| [1414](1414-a-confirmation-shown-as-pending.md) | A confirmation counted while another device listed it as pending |
+| [1415](1415-void-wins-stayed-counted.md) | A standing bid kept the wins of a void round |
+| [1416](1416-no-proofs-of-format-11.md) | Awards and bids of format 11 could not be proved (partly open) |
+| [1417](1417-wraps-in-written-types.md) | Arithmetic wraps around in a written type, often with no warning (open) |
+| [1418](1418-a-replayed-version-outranks-a-later-bid.md) | A replayed version can outrank a later bid (open) |
+| [1419](1419-damage-is-noticed-late.md) | A damaged record that nobody asks for is noticed late (finding 1419, open) |
+| [1420](1420-the-ledgers-functions-were-not-hashed.md) | The circuits' hash left out the ledger's functions; rustc and the libraries stay out (finding 1420) |
+| [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open) |
+| [1422](1422-the-host-of-the-phones-page.md) | The host of the phone's page can change its code (finding 1422, outside the model) |
+| [1423](1423-an-approval-of-a-node-that-is-cut-off.md) | An approval cannot be taken back while its node is cut off (finding 1423, no mend exists) |
+| [1424](1424-a-poster-can-steer-a-tie.md) | A poster can steer a tie by shifting auction numbers (finding 1424, open) |
+| [1425](1425-a-release-before-an-abort.md) | An abort took back the charge for a release (finding 1425) |
+| [1426](1426-two-cheaters-can-cause-an-outage.md) | With one worker down, two cheaters can have a window opened again (finding 1426, no mend exists) |
+| [1427](1427-a-later-sheet-after-an-early-close.md) | After an early close or a revocation, a later sheet can count (finding 1427, no mend exists) |
+| [1428](1428-a-retired-key-and-two-cheaters.md) | A retired key and two cheaters can mislead a bidder that has missed the change (finding 1428, outside the model) |
+| [1429](1429-a-device-that-has-not-heard-of-a-removal.md) | A device that has not heard of a removal can send a bid that the thief reads (finding 1429, outside the model) |
+| [1430](1430-the-open-rounds-after-a-theft.md) | After a theft the owner cannot act in the open rounds, or replace its recovery code (finding 1430, open) |
+| [1431](1431-early-output-keys-last-for-ever.md) | The keys to outputs from before an admission are never erased (finding 1431, outside the model) |
+| [1432](1432-side-channels-of-shares.md) | A worker's shares may show in its cache, its swap or its disk (finding 1432, outside the model) |
+| [1433](1433-timing-of-a-value-for-one-operator.md) | The count of gates told of a value that only operators may read (finding 1433) |
+| [1434](1434-silence-can-steer-a-release.md) | Silence, or an open input, can steer a release without an endorsement (finding 1434, open) |
+| [1435](1435-an-author-can-mislead.md) | A rule's author can mislead its readers (finding 1435, outside the model) |
+| [1436](1436-five-keys-can-forge-a-proof.md) | Five keys of one roster can forge a proof, and three that of a saved bid (finding 1436, outside the model) |
+| [1437](1437-another-user-took-the-webhooks-port.md) | Another user could take a webhook's port (finding 1437) |
+| [1438](1438-a-self-signed-certificate-for-colleagues.md) | The colleagues' port: one stranger kept the others out, and an impostor can get a token (finding 1438) |
+| [1439](1439-a-copy-of-the-browsers-profile.md) | A copy of the browser's profile is the device (finding 1439, outside the model) |
+| [1440](1440-a-registrar-can-give-a-party-to-a-thief.md) | A registrar can give a bare key's party to a thief (finding 1440, outside the model) |
+| [1441](1441-a-cheater-chooses-what-its-peers-dial.md) | A cheating operator chooses the addresses that its peers dial (finding 1441, open) |
+| [1442](1442-a-cut-off-node-does-not-stop.md) | A thief's or leaver's node that no peer reaches does not stop (finding 1442, no mend exists) |
+| [1443](1443-blame-and-a-rotation.md) | Blame outlasts a rotation, and evidence does not (finding 1443, no mend exists) |
+| [1447](1447-an-outvoted-operator.md) | Five operators can overfill the other two (finding 1447, open) |
+| [1448](1448-a-trials-disk.md) | A trial cluster can fill its disk (finding 1448, open) |
+| [1449](1449-a-bid-without-an-answer.md) | Offline, a bid got no answer |
+| [1451](1451-nothing-enforces-memory.md) | Nothing enforces `memory_mib` (finding 1451, open) |
+| [1452](1452-more-than-six-quotas.md) | A party and two cheaters can make a worker hold more than six quotas (finding 1452, open) |
+| [1453](1453-circuits-that-no-operator-has.md) | A rule was deployed with circuits that no operator had (finding 1453) |
+| [1454](1454-a-worker-far-from-its-control-node.md) | A worker must be near its control node (finding 1454, open) |
+| [1456](1456-workers-cut-off-from-their-control-nodes.md) | Workers that are cut off from their control nodes keep a newcomer out (finding 1456, open) |
+| [1457](1457-dead-workers-hold-up-a-motion.md) | Three dead workers keep a motion from being in force (finding 1457, open) |
+| [1458](1458-a-damaged-snapshot-needs-the-cold-store.md) | A node with a damaged snapshot needs its cold store (finding 1458, open) |
+| [1459](1459-an-old-cluster-file.md) | An old cluster file can leave a node or a bidder stranded (finding 1459, open) |
+| [1460](1460-one-operator-delays-a-renewal.md) | One operator can delay each renewal of seeds (finding 1460, open) |
+| [1461](1461-hundreds-of-restarts.md) | Hundreds of quick restarts slow the next ones (finding 1461, open) |
+| [1462](1462-what-only-grows.md) | Some memory and some files only grow (finding 1462, open) |
+| [1464](1464-changes-side-by-side.md) | Two changes that each fit a window were enacted side by side (finding 1464) |
+| [1465](1465-open-rounds-on-a-slower-network.md) | The open rounds kept their slots on a slower network (finding 1465) |
+| [1466](1466-a-registrars-budget-takes-time.md) | A shorter period or higher quotas ignored a registrar's budget (finding 1466) |
+| [1467](1467-an-auctions-time.md) | An auction's budget for time, and a cost that a bidder chooses (finding 1467, open in part) |
+| [1468](1468-many-cheating-bidders.md) | Many cheating bidders can slow a worker (finding 1468, open) |
+| [1469](1469-outages-that-move-no-close.md) | Some outages move no close (finding 1469, open) |
+| [1470](1470-two-fast-clocks.md) | Two fast clocks let cheaters put a close off (finding 1470, open) |
+| [1471](1471-refused-below-a-strict-quota.md) | A party is refused below its strict quota (finding 1471, open) |
+| [1472](1472-withdrawals-and-the-quota.md) | A quota can still keep a party from taking something back (open) |
+| [1473](1473-an-early-close-and-the-last-sheets.md) | An early close may refuse the last sheets (finding 1473, open) |
+| [1476](1476-resends-and-busy-operators.md) | Resends after a moved close may ignore `Busy` (finding 1476, open) |
+| [1477](1477-cheaters-slow-the-log.md) | Cheaters can slow the log and the fetching of books (finding 1477, open) |
+| [1479](1479-an-idle-bidder-and-a-power-cut.md) | An idle bidder is slow to notice a power cut (finding 1479, open) |
+| [1480](1480-links-on-tcp.md) | Links that cannot use UDP are slow under loss (finding 1480, open) |
+| [1482](1482-sixteen-keys-for-each-posting.md) | Each posting reserves keys that cannot exist (finding 1482, open) |
+| [1483](1483-what-cannot-be-proved.md) | Some awards and all postings have no proof (finding 1483, open) |
+| [1484](1484-a-loads-row-had-dead-buttons.md) | A load's row had buttons that were always refused |
+| [1485](1485-messages-misled-a-newcomer.md) | Messages misled a newcomer |
+| [1487](1487-seed-71202539-was-stuck.md) | Seed 71202539 was stuck |
+| [1488](1488-seed-71202555-was-stuck.md) | Seed 71202555 was stuck |
+| [1491](1491-three-slow-operators-hid-an-auction.md) | Three operators that were behind hid an auction from an agent |
+| [1498](1498-the-overload-cheater-aborted.md) | The overload cheater aborted, and its later floods never ran |
+| [1500](1500-the-fingerprints-were-stale.md) | The fingerprints were stale |
+| [1502](1502-promises-were-narrowed.md) | Promises were narrowed after they were written |
+| [1505](1505-tests-had-been-weakened.md) | Five tests had been weakened |
+| [1506](1506-three-tests-failed-once.md) | Three tests had each failed once |
+| [1515](1515-old-witnesses-slowed-a-start.md) | Old witnesses slowed a node's start |
+| [1601](1601-accepted-with-no-party.md) | An application was called accepted, and had got no party (finding 1601) |
+| [1602](1602-accepted-for-another-deployment.md) | An application was called accepted, because another deployment had accepted it (finding 1602) |
+| [1603](1603-a-repeated-acceptance-failed.md) | A repeated acceptance failed once the account had changed (finding 1603) |
+| [1610](1610-a-lost-removal-could-not-be-repeated.md) | A removal that a refounding lost could not be seen or repeated (finding 1610) |
+| [1611](1611-a-kept-award-was-in-no-record.md) | After a refounding, a kept award's proof matched no record |
+| [1612](1612-a-cap-counted-one-input.md) | A cap counted the bids of one input only |
+| [1613](1613-devices-evicted-each-other.md) | After a new version, an account's devices evicted each other's links |
+| [1614](1614-others-auctions-counted-as-won.md) | Others' auctions counted as won |
+| [1615](1615-loads-with-one-key-starved.md) | Of three loads with one key of state, the third never ran |
+| [1616](1616-a-restored-folder-dropped-its-offer.md) | A restored folder dropped the load that its standing bid was offered |
+| [1617](1617-a-cap-ignored-the-next-round.md) | A cap ignored an open bid in the next round |
+| [1618](1618-rival-columns-without-units.md) | Under a rule without units, a revised price was passed over |
+| [1619](1619-a-live-backup-lacked-an-award.md) | A backup of a running agent lacked an award for good |
+| [1620](1620-an-unsold-load-was-an-award.md) | An unsold load was told as an award |
+| [1621](1621-a-key-twice-in-a-proof.md) | `verify` called an edited proof sound |
+| [1622](1622-a-removal-had-not-happened.md) | A removal was said to have happened already, and had not (finding 1622) |
+| [1623](1623-a-moved-store-lacked-its-newest-windows.md) | A cold store that was moved by the runbook lacked its newest windows |
+| [1624](1624-no-start-while-a-store-hangs.md) | No node started while its store's folder hung |
+| [1625](1625-one-unreadable-object.md) | One unreadable object stopped a shard's archiving for good |
+| [1626](1626-a-following-audit-went-blind.md) | A following audit went blind, and unchecked rounds were called sound (finding 1626) |
+| [1627](1627-a-plan-called-cold-records-lost.md) | A plan called cold records lost |
+| [1628](1628-a-void-record-outlived-two-refoundings.md) | An operator that had missed two refoundings kept a void result |
+| [1629](1629-a-panic-at-the-end-of-a-link.md) | A control node panicked as a link ended |
+| [1630](1630-the-first-posting-waited-for-old-rounds.md) | A restarted shipper's first posting waited for 1,000 old rounds |
+| [1631](1631-saved-postings-lost-their-room.md) | Saved postings were dropped when their poster's room was given away (finding 1631) |
+| [1632](1632-an-outage-of-a-new-shard.md) | An outage of a new shard lost timely postings, and moved no close (finding 1632) |
+| [1633](1633-a-quota-for-all-shards.md) | With groups, `--bids` bounds all shards together (finding 1633, open) |
+| [1634](1634-evidence-after-a-refounding.md) | After a refounding, evidence was denied |
+| [1635](1635-an-ancestors-horizon-was-ignored.md) | After a refounding, deleting a `horizon` had nothing written again |
+| [1636](1636-a-survivor-had-missed-the-last-seeds.md) | No plan could be made if a survivor had missed the last seeds |
+| [1640](1640-a-registrars-budget-takes-room.md) | A registrar could fill a worker that other rules had been promised (finding 1640) |
+| [1701](1701-a-succession-split-an-adopted-broker.md) | A succession renamed half of a broker, which then won its own load (finding 1701) |
+| [1702](1702-a-refused-account-was-admitted.md) | During an upgrade, accounts were called refused and were admitted (finding 1702) |
+| [1703](1703-a-dismissal-revoked-skipped-numbers.md) | A dismissal revoked a party that no registrar had numbered (finding 1703) |
+| [1704](1704-a-refill-did-nothing-under-protocol-12.md) | Under protocol 12, five administrators' refill did nothing (finding 1704) |
+| [1705](1705-pasted-mails-were-skipped.md) | A mail that was pasted after a multipart one was skipped in silence (finding 1705) |
+| [1706](1706-a-review-hid-a-bare-keys-revocation.md) | `review` showed no revocation of a bare key (finding 1706) |
+| [1707](1707-two-kinds-of-backup-revived-a-token.md) | Two kinds of backup still brought a revoked token back (finding 1707) |
+| [1711](1711-an-upgrade-stopped-a-large-rule.md) | The mend of 1304 stopped a large deployed rule |
+| [1712](1712-saturation-went-below-zero.md) | After the mend of 1304, `-\|` went below zero |
+| [1713](1713-a-difference-of-64-bits.md) | A difference of 64 bits still wrapped |
+| [1714](1714-sources-that-exact-sums-refuse.md) | Exact sums refuse some sources that 8ac24a05 took |
+| [1715](1715-a-passing-eio-was-a-loss.md) | After the mend of 1625, an outage that gave EIO was a loss of everything |
+| [1716](1716-a-spare-and-an-absent-store.md) | A spare did not start while its store was away |
+| [1717](1717-a-doubling-list-in-a-group.md) | In a group, the doubling list still took all memory |
+| [1718](1718-a-letterhead-and-a-currency.md) | A letterhead was refused, and a revised price behind its currency was not |
+| [1721](1721-a-lost-record-stops-postings.md) | A record that a refounding has lost stops postings and the list of awards (open) |
+| [1722](1722-an-agent-waits-at-a-lost-round.md) | An agent waits at a lost round, and tells of no later win (open) |
+| [1723](1723-a-bid-under-an-unaccepted-rule.md) | A standing bid was placed under a rule that its owner never accepted |
+| [1724](1724-a-lost-successor-shut-a-carrier-out.md) | A lost successor shut a carrier out of the rule that still ran |
+| [1725](1725-voided-postings-without-an-event.md) | Some voided postings get no event (open) |
+| [1726](1726-an-old-id-repeats-rounds.md) | An id from 8ac24a05 repeats the rounds since a refounding (open) |
+| [1727](1727-a-renamed-folder-stopped-its-agent.md) | A shipper's agent did not start once its folder had another name |
+| [1731](1731-one-load-under-two-versions.md) | One load goes to two carriers, if two folders have it under two versions (open) |
+| [1732](1732-a-cancellation-under-another-version.md) | Across versions, a cancelled load runs, and an awarded one is called cancelled (open) |
+| [1733](1733-a-repeat-is-refused-before-its-name-is-read.md) | After a restore, a named repeat can be refused although it was saved (open) |
+| [1734](1734-cancelled-on-another-device.md) | Another device's board calls a load cancelled while its auction is open (open) |
+| [1735](1735-a-standing-bid-cannot-be-repriced.md) | A standing bid's price cannot be changed after a bid by hand at that price (open) |
+| [1736](1736-terms-in-a-loads-last-round.md) | A load's terms cannot be amended in its last round, if `expires` sets that (open) |
+| [1737](1737-two-folders-both-give-up-a-round.md) | Two folders with the same loads can both give up a round (open) |
