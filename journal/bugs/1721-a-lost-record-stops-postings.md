@@ -8,4 +8,4 @@
 
 **Mend.** None is built. The operators should say that a round is lost. Those mends stay, since a load that is awarded twice is worse.
 
-**Test.** None yet.
+**Test.** `a_new_folder_can_post_although_an_old_record_is_lost` (cli) is expected to fail.

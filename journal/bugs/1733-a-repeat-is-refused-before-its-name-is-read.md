@@ -8,4 +8,4 @@
 
 **Mend.** None was tried yet.
 
-**Test.** None yet.
+**Test.** `a_named_repeat_after_a_lost_disk_and_the_close_is_known` (cli) is expected to fail.

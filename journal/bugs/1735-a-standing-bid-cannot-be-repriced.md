@@ -8,4 +8,4 @@
 
 **Mend.** None was tried yet.
 
-**Test.** None yet.
+**Test.** `a_bid_by_hand_at_the_same_price_does_not_hinder_a_change` (cli) is expected to fail.

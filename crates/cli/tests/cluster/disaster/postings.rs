@@ -76,3 +76,55 @@ fn a_void_posting_is_not_called_saved_and_can_be_posted_again() {
     agent.until("/v1/events", |it| it[0]["type"] == "posting.dropped");
     assert_eq!([post(1), post(2)], [409, 200]);
 }
+
+#[test]
+#[should_panic(expected = "a lost record stops postings")]
+fn a_new_folder_can_post_although_an_old_record_is_lost() {
+    let (mut exchange, agent) = with_a_shipper();
+    for round in 0..7 {
+        exchange.ok("admin close lane");
+        exchange.ok(&format!("bidder shipper --round {round} results"));
+    }
+    exchange.nodes.clear();
+    for file in crate::files_in(&exchange.path("")) {
+        let folder = file.with_file_name("");
+        let name = folder.to_string_lossy();
+        if name.contains("record-d0-r1-s0-") || name.contains("/r000000000001-") {
+            std::fs::remove_dir_all(&folder).ok();
+        }
+    }
+    exchange.found_successor(3, once);
+    exchange.spawn(ALL);
+    agent.lose_folder();
+    let _running = agent.start();
+    let status = agent.until("/v1/status", |it| it["posting_round"].is_number());
+    let request = format!("PUT /v1/rounds/{}/postings/17", status["posting_round"]);
+    let (status, problem) = agent.ask(&request, r#"{"parameters": {"miles": 5}}"#);
+    assert_ne!(status, 503, "a lost record stops postings: {problem}");
+}
+
+#[test]
+#[should_panic(expected = "a saved request's repeat is refused")]
+fn a_named_repeat_after_a_lost_disk_and_the_close_is_known() {
+    let (exchange, agent) = with_a_shipper();
+    let post = || {
+        let body = r#"{"parameters": {"miles": 5}}"#;
+        agent.ask_with(
+            "PUT /v1/rounds/1/postings/17",
+            "\r\nIdempotency-Key: a",
+            body,
+        )
+    };
+    let running = agent.start();
+    assert_eq!(post().0, 200);
+    drop(running);
+    agent.lose_folder();
+    exchange.ok("admin close lane");
+    let _running = agent.start();
+    agent.until("/v1/status", |it| it["window"]["round"] == 1);
+    let (status, problem) = post();
+    assert_eq!(
+        status, 200,
+        "a saved request's repeat is refused: {problem}"
+    );
+}
