@@ -22,7 +22,8 @@ use rand::RngExt;
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
 
-const CONTESTED: &str =
+/// Why a posting is in [`Error::Orders`] although nothing is wrong with it.
+pub const CONTESTED: &str =
     "another process of this party has taken higher versions, so nothing was posted: post it again";
 
 /// An auction of the party's own, a change to one, or its withdrawal.

@@ -237,5 +237,11 @@ impl Bidder {
 
 /// Whether the client would not sign the rows, as beyond the quota.
 fn is_refusal(error: &anyhow::Error) -> bool {
-    error.is::<Shortage>() || matches!(error.downcast_ref(), Some(Error::Orders(_)))
+    if let Some(Error::Orders(complaints)) = error.downcast_ref() {
+        // Two folders can contest each other's terms, and then neither may give the round up.
+        return complaints
+            .iter()
+            .any(|(_, why)| why != bulkhead_client::CONTESTED);
+    }
+    error.is::<Shortage>()
 }
