@@ -1,4 +1,4 @@
-# 1737: Two folders with the same loads can both give up a round
+# 1737: Two folders with the same loads can both give up a round (open)
 
 **Found by** an independent test of the mends.
 
@@ -8,4 +8,4 @@
 
 **Mend.** A contested posting is tried again.
 
-**Test.** `two_devices_bring_a_load_to_one_end` (cli) failed once with this symptom. After the mend, one of a first nine runs was cut off at 45 s, for an unknown cause, and 12 of 20 further runs passed. No test forces the race.
+**Test.** `two_devices_bring_a_load_to_one_end` (cli) failed once with this symptom. After the mend, one of a first nine runs was cut off at 45 s, for an unknown cause, and 12 of 20 further runs at once passed within 35 s. Then 9 of 10 passed within 65 s. The others were cut off, so the bug is not shown to be mended. No test forces the race.

@@ -501,4 +501,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1734](1734-cancelled-on-another-device.md) | Another device's board calls a load cancelled while its auction is open (open) |
 | [1735](1735-a-standing-bid-cannot-be-repriced.md) | A standing bid's price cannot be changed after a bid by hand at that price (open) |
 | [1736](1736-terms-in-a-loads-last-round.md) | A load's terms cannot be amended in its last round, if `expires` sets that (open) |
-| [1737](1737-two-folders-both-give-up-a-round.md) | Two folders with the same loads can both give up a round |
+| [1737](1737-two-folders-both-give-up-a-round.md) | Two folders with the same loads can both give up a round (open) |
