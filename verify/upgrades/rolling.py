@@ -16,6 +16,7 @@ Each build takes a minute or two, and so does each run, so this is not among the
 import argparse
 import importlib
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -35,6 +36,21 @@ WINDOW_S = 6
 LATE_MS = WINDOW_S * 1000 / 2
 LIARS = (1, 4)
 
+ADDED = re.compile(r"(?ms)^( *)bulkhead_\w+::added! \{\n(.*?)^\1\}\n")
+CHANGED = re.compile(r"(?ms)^( *)bulkhead_circuit::changed!\(\n.*?,\n(.*?),\n.*?^\1\)")
+
+
+def without_marks() -> list[Edit]:
+    """Replaces each mark of this release's circuits by its newest side, as the next release will."""
+    crates = Path(__file__).resolve().parents[2] / "crates"
+    return [
+        (str(path.relative_to(crates)), mark[0], mark[2])
+        for path in sorted(crates.glob("*/src/**/*.rs"))
+        for pattern in (ADDED, CHANGED)
+        for mark in pattern.finditer(path.read_text())
+    ]
+
+
 EDITS: dict[str, list[Edit]] = {
     "stock": [],
     "outside": [
@@ -43,11 +59,12 @@ EDITS: dict[str, list[Edit]] = {
         ("control/src/node/mod.rs", "PERIOD: Duration = Duration::from_secs(1)", "PERIOD: Duration = Duration::from_secs(2)"),
     ],
     "circuit": [
+        *without_marks(),
         (
             "engine/src/estimate.rs",
             "CostModel::OPENED_BIT, PRODUCT_PRICE)",
             "CostModel::OPENED_BIT, bulkhead_circuit::changed!(_version, CostModel::OPENED_BIT / 8, PRODUCT_PRICE))",
-        )
+        ),
     ],
     "protocol": [("protocol/src/release.rs", "newest: 13,", "newest: 14,")],
 }

@@ -42,7 +42,7 @@ test("profiles on the board", { timeout: 3 * PATIENCE_MS }, async (context) => {
   const page = await openPage(browser, running.at(-1).address, mistakes);
   const { see, picture, button, enter, answer } = handsOn(page);
   await see("#identity", "You are Ortiz (carrier-100001)");
-  await see("#trouble", "You can bid and post again in round 3.");
+  await see("#trouble", "Look through your bids, answers and postings up to round 3.");
   await see("#bidding td", COMPANY);
   await picture("profiles-board");
   assert.equal((await askAgent(join(cwd, "laptop"), "rounds/1/bids")).length, 1);
@@ -92,7 +92,7 @@ test("profiles on the board", { timeout: 3 * PATIENCE_MS }, async (context) => {
   await answer("Remove");
   await see("[aria-label^=Remove] .good", "It is done.");
   await assert.rejects(type("account tablet show"), /do not know this device/);
-  const sendsFrom = () => askAgent(home, "status").then((it) => it.sends_from_round, Boolean);
-  await until("the agent has its new keys", async () => (await sendsFrom()) === 4);
+  const keyFrom = () => askAgent(home, "status").then((it) => it.key_from_round, Boolean);
+  await until("the agent has its new keys", async () => (await keyFrom()) === 4);
   assert.deepEqual((await askAgent(home, "account")).devices, [{ name: "laptop", is_this: true }]);
 });

@@ -127,11 +127,13 @@ function showStatus(status) {
       `Whatever was bid, posted or awarded before that for round ${voidFrom} or a later one is void. Send it again.`,
     ],
   };
-  const pause = [
+  const removal = [
     "A device was removed from this account.",
-    `What was saved stands. You can bid and post again in round ${status.sends_from_round}.`,
+    window?.round < status.sends_from_round
+      ? `What was saved stands. You can bid and post again in round ${status.sends_from_round}.`
+      : `What it has saved stands until you change it. Look through your bids, answers and postings up to round ${status.key_from_round}.`,
   ];
-  if (voidFrom == null && window?.round < status.sends_from_round) troubles.connected = pause;
+  if (voidFrom == null && window?.round < status.key_from_round) troubles.connected = removal;
   showTrouble(...(troubles[cluster] ?? []));
   if (views && byId("identity").textContent !== identity(colleague)) fill(byId("identity"), identity(colleague));
   const words = { connected: `${connected} of ${total} operators`, connecting: "Connecting…" }[cluster];

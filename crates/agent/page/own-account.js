@@ -13,6 +13,7 @@ const CAPTIONS = /** @type {const} */ ([
   ["phone", "Phone"],
   ["email", "E-mail"],
 ]);
+const RESTART = "Your agent then starts afresh. If you run it yourself, open the new address that it prints.";
 
 export class OwnAccount {
   #element;
@@ -37,13 +38,17 @@ export class OwnAccount {
       this.#devices,
       make("p.faint", "To add a device, give the recovery code on that one."),
     ]);
-    fill(element, card("Your profile", this.#identity, contact), card("Your devices", removal));
+    const renewal = this.#form("replace-code", "Replace the code", (_, outcome) => this.#renewal(outcome), [
+      make("p.faint", "Do this if somebody else may have seen it. Afterwards, remove any device that you do not know."),
+    ]);
+    const profile = card("Your profile", this.#identity, contact);
+    fill(element, profile, card("Your devices", removal), card("Your recovery code", renewal));
   }
 
   /**
    * @param {string} path
    * @param {string} action
-   * @param {(typed: FormData) => Promise<object | null>} read Gives the request, unless the user goes back.
+   * @param {(typed: FormData, outcome: HTMLElement) => Promise<object | null>} read Gives the request, unless the user goes back.
    * @param {HTMLElement[]} parts
    */
   #form(path, action, read, parts) {
@@ -52,7 +57,7 @@ export class OwnAccount {
     const outcome = outcomeBox();
     const onsubmit = async (/** @type {Event} */ event) => {
       event.preventDefault();
-      const request = await read(new FormData(form));
+      const request = await read(new FormData(form), outcome);
       if (!request) return fill(outcome, make("p.wait", "Nothing was changed."));
       const body = JSON.stringify({ ...request, recovery_code: code.value });
       const account = await send({ what: "The change to your account", outcome, method: "POST", path: `account/${path}`, body });
@@ -71,11 +76,26 @@ export class OwnAccount {
     const devices = typed.getAll("device");
     const warnings = [
       devices.join(", "),
-      "What is saved in this round and the next stands. In those two, no device of yours can bid, post, confirm or withdraw.",
-      "Your agent then starts afresh. If you run it yourself, open the new address that it prints.",
+      "What is saved in this round and the next stands, until you change or withdraw it.",
+      RESTART,
     ];
     const isMeant = devices.length > 0 && (await ask(`Remove ${count(devices.length, "device")}?`, warnings, "Remove"));
     return isMeant ? { devices } : null;
+  }
+
+  /**
+   * No code may come into force that its owner has not seen.
+   * @param {HTMLElement} outcome
+   */
+  async #renewal(outcome) {
+    const drawn = await send({ what: "The change to your account", outcome, method: "POST", path: "account/new-code" });
+    if (!drawn) return null;
+    const words = [
+      make("code", drawn.new_recovery_code),
+      "Keep it on paper, away from this device. Keep the old code too, until the page says that it is done.",
+      RESTART,
+    ];
+    return (await ask("Write down your new recovery code", words, "I have written it down")) ? drawn : null;
   }
 
   /** @param {Status} status */

@@ -69,6 +69,7 @@ export interface Status {
   latest_results: Window | null;
   last_round: number | null;
   sends_from_round: number;
+  key_from_round: number;
   last_signed_round: number | null;
   bids_revision: number;
   latest_award: number;

@@ -67,7 +67,7 @@ struct AccountDevice {
 struct AccountParty {
     deployment: String,
     party: String,
-    /// The first round in which its present key can send.
+    /// The first round in which no removed device has a part.
     from_round: u64,
     revoked: bool,
 }
@@ -88,6 +88,19 @@ struct DeviceRemoval {
     recovery_code: String,
     /// By name.
     devices: Vec<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct NewCode {
+    new_recovery_code: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CodeReplacement {
+    recovery_code: String,
+    /// From `/v1/account/new-code`.
+    new_recovery_code: String,
 }
 
 impl OwnAccount {
@@ -159,8 +172,8 @@ impl OwnAccount {
         let changing = self.changing.clone().lock_owned().await;
         let old = self.view().await?.record;
         let amendment = amend(&old)?;
-        let replaces_keys = !amendment.removed_devices.is_empty();
-        let registry = self.registry(code.key())?;
+        let replaces_keys = amendment.replaces_keys();
+        let registry = self.registry(self.device.clone())?;
         let amending = registry.amend(&code, &old, amendment);
         let outcome = self.host.timeout(TIMEOUT, amending).await;
         if replaces_keys {
@@ -230,6 +243,8 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
         .routes(routes!(show_account))
         .routes(routes!(change_contact))
         .routes(routes!(remove_devices))
+        .routes(routes!(draw_code))
+        .routes(routes!(replace_code))
 }
 
 /// The owner's account
@@ -276,7 +291,7 @@ async fn change_contact(
 
 /// Shut other devices out, and replace the account's keys
 ///
-/// Nothing more can be sent in the two rounds that are open. A moment after its answer the agent starts afresh.
+/// What they have saved in the open rounds stands until it is changed. A moment after its answer the agent starts afresh.
 #[utoipa::path(post, path = "/v1/account/remove-devices", request_body = DeviceRemoval, responses(
     (status = OK, description = "Nothing that they sign from now on counts", body = Account),
     (status = UNPROCESSABLE_ENTITY, description = "The code or a name is wrong", body = Problem),
@@ -305,4 +320,43 @@ async fn remove_devices(
         })
     };
     account.change(&removal.recovery_code, amend).await
+}
+
+/// Draw a new recovery code
+///
+/// This changes nothing, so that the code can be written down before it is in force. The agent does not keep it.
+#[utoipa::path(post, path = "/v1/account/new-code", responses(
+    (status = OK, description = "Another one each time", body = NewCode),
+))]
+async fn draw_code(
+    State(context): State<Arc<AgentContext>>,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<NewCode>, Problem> {
+    let account = context.account_for(&caller)?;
+    let new_recovery_code = RecoveryCode::generate(&mut account.host.rng()).to_string();
+    Ok(Json(NewCode { new_recovery_code }))
+}
+
+/// Replace the recovery code, and the account's keys
+///
+/// All devices stay. A moment after its answer the agent starts afresh.
+#[utoipa::path(post, path = "/v1/account/replace-code", request_body = CodeReplacement, responses(
+    (status = OK, description = "The old code changes and opens nothing new", body = Account),
+    (status = UNPROCESSABLE_ENTITY, description = "A code is wrong", body = Problem),
+    (status = GATEWAY_TIMEOUT, description = "It may still be replaced, so keep both", body = Problem),
+))]
+async fn replace_code(
+    State(context): State<Arc<AgentContext>>,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> Result<Json<Account>, Problem> {
+    let account = context.account_for(&caller)?;
+    let replacement: CodeReplacement = read(&body)?;
+    let amendment = Amendment {
+        new_code: Some(replacement.new_recovery_code.parse().map_err(refusal)?),
+        ..Amendment::default()
+    };
+    account
+        .change(&replacement.recovery_code, |_| Ok(amendment))
+        .await
 }

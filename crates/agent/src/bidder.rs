@@ -478,12 +478,10 @@ impl Bidder {
     /// As [`Self::check_open`], for a window in which something is to be signed.
     pub async fn check_signable(&self, window: Window) -> Result<(), Problem> {
         self.check_open(window).await?;
-        let first_round = self.client.first_round_of_key();
-        if window.round < first_round {
-            let reason = format!("nothing was sent: {}", Error::KeyFromRound(first_round));
-            return Err(Problem::new(StatusCode::CONFLICT, reason));
-        }
-        Ok(())
+        let asking = self.client.check_key_signs_in(window.round);
+        let answer = self.host.timeout(TIMEOUT, asking).await;
+        let refusal = |it| Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {it}"));
+        answer.ok_or_else(Problem::unreachable)?.map_err(refusal)
     }
 
     /// Refuses a window that is known to be over, or that is too far ahead.

@@ -289,7 +289,7 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
     );
     let is_struck = |sheet: &Sheet| {
         let id = sheet.id_in(ledger.roster());
-        ledger.strikes(shard, sheet.header.party, &id)
+        ledger.is_struck(shard, sheet.header.party, sheet.header.later_key(), &id)
     };
     ensure!(
         record.struck_sheets.iter().all(is_struck) && !record.sheets.iter().any(is_struck),

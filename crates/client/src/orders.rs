@@ -71,7 +71,7 @@ impl Client {
     pub async fn take_stock(&self, window: Window) {
         // This waits for the round to open.
         self.listing(window.round, &[]).await;
-        if window.round < self.first_round_of_key() {
+        if self.check_key_signs_in(window.round).await.is_err() {
             return;
         }
         let driver = &self.0.driver;
@@ -103,12 +103,6 @@ impl Client {
             return Err(Error::Orders((0..orders.len()).map(complaint).collect()));
         }
         Ok(())
-    }
-
-    /// The first round in which our key can sign. That is 0 unless it has replaced another.
-    pub fn first_round_of_key(&self) -> u64 {
-        let former = self.0.welcome.former_keys.last();
-        former.map_or(0, |it| it.until_round)
     }
 
     /// Whether this process has reserved versions for the window, and has not had to give them up since.
@@ -203,6 +197,10 @@ impl Client {
     /// guess at the values that another has signed. Under a rule in which a sender draws lots, no guess holds.
     pub async fn has_signed(&self, sheet: &Sheet, orders: Vec<Order>) -> Result<Vec<bool>, Error> {
         let header = &sheet.header;
+        // Under other pads, a short value could match by chance.
+        if !self.is_under_our_key(header) {
+            return Ok(vec![false; orders.len()]);
+        }
         let window = header.shard.window;
         let (epoch, listing) = self.listing_for(window.round, &orders).await;
         let keys = self.window_keys(window, epoch, false).await?;
@@ -276,9 +274,8 @@ impl Client {
         if self.is_key_replaced() {
             return Err(Error::KeyReplaced);
         }
-        if window.round < self.first_round_of_key() {
-            return Err(Error::KeyFromRound(self.first_round_of_key()));
-        }
+        self.unless_key_replaced(self.check_key_signs_in(window.round))
+            .await??;
         // Terms go into a sheet of another round than their call names.
         self.sharding(window.round).await;
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();

@@ -150,7 +150,7 @@ impl LedgerJudge {
             | Entry::Checkpoint(_)
             | Entry::Voucher(_) => Effect::Joint,
             // Each operator has one for each revocation and open shard, and the ledger bounds its length.
-            Entry::PartySeal(_) => Effect::Joint,
+            Entry::PartySeal(_) | Entry::LaterKeySeal(_) => Effect::Joint,
             // The ledger bounds these by the registrar's budget, and by each account's allowance of changes.
             Entry::Account(_) => Effect::Joint,
             // The ledger bounds their number. No allowance pays, since a thief could use that up.
@@ -202,9 +202,11 @@ impl Judge for LedgerJudge {
     fn bulk(&self, bytes: &[u8]) -> Option<Bulk> {
         match codec::decode(bytes) {
             Ok(Entry::PostingsPage(_)) => Some(Bulk::Awaited),
-            Ok(Entry::PartySeal(_) | Entry::Account(AccountEntry::Accepted(_))) => {
-                Some(Bulk::Background)
-            }
+            Ok(
+                Entry::PartySeal(_)
+                | Entry::LaterKeySeal(_)
+                | Entry::Account(AccountEntry::Accepted(_)),
+            ) => Some(Bulk::Background),
             _ => None,
         }
     }

@@ -274,7 +274,7 @@ impl Intake {
         };
         let ruling = match answer {
             Answer::Outbid(rival) => {
-                let is_outbid = appeal.is_outbid_by(&rival, roster, key);
+                let is_outbid = appeal.is_outbid_by(&rival, ledger, key);
                 is_outbid.then_some(Ruling::Outbid(rival))
             }
             Answer::Granted(grant) => {

@@ -8,8 +8,10 @@
 use bulkhead_host::{DiskError, Extent, Spool};
 use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
+    account::KeyBytes,
     shards::ClearingShard,
     sheet::{Bid, CheckedSheet, Header, SHEET_BYTES_MAX, Sheet, SheetId},
+    versions,
 };
 use std::sync::Arc;
 
@@ -32,6 +34,9 @@ enum Location {
 #[derive(Clone)]
 pub struct Summary {
     pub party: Party,
+    pub later_key: Option<Box<KeyBytes>>,
+    /// The height with which its highest version begins.
+    pub version_height: u32,
     pub deployment: DeploymentId,
     pub round: u64,
     /// Each shard that clears some of its bids, and how many.
@@ -51,6 +56,8 @@ impl Summary {
     pub fn of(sheet: &Sheet, shards: u16) -> Self {
         Self {
             party: sheet.header.party,
+            later_key: sheet.header.later_key().copied().map(Box::new),
+            version_height: versions::height_of(sheet.header.highest_version()),
             round: sheet.header.shard.window.round,
             deployment: sheet.header.shard.window.deployment,
             bids: bids_by_shard(&sheet.header, shards),
@@ -111,6 +118,10 @@ impl KeptSheet {
 
     pub fn id(&self) -> SheetId {
         self.0.id
+    }
+
+    pub fn later_key(&self) -> Option<&KeyBytes> {
+        self.summary().later_key.as_deref()
     }
 
     pub fn summary(&self) -> &Summary {

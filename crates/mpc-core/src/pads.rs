@@ -333,6 +333,13 @@ impl PadCache {
         shares
     }
 
+    bulkhead_primitives::added! {
+        /// The pads on a sheet that names its key. Few do, so these are not kept.
+        pub fn of_later_key(&self, party: Party, key: [u8; 32]) -> Arc<PadShares> {
+            Arc::new(self.seeds.pad_shares(self.deployment, PadOwner::Later(party, key)))
+        }
+    }
+
     fn make(&self, party: Party) -> PadShares {
         let seeds = &self.seeds;
         let HeldOutputKeys(keys) = match &self.source {

@@ -27,3 +27,9 @@ pub use outcome::Outcome;
 pub use signed::{Certificate, Roster, Signed, Statement};
 pub use term::{LiveRoster, Term};
 pub use time::{Instant, Time};
+
+/// As `bulkhead_circuit::added!`, for the crates below that one.
+#[macro_export]
+macro_rules! added {
+    ($($item:item)*) => { $($item)* };
+}

@@ -1,14 +1,17 @@
 //! Accounts: who a party is, and which devices may act for it. Rules AC1 and AC2 of `docs/protocol/governance.md`.
 //!
-//! An account is named by its *recovery key*, which alone can change it. It has one *working key* for each of
+//! An account is named by its first *recovery key*, and only its present one can change it. It has one *working key* for each of
 //! its roles, and that is the key of its party there. All of its devices share the working keys, and so are rival
 //! processes of one party. To shut a device out, the account [replaces](crate::ledger::FormerKey) them.
 //!
 //! Operators never open what a record has sealed for its devices. They keep it, so that an owner who
 //! has nothing left but the recovery key can begin again.
 
+mod encoding;
+
 use crate::limits::Quota;
 use bulkhead_primitives::{DeploymentId, Digest, PublicKey, SecretKey, Signature};
+use encoding::EncodedRecord;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -72,8 +75,12 @@ pub struct Keyring {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedRecord", into = "EncodedRecord")]
 pub struct AccountRecord {
+    /// The first, which names the account for good.
     pub recovery_key: KeyBytes,
+    /// The one that has replaced it, if any.
+    pub new_recovery_key: Option<KeyBytes>,
     /// How many records the account has had before.
     pub revision: u32,
     pub profile: Profile,
@@ -96,7 +103,7 @@ pub struct Declaration {
     pub record: AccountRecord,
     /// `None` for a change that needs no registrar.
     pub application: Option<Application>,
-    /// Of the recovery key, each working key, and an adopted key.
+    /// Of the present recovery key, each working key, and an adopted key.
     pub signatures: Vec<Signature>,
 }
 
@@ -113,6 +120,17 @@ pub struct Acceptance {
 pub enum AccountEntry {
     Declared(Box<Declaration>),
     Accepted(Acceptance),
+    /// From protocol 13 on.
+    NewCode(Box<NewCode>),
+}
+
+/// A record that has another recovery key than the one before it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewCode {
+    pub declaration: Declaration,
+    pub old_key: KeyBytes,
+    /// The old key's.
+    pub signature: Signature,
 }
 
 /// What a motion lets a registrar do.
@@ -198,6 +216,11 @@ impl Profile {
 }
 
 impl AccountRecord {
+    /// The only one that can change the account.
+    pub fn present_recovery_key(&self) -> KeyBytes {
+        self.new_recovery_key.unwrap_or(self.recovery_key)
+    }
+
     pub fn check(&self) -> Result<(), &'static str> {
         self.profile.check()?;
         if !(1..=ROLES_MAX).contains(&self.keys.len()) {
@@ -217,7 +240,8 @@ impl AccountRecord {
         if !are_distinct(roles) || !are_distinct(devices) {
             return Err("two roles or two devices have the same name");
         }
-        if !are_distinct(self.keys.iter().map(|it| it.key).chain([self.recovery_key])) {
+        let keys = self.keys.iter().map(|it| it.key).chain([self.recovery_key]);
+        if !are_distinct(keys.chain(self.new_recovery_key)) {
             return Err("one key is given twice");
         }
         Ok(())
@@ -249,7 +273,7 @@ impl Declaration {
 
     #[must_use]
     pub fn verify(&self) -> bool {
-        let mut signers = vec![self.record.recovery_key];
+        let mut signers = vec![self.record.present_recovery_key()];
         signers.extend(self.record.keys.iter().map(|it| it.key));
         signers.extend(self.application.as_ref().and_then(|it| it.adopts));
         if self.record.keys.len() > ROLES_MAX || signers.len() != self.signatures.len() {
@@ -259,6 +283,21 @@ impl Declaration {
         let mut signed = signers.iter().zip(&self.signatures);
         signed.all(|(key, signature)| has_signed(key, &digest, signature))
     }
+}
+
+impl NewCode {
+    pub fn new(declaration: Declaration, old_key: &SecretKey) -> Self {
+        Self {
+            old_key: old_key.public().to_bytes(),
+            signature: old_key.sign(&new_code_digest(&declaration)),
+            declaration,
+        }
+    }
+}
+
+/// What the old recovery key signs.
+pub(crate) fn new_code_digest(declaration: &Declaration) -> Digest {
+    Digest::of("new recovery code", &declaration.digest())
 }
 
 impl Acceptance {
@@ -290,6 +329,7 @@ impl AccountEntry {
     pub fn declarations(&self) -> &[Declaration] {
         match self {
             Self::Declared(declaration) => std::slice::from_ref(declaration),
+            Self::NewCode(new) => std::slice::from_ref(&new.declaration),
             Self::Accepted(acceptance) => &acceptance.declarations,
         }
     }
@@ -302,6 +342,15 @@ impl AccountEntry {
             if !has_signed(&it.registrar, &digest, &it.signature) {
                 return false;
             }
+        }
+        if let Self::NewCode(it) = self
+            && !has_signed(
+                &it.old_key,
+                &new_code_digest(&it.declaration),
+                &it.signature,
+            )
+        {
+            return false;
         }
         let declarations = self.declarations();
         declarations.len() <= APPLICATIONS_IN_A_BATCH

@@ -70,11 +70,14 @@ impl Appeal {
 
     /// Whether another process of the party with this key has asked for as high a number, or for the
     /// same rows.
-    pub fn is_outbid_by(&self, rival: &Reservation, roster: &Roster, key: &PublicKey) -> bool {
+    pub fn is_outbid_by(&self, rival: &Reservation, ledger: &Ledger, key: &PublicKey) -> bool {
+        let deployment = ledger.deployment(self.shard.window.deployment);
+        let admission = deployment.and_then(|it| it.admission(self.party));
+        let former_keys = admission.map_or(&[][..], |it| &it.former_keys);
         let is_as_high =
             rival.mark() != self.wanted.mark() && rival.number() >= self.wanted.number();
         (is_as_high || self.wanted.clashes_with(rival))
-            && rival.verify(roster, Scope::of(self.shard), key)
+            && rival.is_of_party(ledger.roster(), Scope::of(self.shard), key, former_keys)
     }
 
     /// Whether this is its signer's grant of this very appeal.

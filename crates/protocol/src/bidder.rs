@@ -162,6 +162,14 @@ impl Request {
         }
     }
 
+    /// Likewise, this asks for [`Reply::Protocol`].
+    pub fn protocol() -> Self {
+        Self::Hello {
+            deployment: "\0protocol".into(),
+            wants_code: false,
+        }
+    }
+
     /// Whether an [auditor] may make it.
     pub fn is_public(&self) -> bool {
         matches!(
@@ -362,6 +370,8 @@ pub enum Reply {
     OtherVersions(Vec<String>),
     /// To [`Request::clock`]: the gateway's time.
     Clock(Time),
+    /// To [`Request::protocol`]: that of the gateway's ledger.
+    Protocol(crate::release::ProtocolVersion),
 }
 
 /// All honest operators give the same page, however far each has got in the log.

@@ -74,6 +74,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<Seal>();
     vectors.statement::<AvailabilityAck>();
     vectors.statement::<PartySeal>();
+    vectors.statement::<crate::party_seal::LaterKeySeal>();
     vectors.statement::<Continuation>();
     vectors.statement::<PostingsVote>();
     vectors.statement::<ShardResult>();
@@ -95,6 +96,10 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("id of a motion", sample::<Motion>().id());
     vectors.digest("declaration", sample::<Declaration>().digest());
     vectors.digest("acceptance", acceptance_digest(&GENESIS, 1, &[sample()]));
+    vectors.digest(
+        "new recovery code",
+        crate::account::new_code_digest(&sample()),
+    );
     let appointer = crate::ledger::appointer_digest(sample(), sample());
     vectors.digest("approver of an appointment", appointer);
     vectors.digest("name of a request", sample::<registry::Request>().name());

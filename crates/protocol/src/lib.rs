@@ -37,6 +37,7 @@ pub mod genesis;
 mod golden;
 pub mod incarnation;
 pub mod input_schema;
+pub mod later_key;
 pub mod ledger;
 pub mod limits;
 pub mod log;

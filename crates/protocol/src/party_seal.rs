@@ -10,7 +10,7 @@
 //! A list needs no acks, since it brings no sheet into the agreed set. It only keeps one from being
 //! *struck* out of it.
 
-use crate::{incarnation::Incarnation, sheet::SheetId};
+use crate::{account::KeyBytes, incarnation::Incarnation, sheet::SheetId};
 use bulkhead_primitives::{OperatorId, Party, Shard, Statement};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -32,7 +32,18 @@ impl Statement for PartySeal {
     const DOMAIN: &'static str = "party seal";
 }
 
-/// What the ledger keeps of one party's seals in one shard.
+/// The same for the sheets of one [later key](crate::later_key), of which a [`PartySeal`] says nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterKeySeal {
+    pub key: KeyBytes,
+    pub seal: PartySeal,
+}
+
+impl Statement for LaterKeySeal {
+    const DOMAIN: &'static str = "party seal of a later key";
+}
+
+/// What the ledger keeps of one key's seals in one shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PartySeals {
     pub signers: BTreeSet<OperatorId>,

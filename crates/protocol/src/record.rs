@@ -148,6 +148,7 @@ pub struct SignedId {
     id: SheetId,
     shard_index: u16,
     party: Party,
+    later_key: Option<Box<crate::account::KeyBytes>>,
     signature: Signature,
 }
 
@@ -157,6 +158,7 @@ impl SignedId {
             id: sheet.id(genesis),
             shard_index: sheet.header.shard.index,
             party: sheet.header.party,
+            later_key: sheet.header.later_key().copied().map(Box::new),
             signature: sheet.signature,
         }
     }
@@ -346,7 +348,10 @@ impl Record {
                 let Some(admission) = deployment.and_then(|it| it.admission(sheet.party)) else {
                     return false;
                 };
-                let key = admission.signing_key(self.shard().window.round);
+                let round = self.shard().window.round;
+                let Some(key) = admission.signer(round, sheet.later_key.as_deref()) else {
+                    return false;
+                };
                 signatures.push((key, sheet.id, sheet.signature));
             }
             if verify_together(&signatures, random).contains(&false) {

@@ -59,7 +59,7 @@ pub struct Membership {
     /// That of its working key.
     pub role: String,
     pub party: Party,
-    /// The first round in which its present key signs.
+    /// The first round in which no former key has a part.
     pub first_round: u64,
     /// Whether no sheet that a former key signs from now on can count.
     pub are_former_keys_sealed: bool,

@@ -5,6 +5,7 @@
 //! after the close.
 
 use crate::{
+    later_key::{self, LATER_KEYS_SINCE},
     ledger::{Ledger, WindowState},
     motion::Program,
     posting::Posting,
@@ -34,7 +35,8 @@ pub struct Header {
     pub salt: [u8; 16],
     /// Strictly rising in auction, input and slot, then version.
     pub bids: Vec<Bid>,
-    /// The plaintext part of each bid that is not a withdrawal, one after another.
+    /// The plaintext part of each bid that is not a withdrawal, one after another. A
+    /// [later key](crate::later_key) follows those.
     pub clear: Bytes,
     /// Auctions for the next round. Strictly rising in reference, then version.
     pub postings: Vec<Posting>,
@@ -121,6 +123,14 @@ impl Header {
         self.terms.is_empty()
             && self.bids.iter().all(|bid| bid.withdrawn)
             && self.postings.iter().all(|it| it.parameters.is_none())
+    }
+
+    /// Of all its rows.
+    pub fn highest_version(&self) -> u64 {
+        let bids = self.bids.iter().map(|it| it.version);
+        let postings = self.postings.iter().map(|it| it.version);
+        let terms = self.terms.iter().map(|it| it.posting.version);
+        bids.chain(postings).chain(terms).max().unwrap_or(0)
     }
 
     /// How many rows have a value or a withdrawal.
@@ -359,8 +369,17 @@ impl Sheet {
         if Some(self.header.program) != program_hash {
             return Err(Refusal::WrongProgram);
         }
+        let later_key = self.header.later_key();
+        // A node of protocol 12 would take the wrong pad off.
+        if later_key.is_some() && ledger.protocol() < LATER_KEYS_SINCE {
+            return Err(Refusal::NotReady);
+        }
+        let key = admission
+            .signer(window.round, later_key)
+            .ok_or(Refusal::NotAdmitted)?;
+        let epoch = deployment.epoch_of(window.round);
         // Operators would take another epoch's pad off, and compute on noise.
-        if self.header.epoch != deployment.epoch_of(window.round) {
+        if self.header.epoch != later_key.map_or(epoch, |_| later_key::flagged(epoch)) {
             return Err(Refusal::WrongEpoch);
         }
         let slot_id = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
@@ -415,11 +434,12 @@ impl Sheet {
                 ciphertext_bytes += form.ciphertext_bytes;
             }
         }
+        plaintext_bytes += later_key.map_or(0, |key| key.len());
         // Workers cut both parts into bids by these sizes, after the sheet has been agreed.
         if plaintext_bytes != self.header.clear.len() || ciphertext_bytes != self.sealed.len() {
             return Err(Refusal::Malformed);
         }
-        Ok(admission.signing_key(window.round))
+        Ok(key)
     }
 }
 

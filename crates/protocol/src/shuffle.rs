@@ -80,7 +80,31 @@ impl Fragment {
             plaintext_start += row.plaintext_bytes;
             offset += row.ciphertext_bytes;
         }
-        Some(fragments)
+        bulkhead_circuit::changed!(
+            crate::later_key::circuits_for(sheet.header.later_key()),
+            Some(Self::with_later_key(fragments, sheet)),
+            Some(fragments)
+        )
+    }
+
+    bulkhead_circuit::added! {
+        /// The shard that clears may be behind in the log, so each fragment says whose pad it has.
+        fn with_later_key(
+            mut fragments: BTreeMap<u16, Self>,
+            sheet: &CheckedSheet,
+        ) -> BTreeMap<u16, Self> {
+            for fragment in fragments.values_mut() {
+                fragment.plaintext.extend(sheet.header.later_key().into_iter().flatten());
+            }
+            fragments
+        }
+
+        /// That of its sheet. It follows the rows' plaintext.
+        pub fn later_key(&self, schema: &crate::input_schema::InputSchema) -> Option<&[u8; 32]> {
+            let (of_rows, key) = self.plaintext.split_last_chunk()?;
+            let sizes = self.rows.iter().map(|row| schema.sizes_of(&row.bid).0);
+            (sizes.sum::<usize>() == of_rows.len()).then_some(key)
+        }
     }
 
     /// Tells a clearing shard that none of the party's bids stands. Only the intake shard sees them all.

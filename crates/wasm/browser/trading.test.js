@@ -8,7 +8,7 @@ import { TRUCK, addDevice, firstBid, openExchange } from "./exchange.js";
 const LOADS = Array(3).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000");
 const timeout = 4 * PATIENCE_MS;
 
-test("a broker confirms and drops, finds its award after an absence, posts, and removes a device", { timeout }, async (context) => {
+test("a broker confirms and drops, finds its award after an absence, posts, removes a device and replaces its code", { timeout }, async (context) => {
   const exchange = await openExchange(context, "freight_confirmed", LOADS);
   const code = await exchange.admit("office", "carrier --role shipper");
   const phone = await (await exchange.openPhone("profile")).openTab();
@@ -51,6 +51,15 @@ test("a broker confirms and drops, finds its award after an absence, posts, and 
   await page.getByRole("form", { name }).getByLabel("Recovery code").fill(code);
   await button(name).click();
   await answer("Remove");
-  await see("#trouble", "A device was removed");
+  await see("#trouble", "stands until you change it");
+
+  await tab("Account");
+  await page.getByRole("form", { name: "Replace the code" }).getByLabel("Recovery code").fill(code);
+  await button("Replace the code").click();
+  const newCode = await page.locator("dialog code").textContent();
+  await answer("I have written it down");
+  const add = (typed, home) => exchange.withCode(typed, `account ${home} add-device ${home} ${exchange.joining}`);
+  await until("the new code opens the account", () => add(newCode, "laptop").then(() => true, () => false));
+  await assert.rejects(add(code, "thief"), /has been replaced/);
   assert.deepEqual(exchange.mistakes, []);
 });

@@ -79,7 +79,7 @@ function offerEnrolment(device, back, onDone) {
   /** @param {Record<string, string>} values */
   const enrol = async ({ code, device: name, alone }) => {
     const warnings = [
-      "What is saved in this round and the next stands. In those two, no device of yours can bid, post, confirm or withdraw.",
+      "What is saved in this round and the next stands, until you change or withdraw it.",
       "A load that is offered to you, and that you have not confirmed yet, is then dropped for all to see. To confirm " +
         "first, go back, add this device without the tick, and remove the others later under “Account”.",
     ];

@@ -2,7 +2,9 @@ mod profile;
 
 use crate::{device::Device, files, home, print_line, values::seconds};
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::account::{AccountKeys, Amendment, RecoveryCode, Registry, application};
+use bulkhead_client::account::{
+    AccountError, AccountKeys, Amendment, RecoveryCode, Registry, application,
+};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_protocol::{
     account::{AccountRecord, Declaration, Profile},
@@ -71,7 +73,7 @@ enum Action {
     },
     /// Shut devices out, and replace the account's keys
     ///
-    /// What is saved in the rounds that are open stands. The account sends again from the first that is not.
+    /// What is saved in the rounds that are open stands, until another device changes or withdraws it.
     RemoveDevice {
         /// As `show` lists them
         #[arg(required = true)]
@@ -82,6 +84,10 @@ enum Action {
         /// What to call it
         name: String,
     },
+    /// Print a new recovery code, and put it in the place of the present one
+    ///
+    /// All devices stay, so remove any that you do not know afterwards.
+    ReplaceCode,
 }
 
 fn role(text: &str) -> Result<String> {
@@ -186,6 +192,7 @@ impl Owner {
                 };
                 self.amend(device, &view.record, &code, amendment).await?
             }
+            Action::ReplaceCode => return self.replace_code().await,
             Action::AddDevice { name } => self.enrol(name, false).await?,
             Action::Recover { name } => self.enrol(name, true).await?,
         };
@@ -303,6 +310,29 @@ impl Owner {
             record: view.record.clone(),
         };
         self.amend(device, &view.record, &code, amendment).await
+    }
+
+    async fn replace_code(&self) -> Result<()> {
+        let code = read_code()?;
+        let (mut device, view) = self.refreshed().await?;
+        AccountKeys::open(&view.record, &code.key()).ok_or(AccountError::NotOurs)?;
+        let new_code = RecoveryCode::generate(&mut rand::rng());
+        // No code may come into force that nobody has seen.
+        print_line(&new_code)
+            .context("cannot print the new recovery code, so the old one stays")?;
+        let amendment = Amendment {
+            new_code: Some(new_code),
+            ..Amendment::default()
+        };
+        let registry = Registry::connect(&self.host, &self.cluster, device.key.clone())?;
+        let amending = self.patiently(registry.amend(&code, &view.record, amendment));
+        let outcome = amending.await.and_then(|it| Ok(it?));
+        let view = outcome.context("the new code may not be in force, so keep both")?;
+        let names = Vec::from_iter(view.record.devices.iter().map(|it| &it.name));
+        eprintln!(
+            "That is now the account's recovery code. Keep it on paper, away from this machine. Remove any of these devices that you do not know: {names:?}"
+        );
+        device.keep(&view.record)
     }
 
     async fn amend(

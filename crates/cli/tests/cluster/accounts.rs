@@ -1,5 +1,7 @@
 //! A broker and a small carrier join, trade and lose a device, on real processes.
 
+mod theft;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
@@ -20,10 +22,14 @@ pub struct Market {
 
 impl Market {
     pub fn open() -> Self {
+        Self::with_rule("lane")
+    }
+
+    fn with_rule(rule: &str) -> Self {
         let _turn = Turn::take();
         let folder = TempDir::new().unwrap();
         let cluster = folder.path().join("cluster");
-        let _up = Running::up(bulkhead("up {} {}", &[&cluster, &example("lane")]));
+        let _up = Running::up(bulkhead("up {} {}", &[&cluster, &example(rule)]));
         Self { _up, folder, _turn }
     }
 
@@ -118,9 +124,9 @@ fn a_broker_and_a_carrier_trade_by_name_and_a_stolen_device_is_shut_out() {
     owner("account office remove-device first").succeeds();
     let said = run("bidder phone withdraw offers 0").fails();
     assert!(said.contains("has been removed"), "{said}");
-    office.await_restart(|it| it["sends_from_round"] == 3);
+    office.await_restart(|it| it["key_from_round"] == 3);
     let bid = |round| office.ask(&format!("PUT /v1/rounds/{round}/bids/offers/0/0"), offer);
-    assert_eq!(bid(1).0, 409);
+    assert_eq!(bid(1).1["status"], "saved");
     market.close();
     let awards = office.until("/v1/awards?search=s%C3%B6hne", |it| it[0].is_object());
     assert_eq!(awards[0]["outputs"]["price"], 900);

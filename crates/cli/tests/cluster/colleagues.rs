@@ -123,6 +123,8 @@ fn a_token_gives_only_what_it_was_made_for() {
         "GET /v1/account",
         "POST /v1/account/contact",
         "POST /v1/account/remove-devices",
+        "POST /v1/account/new-code",
+        "POST /v1/account/replace-code",
     ] {
         assert_eq!(statuses(request), [401, 403, 403]);
     }

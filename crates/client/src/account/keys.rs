@@ -36,7 +36,9 @@ pub enum AccountError {
     )]
     BadCode,
     /// The record seals nothing for this key.
-    #[error("this key does not open the account")]
+    #[error(
+        "this key does not open the account. A recovery code that has been replaced opens nothing"
+    )]
     NotOurs,
     /// No device has this name.
     #[error("the account has no device named {0:?}")]
@@ -59,9 +61,16 @@ pub struct Amendment {
     pub new_device: Option<(String, PublicKey)>,
     /// The deployment whose registrar is to accept the record.
     pub apply_to: Option<String>,
+    /// Takes the place of the recovery code, and replaces the working keys. Its owner must have it on paper by now.
+    pub new_code: Option<RecoveryCode>,
 }
 
 impl Amendment {
+    /// A device that is removed still has the old secret, and so has a code that is replaced.
+    pub fn replaces_keys(&self) -> bool {
+        !self.removed_devices.is_empty() || self.new_code.is_some()
+    }
+
     /// Makes `key` one of the account's devices, or its only one.
     pub fn enrolling(
         record: &AccountRecord,
@@ -151,7 +160,7 @@ impl AccountKeys {
             ..
         } = record;
         let public = key.public().to_bytes();
-        let secret = if public == *recovery_key {
+        let secret = if public == record.present_recovery_key() {
             masked(keyring.secret, &pad_for_owner(record, key))
         } else {
             let device = record.devices.iter().find(|it| it.key == public)?;
@@ -202,7 +211,7 @@ impl AccountKeys {
 }
 
 impl RecoveryCode {
-    /// That of a new account.
+    /// For a new account, or for [`Amendment::new_code`].
     pub fn generate(random: &mut impl CryptoRng) -> Self {
         Self(random.random())
     }
@@ -224,6 +233,7 @@ impl RecoveryCode {
         let pad = pad_for_adopted_key(&recovery_key, &secret);
         let blank = AccountRecord {
             recovery_key,
+            new_recovery_key: None,
             revision: 0,
             profile: Profile::default(),
             keys: Vec::new(),
@@ -253,14 +263,17 @@ impl RecoveryCode {
             }
             record.devices.retain(|it| it.name != *name);
         }
-        // A device that is removed still has the old secret.
-        if !amendment.removed_devices.is_empty() {
+        if amendment.replaces_keys() {
             secret = random.random();
             let pad = pad_for_earlier_secret(&record.recovery_key, &secret);
             let earlier = masked(keys.secret, &pad);
             record.keyring.earlier_secrets.push(earlier);
         }
-        self.declare(record, secret, amendment, None, random)
+        let signer = amendment.new_code.as_ref().unwrap_or(self).clone();
+        if amendment.new_code.is_some() {
+            record.new_recovery_key = Some(signer.key().public().to_bytes());
+        }
+        signer.declare(record, secret, amendment, None, random)
     }
 
     fn declare(

@@ -9,7 +9,7 @@ use crate::{
 use bulkhead_host::{Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, Party, SecretKey};
 use bulkhead_protocol::{
-    account::{Acceptance, AccountEntry, AccountRecord, Declaration, KeyBytes},
+    account::{Acceptance, AccountEntry, AccountRecord, Declaration, KeyBytes, NewCode},
     genesis::{Cluster, Contact},
     ledger::Rejection,
     registry::{AccountView, DirectoryPage, Lookup, RegistrarView, Reply, Request},
@@ -129,18 +129,22 @@ impl Registry {
     }
 
     /// Changes an account in what needs no registrar. It returns once nothing that a removed device signs from
-    /// now on can count.
+    /// now on can count. For a new code, our key must be a device's, since the operators forget the old one.
     pub async fn amend(
         &self,
         code: &RecoveryCode,
         old: &AccountRecord,
         amendment: Amendment,
     ) -> Result<AccountView, AccountError> {
+        let replaces_code = amendment.new_code.is_some();
         let declaration = code.amend(old, amendment, &mut self.host.rng())?;
         let revision = declaration.record.revision;
-        let outcome = self
-            .submit(AccountEntry::Declared(declaration.into()))
-            .await;
+        let entry = if replaces_code {
+            AccountEntry::NewCode(NewCode::new(declaration, &code.key()).into())
+        } else {
+            AccountEntry::Declared(declaration.into())
+        };
+        let outcome = self.submit(entry).await;
         if outcome == Err(AccountError::Refused(Rejection::Repeated.to_string())) {
             let reason = "the account has had another change meanwhile; look at it, and ask again if yours is missing";
             return Err(AccountError::Refused(reason.into()));

@@ -59,7 +59,7 @@ impl Attempt {
         let mut nonce: [u8; 16] = context.random.random();
         nonce[..size_of::<Mark>()].copy_from_slice(&ranges.mark());
         let mut reserving =
-            Reserving::new(&me.roster, &me.key, me.scope(window), nonce).not_below(me.first_height);
+            Reserving::new(&me.roster, &me.key, me.scope(window), nonce).after(&me.former_keys);
         // The quorum that answers first may not know of it.
         if let Some(rival) = ranges.highest_rival(me.scope(window), me) {
             reserving.outbid(rival);

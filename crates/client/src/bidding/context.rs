@@ -12,6 +12,7 @@ use bulkhead_primitives::{
 use bulkhead_protocol::{
     bidder::Request,
     incarnation::{NewIncarnation, Scope},
+    ledger::FormerKey,
     motion::Program,
     sheet::SheetId,
     timing,
@@ -23,8 +24,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 /// What never changes while a process bids.
 pub(crate) struct Identity {
     pub key: SecretKey,
-    /// The ledger's height when the key replaced another, or 0.
-    pub first_height: u64,
+    pub former_keys: Vec<FormerKey>,
     pub party: Party,
     pub deployment: DeploymentId,
     pub program: Program,
@@ -34,6 +34,11 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// The ledger's height when the key replaced another, or 0.
+    pub fn first_height(&self) -> u64 {
+        self.former_keys.last().map_or(0, |it| it.until_height)
+    }
+
     /// The party's intake shard.
     pub fn shard(&self, window: Window) -> Shard {
         self.shards

@@ -115,7 +115,7 @@ impl Rivals {
             self.check_of.extend(sheets.keys().map(|id| (*id, nonce)));
             let committee = context.me.roster.committee();
             // No range of ours is a rival to a former key's. And the answers come only once its rounds are agreed.
-            let is_of_former_key = !range.is_remembered_since(context.me.first_height);
+            let is_of_former_key = !range.is_remembered_since(context.me.first_height());
             let occasion = if is_of_former_key {
                 Occasion::LateRecall
             } else {

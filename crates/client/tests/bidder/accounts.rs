@@ -1,5 +1,7 @@
 //! An account whose device is stolen, and administrators who read each other's motions.
 
+mod open_rounds;
+
 use crate::*;
 use bulkhead_client::{
     Admin, Ending,
@@ -37,6 +39,10 @@ fn registry(exchange: &Exchange, key: SecretKey) -> Registry {
 
 /// A carrier with the device `phone`.
 async fn open_account(exchange: &Exchange) -> (RecoveryCode, AccountRecord) {
+    open_account_with(exchange, Quota::UNLIMITED).await
+}
+
+async fn open_account_with(exchange: &Exchange, quota: Quota) -> (RecoveryCode, AccountRecord) {
     let mandate = Mandate {
         key: key_of("registrar").public().clone(),
         first_number: ACME.number,
@@ -44,7 +50,7 @@ async fn open_account(exchange: &Exchange) -> (RecoveryCode, AccountRecord) {
             name: "carrier".into(),
             role: ACME.role,
             parties: 1,
-            quota: Quota::UNLIMITED,
+            quota,
         }],
     };
     let appointment = Change::Registrar {
@@ -148,8 +154,6 @@ fn a_stolen_device_is_shut_out_and_its_saved_bids_stand_with_two_operators_dead(
         let of_office = registry(&exchange, key_of("office"));
         let record = of_office.account(record.recovery_key).await.unwrap().record;
         let (office, new_pads) = start(&exchange, "office", &record).await.unwrap();
-        let outcome = office.submit(WINDOW, vec![offer(1, 1)]).await;
-        assert!(matches!(outcome, Err(Error::KeyFromRound(2))));
 
         let (tablet, _) = start(&exchange, "tablet", &record).await.unwrap();
         tablet.catch_up(0).await.unwrap();

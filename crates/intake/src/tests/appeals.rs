@@ -571,6 +571,7 @@ fn replace_key(ledger: &mut Ledger) {
     ledger.apply(&fixtures::motion(ledger, change)).unwrap();
     let record = AccountRecord {
         recovery_key: recovery.public().to_bytes(),
+        new_recovery_key: None,
         revision: 0,
         profile: Profile {
             company: "Acme".into(),

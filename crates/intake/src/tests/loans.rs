@@ -187,6 +187,8 @@ fn withdrawals_one_by_one_borrow_no_bids_or_postings() {
     let mut loans = Loans::new(Pool::NONE);
     let mut lend = |only_withdraws, bids, postings| {
         let summary = Summary {
+            later_key: None,
+            version_height: 0,
             only_withdraws,
             bids: [(0, bids)].into(),
             postings,

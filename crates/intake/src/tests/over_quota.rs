@@ -194,6 +194,8 @@ fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
     let mut usage = Usage::default();
     let mut send = |only_withdraws, bids: u64, postings: u64| {
         let summary = Summary {
+            later_key: None,
+            version_height: 0,
             only_withdraws,
             bids: [(0, bids as u16)].into(),
             postings: postings as u32,
@@ -328,6 +330,8 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
 fn each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own() {
     let bench = Bench::new(0);
     let summary = |only_withdraws, bids: u64| Summary {
+        later_key: None,
+        version_height: 0,
         only_withdraws,
         bids: [(0, bids as u16)].into(),
         ..Summary::of(&bench.sheet(0, 0), 1)

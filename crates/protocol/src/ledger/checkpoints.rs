@@ -132,6 +132,10 @@ impl Ledger {
     pub fn forget_old_windows(&mut self) {
         for deployment in &mut self.state.deployments {
             deployment.forget_before(deployment.first_to_remember());
+            self.state
+                .additions
+                .later_key_seals
+                .forget_before(deployment.first_remembered());
         }
     }
 

@@ -5,6 +5,7 @@
 //! nobody can have passed without knowing of the change.
 
 use super::{Admission, Deployment};
+use crate::account::KeyBytes;
 use bulkhead_mpc_core::PadOwner;
 use bulkhead_primitives::{Party, PublicKey, Window};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerKey {
     pub key: PublicKey,
-    /// The first round that was not open. The next key signs sheets from this one on, under pads of its own.
+    /// The first round that was not open. In earlier ones, the next key signs as a [later key](crate::later_key).
     pub until_round: u64,
     /// The first window that was not agreed. Outputs are for the next key from this one on.
     pub until_window: Window,
@@ -26,6 +27,31 @@ impl FormerKey {
     pub fn signing(former_keys: &[Self], round: u64) -> Option<&PublicKey> {
         let former = former_keys.iter().find(|it| round < it.until_round)?;
         Some(&former.key)
+    }
+
+    /// Those that have followed the key of a round, oldest first.
+    pub fn later<'a>(
+        former_keys: &'a [Self],
+        present: &'a PublicKey,
+        round: u64,
+    ) -> impl Iterator<Item = &'a PublicKey> {
+        let of_round = former_keys.iter().filter(move |it| round < it.until_round);
+        of_round.map(|it| &it.key).chain([present]).skip(1)
+    }
+
+    /// The one that must have signed a sheet of this round. `None` if the party has no such later key.
+    pub fn signer<'a>(
+        former_keys: &'a [Self],
+        present: &'a PublicKey,
+        round: u64,
+        later_key: Option<&KeyBytes>,
+    ) -> Option<&'a PublicKey> {
+        match later_key {
+            None => Some(Self::signing(former_keys, round).unwrap_or(present)),
+            Some(named) => {
+                Self::later(former_keys, present, round).find(|it| it.to_bytes() == *named)
+            }
+        }
     }
 
     /// The one among a party's that opens its outputs in a window. `None` if that is its present key.
@@ -52,12 +78,25 @@ impl Admission {
         Some(FormerKey::reading(&self.former_keys, window).unwrap_or(&self.key))
     }
 
-    /// The first round in which the present key signs.
+    /// See [`FormerKey::signer`].
+    pub fn signer(&self, round: u64, later_key: Option<&KeyBytes>) -> Option<&PublicKey> {
+        FormerKey::signer(&self.former_keys, &self.key, round, later_key)
+    }
+
+    /// Whether one of the party's keys gets no more receipts in a round.
+    pub fn bars(&self, round: u64, later_key: Option<&KeyBytes>) -> bool {
+        match later_key {
+            None => self.is_barred(round),
+            Some(key) => self.until_round.is_some() || *key != self.key.to_bytes(),
+        }
+    }
+
+    /// The first round in which no former key has a part.
     pub fn first_round_of_key(&self) -> u64 {
         self.former_keys.last().map_or(0, |it| it.until_round)
     }
 
-    /// Whether the party gets no more receipts in a round: it is revoked, or has replaced the round's key.
+    /// Whether the key of a round gets no more receipts there: the party is revoked, or has replaced it.
     pub fn is_barred(&self, round: u64) -> bool {
         self.until_round.is_some() || round < self.first_round_of_key()
     }

@@ -1,17 +1,61 @@
 //! The ledger's rules for a [`PartySeal`].
 
-use super::{Deployment, Ledger, Rejection, WindowState, require, successors};
+use super::{Deployment, FormerKey, Ledger, Rejection, WindowState, require, successors};
 use crate::{
+    account::KeyBytes,
     incarnation::Scope,
-    party_seal::{PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
+    later_key::LATER_KEYS_SINCE,
+    party_seal::{LaterKeySeal, PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
     sheet::SheetId,
 };
-use bulkhead_primitives::{DeploymentId, Digest, Party, Shard, Signed, Window};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Party, Shard, Signed, Window};
 use std::sync::Arc;
+
+/// A party seal of either kind.
+pub(super) struct AnySeal<'a> {
+    seal: &'a PartySeal,
+    later_key: Option<KeyBytes>,
+    signer: OperatorId,
+}
+
+impl<'a> From<&'a Signed<PartySeal>> for AnySeal<'a> {
+    fn from(signed: &'a Signed<PartySeal>) -> Self {
+        Self {
+            seal: &signed.statement,
+            later_key: None,
+            signer: signed.signer,
+        }
+    }
+}
+
+impl<'a> From<&'a Signed<LaterKeySeal>> for AnySeal<'a> {
+    fn from(signed: &'a Signed<LaterKeySeal>) -> Self {
+        Self {
+            seal: &signed.statement.seal,
+            later_key: Some(signed.statement.key),
+            signer: signed.signer,
+        }
+    }
+}
 
 impl Ledger {
     /// Whether the sheet is left out of the agreed set, although a sealed book may have it. That is
     /// final once the window is agreed.
+    pub fn is_struck(
+        &self,
+        shard: Shard,
+        party: Party,
+        later_key: Option<&KeyBytes>,
+        sheet: &SheetId,
+    ) -> bool {
+        if later_key.is_none() {
+            return self.strikes(shard, party, sheet);
+        }
+        let logged = self.seals_of_key(shard, party, later_key);
+        logged.is_some_and(|logged| self.is_quorum(logged) && !logged.sheets.contains(sheet))
+    }
+
+    /// The same for a sheet of the round's own key.
     pub fn strikes(&self, shard: Shard, party: Party, sheet: &SheetId) -> bool {
         let Some(logged) = self.party_seals(shard, party) else {
             return false;
@@ -21,8 +65,14 @@ impl Ledger {
     }
 
     /// Whether a party seal in the log has the sheet, which can then never be struck.
-    pub fn is_in_party_seal(&self, shard: Shard, party: Party, sheet: &SheetId) -> bool {
-        self.party_seals(shard, party)
+    pub fn is_in_party_seal(
+        &self,
+        shard: Shard,
+        party: Party,
+        later_key: Option<&KeyBytes>,
+        sheet: &SheetId,
+    ) -> bool {
+        self.seals_of_key(shard, party, later_key)
             .is_some_and(|logged| logged.sheets.contains(sheet))
     }
 
@@ -40,7 +90,13 @@ impl Ledger {
         let shards: Vec<_> = (0..deployment.sharding(window.round).count())
             .map(of_shard)
             .collect();
-        Some(Digest::of("agreement on a window", &shards))
+        let digest = Digest::of("agreement on a window", &shards);
+        Some(
+            match self.state.additions.later_key_seals.of_window(window) {
+                Some(seals) => Digest::of("agreement with later keys", &(digest, seals)),
+                None => digest,
+            },
+        )
     }
 
     /// Whether the party is revoked, and no sheet that its key signs from now on can count in this
@@ -76,41 +132,55 @@ impl Ledger {
         successors::in_later_versions(self.deployments(), first, party)
     }
 
-    /// Whether the party's key of that round is revoked or replaced, and a sheet that it signs now could
-    /// still count in the shard.
+    /// Whether some key of the party is [unsealed](Self::unsealed_keys) in the shard.
     pub fn wants_party_seals(&self, shard: Shard, party: Party) -> bool {
+        !self.unsealed_keys(shard, party).is_empty()
+    }
+
+    /// The party's keys that are revoked or replaced, and of which a sheet that is signed now could still
+    /// count in the shard. `None` is the round's own key.
+    pub fn unsealed_keys(&self, shard: Shard, party: Party) -> Vec<Option<KeyBytes>> {
         let Some(deployment) = self.deployment(shard.window.deployment) else {
-            return false;
+            return Vec::new();
         };
         let Some(admission) = deployment.admission(party) else {
-            return false;
+            return Vec::new();
         };
         let round = shard.window.round;
         let has_ended = admission.until_round.is_some_and(|until| round >= until);
-        if has_ended || !admission.is_barred(round) {
-            return false;
-        }
-        if deployment.intake_shard(party, shard.window) != shard {
-            return false;
+        if has_ended || deployment.intake_shard(party, shard.window) != shard {
+            return Vec::new();
         }
         // Bidders are then being told which sheets count. A shard that is only full may open again.
         if deployment.stand(shard.window) != WindowState::Open {
-            return false;
+            return Vec::new();
         }
-        let logged = self.party_seals(shard, party);
-        logged.is_none_or(|logged| !self.is_quorum(logged))
+        let mut keys = vec![None];
+        if self.protocol() >= LATER_KEYS_SINCE {
+            let later = FormerKey::later(&admission.former_keys, &admission.key, round);
+            keys.extend(later.map(|key| Some(key.to_bytes())));
+        }
+        keys.retain(|key| {
+            let logged = self.seals_of_key(shard, party, key.as_ref());
+            admission.bars(round, key.as_ref())
+                && logged.is_none_or(|logged| !self.is_quorum(logged))
+        });
+        keys
     }
 
-    pub(super) fn allows_party_seal(&self, signed: &Signed<PartySeal>) -> Result<(), Rejection> {
-        let seal = &signed.statement;
+    pub(super) fn allows_party_seal(&self, signed: AnySeal) -> Result<(), Rejection> {
+        let seal = signed.seal;
         let deployment = self.known(seal.shard.window.deployment)?;
 
         require(deployment.has_shard(seal.shard), "there is no such shard")?;
         // The first quorum of different signers decides, and no later list may add to theirs.
-        if !self.wants_party_seals(seal.shard, seal.party) {
+        if !self
+            .unsealed_keys(seal.shard, seal.party)
+            .contains(&signed.later_key)
+        {
             return Err(Rejection::OutOfTurn);
         }
-        let logged = self.party_seals(seal.shard, seal.party);
+        let logged = self.seals_of_key(seal.shard, seal.party, signed.later_key.as_ref());
         if logged.is_some_and(|logged| logged.signers.contains(&signed.signer)) {
             return Err(Rejection::Repeated);
         }
@@ -135,6 +205,18 @@ impl Ledger {
         let logged = Arc::make_mut(Arc::make_mut(of_shard).entry(seal.party).or_default());
         logged.signers.insert(signed.signer);
         logged.sheets.extend(&seal.sheets);
+    }
+
+    fn seals_of_key(
+        &self,
+        shard: Shard,
+        party: Party,
+        later_key: Option<&KeyBytes>,
+    ) -> Option<&PartySeals> {
+        match later_key {
+            None => self.party_seals(shard, party),
+            Some(key) => self.state.additions.later_key_seals.get(shard, party, key),
+        }
     }
 
     fn party_seals(&self, shard: Shard, party: Party) -> Option<&PartySeals> {

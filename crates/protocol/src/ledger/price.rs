@@ -32,6 +32,7 @@ pub(super) enum Kind {
     Account,
     Rotation,
     KeyChange,
+    LaterKeySeal,
 }
 
 impl Kind {
@@ -48,7 +49,7 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         // One signature, and a map of positions to decode and hash.
         Some(Kind::Continuation) => 4,
         // One signature, and a list of ids that its length pays for.
-        Some(Kind::PartySeal) => 4,
+        Some(Kind::PartySeal | Kind::LaterKeySeal) => 4,
         // One signature, and a list of digests to decode and hash.
         Some(Kind::PostingsVote) => 4,
         // One hash. Only an honest page is decoded, and a round's are listed once.

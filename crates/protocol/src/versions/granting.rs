@@ -137,7 +137,9 @@ impl GrantPage {
         self.grants.retain(|(party, grant)| {
             let admission = deployment.and_then(|it| it.admission(*party));
             grant.fits(scope, ledger)
-                && admission.is_some_and(|it| grant.verify(ledger.roster(), scope, &it.key))
+                && admission.is_some_and(|it| {
+                    grant.is_of_party(ledger.roster(), scope, &it.key, &it.former_keys)
+                })
         });
         self.grants
     }
@@ -244,7 +246,7 @@ impl Grants {
         // One that the party has not signed is passed over, since the asker would not accept it. Only a
         // party that cheats can have given it to us.
         let mut rivals = known.of(*party).iter();
-        if let Some(rival) = rivals.find(|rival| appeal.is_outbid_by(rival, roster, party_key)) {
+        if let Some(rival) = rivals.find(|rival| appeal.is_outbid_by(rival, ledger, party_key)) {
             return Some(Answer::Outbid(rival.clone()));
         }
         self.answer(*party, Some(wanted.clone()), known, ledger)?;

@@ -27,7 +27,7 @@ pub use reserving::{Confirming, Reserving};
 use crate::{
     draws::Draw,
     incarnation::{Incarnation, NewIncarnation, Scope},
-    ledger::Ledger,
+    ledger::{FormerKey, Ledger},
 };
 use bulkhead_primitives::{Digest, PublicKey, Roster, Signature, Signed};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,11 @@ const COUNT_BITS: u32 = 16;
 const RANGE_BITS: u32 = 16;
 /// How many versions a process has for one slot of one window.
 pub const RANGE: u64 = (1 << RANGE_BITS) - 1;
+
+/// The height of the log with which a version begins.
+pub fn height_of(version: u64) -> u32 {
+    (version >> (COUNT_BITS + RANGE_BITS)) as u32
+}
 
 /// Random bytes with which all of one process's nonces begin.
 pub type Mark = [u8; 8];
@@ -54,7 +59,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// Whether a worker that has this start can have granted nothing higher before it.
     pub fn is_remembered_since(self, since: u64) -> bool {
-        since <= self.floor >> (COUNT_BITS + RANGE_BITS)
+        since <= height_of(self.floor).into()
     }
 }
 
@@ -113,6 +118,23 @@ impl Reservation {
         let digest =
             reservation_digest(roster.genesis(), scope, self.number, self.nonce, self.draw);
         key.verify(&digest, &self.signature)
+    }
+
+    /// The same, but a draw of a former key counts too, in the rounds in which that key's sheets do.
+    #[must_use]
+    pub fn is_of_party(
+        &self,
+        roster: &Roster,
+        scope: Scope,
+        key: &PublicKey,
+        former_keys: &[FormerKey],
+    ) -> bool {
+        // A thief must take neither a later key's numbers, nor the rows of a later round.
+        let former = former_keys
+            .iter()
+            .find(|it| self.height() < it.until_height);
+        let former = former.filter(|it| self.draw.is_some_and(|draw| draw.round < it.until_round));
+        self.verify(roster, scope, former.map_or(key, |it| &it.key))
     }
 
     /// That of the process which has asked for it.

@@ -6,6 +6,7 @@ use super::{
 use crate::{
     draws::{Draw, Need},
     incarnation::{Incarnation, KnownIncarnations, Scope},
+    ledger::FormerKey,
 };
 use bulkhead_primitives::{Committee, OperatorId, PublicKey, Roster, SecretKey};
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ fn count_standing(
 pub struct Reserving {
     roster: Roster,
     key: SecretKey,
+    former_keys: Vec<FormerKey>,
     scope: Scope,
     nonce: [u8; 16],
     /// The lowest and the highest height that each operator last said it grants.
@@ -59,6 +61,7 @@ impl Reserving {
         Self {
             roster: roster.clone(),
             key: key.clone(),
+            former_keys: Vec::new(),
             scope,
             nonce,
             heights: BTreeMap::new(),
@@ -71,9 +74,11 @@ impl Reserving {
         }
     }
 
-    /// Asks for no height below this, at which the party has got our key. A former key's reservations are all
-    /// lower, and in other rounds.
-    pub fn not_below(mut self, height: u64) -> Self {
+    /// Asks for no height below that at which the party has got our key. Its former keys' reservations are all
+    /// lower, but we draw beyond theirs.
+    pub fn after(mut self, former_keys: &[FormerKey]) -> Self {
+        let height = former_keys.last().map_or(0, |it| it.until_height);
+        self.former_keys = former_keys.to_vec();
         self.rivals = height << COUNT_BITS;
         self.taken = self.rivals;
         self
@@ -126,7 +131,12 @@ impl Reserving {
             return Ok(());
         }
         // Otherwise a cheater could use up the party's quota.
-        if !rival.verify(&self.roster, self.scope, self.key.public()) {
+        if !rival.is_of_party(
+            &self.roster,
+            self.scope,
+            self.key.public(),
+            &self.former_keys,
+        ) {
             return Err(Forged);
         }
         need.give_way_to(&taken);

@@ -57,7 +57,7 @@ impl Workers {
         Identity {
             shards: Default::default(),
             key: bidder_key(PARTY),
-            first_height: 0,
+            former_keys: Vec::new(),
             party: PARTY,
             deployment: WINDOW.deployment,
             program: self

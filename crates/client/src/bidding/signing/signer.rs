@@ -13,6 +13,7 @@ use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{
+    ledger::FormerKey,
     sheet::{Header, SHEET_BYTES_MAX, Sheet, SheetId},
     versions,
 };
@@ -121,10 +122,19 @@ impl Signer<'_> {
             json.push(value.map(|value| value.json.clone()));
         }
         header.clear = plaintext.into();
+        self.name_key_if_later(&mut header);
         let genesis = self.me.roster.genesis_of(header.shard.window);
         // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
         pad_keys.encrypt(&header.digest(genesis), &mut secret);
         self.sign(header, secret.into(), json, origin)
+    }
+
+    /// The header must have all its plaintext.
+    pub(super) fn name_key_if_later(&self, header: &mut Header) {
+        // Operators would otherwise take a former key's pad off.
+        if FormerKey::signing(&self.me.former_keys, header.shard.window.round).is_some() {
+            header.name_later_key(&self.me.key.public().to_bytes());
+        }
     }
 
     pub(super) fn sign(

@@ -88,6 +88,7 @@ fn vary(entry: &mut Entry, serial: u64) {
             .map(|report| &mut report.signature),
         Entry::Release(new) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Accepted(batch)) => Some(&mut batch.signature),
+        Entry::Account(AccountEntry::NewCode(new)) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
         Entry::Rotation(signed) => Some(&mut signed.by_new_key),
         Entry::KeyChange(change) => change.signatures.last_mut().map(|(_, it)| it),
@@ -110,6 +111,7 @@ fn vary(entry: &mut Entry, serial: u64) {
         | Entry::Seat(_)
         | Entry::MirrorDrop(_)
         | Entry::Continuation(_)
+        | Entry::LaterKeySeal(_)
         | Entry::PartySeal(_) => None,
     };
     if let Some(Signature(bytes)) = last_signature {

@@ -18,6 +18,7 @@ use crate::{
         ENTRY_BYTES_MAX, KeyBytes,
     },
     motion::{Bidder, Change},
+    release::ProtocolVersion,
 };
 use bulkhead_primitives::{DeploymentId, PublicKey, codec};
 use std::collections::BTreeSet;
@@ -32,6 +33,8 @@ const OWN_ROOM_BYTES: u64 = 1 << 10;
 /// One grows beyond that only while all together weigh less than this. A ledger must fit into a worker's feed.
 const COMMON_ROOM_BYTES: u64 = 384 << 20;
 
+const NEW_CODES_SINCE: ProtocolVersion = 13;
+
 const KEY_IN_USE: &str = "a key belongs to another account or party";
 
 impl Ledger {
@@ -39,14 +42,46 @@ impl Ledger {
         if self.has_lines() {
             self.require_true_adoptions(entry)?;
         }
+        self.require_present_codes(entry)?;
         match entry {
             AccountEntry::Declared(declaration) => self.allows_own_change(declaration),
+            AccountEntry::NewCode(new) => self.allows_own_change(&new.declaration),
             AccountEntry::Accepted(acceptance) => {
                 self.admissions_by(acceptance)?;
                 let is_short = codec::encode(entry).len() <= ENTRY_BYTES_MAX;
                 require(is_short, "the batch is too long")
             }
         }
+    }
+
+    /// An entry's signatures are of the keys that it names. Those must be the accounts' own.
+    fn require_present_codes(&self, entry: &AccountEntry) -> Result<(), Rejection> {
+        const WRONG_CODE: &str = "that is not the account's recovery code";
+        for Declaration { record, .. } in entry.declarations() {
+            let Some((_, old)) = self.account_with(&record.recovery_key, KeyUse::Recovery) else {
+                // Otherwise anybody could take the name of an account that is yet to be accepted.
+                require_now(
+                    record.new_recovery_key.is_none(),
+                    "there is no such account",
+                )?;
+                continue;
+            };
+            is_next(record.revision, old.revision)?;
+            require(record.recovery_key == old.recovery_key, KEY_IN_USE)?;
+            let AccountEntry::NewCode(new) = entry else {
+                require(record.new_recovery_key == old.new_recovery_key, WRONG_CODE)?;
+                continue;
+            };
+            require_now(
+                self.protocol() >= NEW_CODES_SINCE,
+                "a recovery code can be replaced once the operators have finished their upgrade",
+            )?;
+            require(new.old_key == old.present_recovery_key(), WRONG_CODE)?;
+            require(self.is_unused(&record.present_recovery_key()), KEY_IN_USE)?;
+            // The old code opens the records in the log, and so has the working keys.
+            require(record.keys != old.keys, "a new code takes new working keys")?;
+        }
+        Ok(())
     }
 
     /// Whether an entry that the ledger allows would do the same under the rules for a [`Line`].

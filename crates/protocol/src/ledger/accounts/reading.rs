@@ -3,10 +3,11 @@
 use super::store::KeyUse;
 use crate::{
     account::KeyBytes,
+    later_key::LATER_KEYS_SINCE,
     ledger::{Deployment, Ledger},
     registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership},
 };
-use bulkhead_primitives::{Party, PublicKey};
+use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 
 impl Ledger {
     /// Whether it is an account's recovery key or device, or a registrar.
@@ -26,6 +27,18 @@ impl Ledger {
         let accounts = &self.state.accounts;
         let owner = accounts.with_key(&key.to_bytes(), KeyUse::Replaced);
         owner.is_some()
+    }
+
+    /// Whether the party's versions may begin with no height that the log has yet to reach. A thief could
+    /// otherwise sign one that its account's next key can never outrank.
+    pub fn bounds_versions_of(&self, deployment: DeploymentId, party: Party) -> bool {
+        let admission = self
+            .deployment(deployment)
+            .and_then(|it| it.admission(party));
+        let accounts = &self.state.accounts;
+        let account =
+            admission.and_then(|it| accounts.with_key(&it.key.to_bytes(), KeyUse::Working));
+        self.protocol() >= LATER_KEYS_SINCE && account.is_some()
     }
 
     /// It only rises, so a ledger that has as many knows of the same.

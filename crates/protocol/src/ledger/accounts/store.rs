@@ -66,6 +66,7 @@ impl Account {
         let mut keys = Vec::from_iter(self.replaced_keys.iter().map(|it| (*it, KeyUse::Replaced)));
         if let Some(record) = self.record() {
             keys.push((record.recovery_key, KeyUse::Recovery));
+            keys.extend(record.new_recovery_key.map(|it| (it, KeyUse::Recovery)));
             keys.extend(record.keys.iter().map(|it| (it.key, KeyUse::Working)));
             keys.extend(record.devices.iter().map(|it| (it.key, KeyUse::Device)));
         }

@@ -1,4 +1,6 @@
+mod later_keys;
 mod lines;
+mod new_codes;
 
 use super::*;
 use crate::{
@@ -97,6 +99,7 @@ impl Owner {
         };
         let mut record = AccountRecord {
             recovery_key: self.recovery.public().to_bytes(),
+            new_recovery_key: None,
             revision: self.revision,
             profile: Profile::default(),
             keys: self.keys.iter().map(working).collect(),
@@ -316,17 +319,6 @@ fn open_rounds_keep_the_old_key_and_its_pads_but_their_outputs_are_for_the_new()
 }
 
 #[test]
-#[should_panic(expected = "the owner can send nothing in a round that was open")]
-fn after_a_removal_the_owner_can_take_back_what_the_thief_has_saved() {
-    let (ledger, _) = with_adopted_party();
-    let admission = ledger.deployments()[0].admission(party(0)).unwrap();
-    assert!(
-        !admission.is_barred(2),
-        "the owner can send nothing in a round that was open"
-    );
-}
-
-#[test]
 fn a_former_key_reserves_none_of_the_new_keys_versions() {
     let (ledger, [old, new]) = with_adopted_party();
     let shard = window(3).shard(0);
@@ -434,25 +426,4 @@ fn an_account_cannot_deny_its_adoption_and_so_take_its_number_in_another_role() 
     owner.adopted_seed = Some([0; 32]);
     owner.join(&mut ledger).unwrap();
     assert_refused(denial.change(&mut ledger), "has taken over");
-}
-
-#[test]
-#[should_panic(expected = "no record can replace a recovery key")]
-fn an_owner_that_has_its_recovery_code_can_replace_it() {
-    let mut ledger = with_registrar();
-    raise_protocol(&mut ledger);
-    let owner = Owner::new("Acme", &["carrier"]);
-    let parties = owner.join(&mut ledger).unwrap();
-    // The old code, the new one, the working key and the registrar all sign.
-    let renewed = Owner {
-        recovery: key("a new code"),
-        adopts: Some(owner.recovery.clone()),
-        adopted_seed: Some([0; 32]),
-        ..owner
-    };
-    assert_eq!(
-        renewed.join(&mut ledger),
-        Ok(parties),
-        "no record can replace a recovery key"
-    );
 }

@@ -66,6 +66,10 @@ impl Ledger {
                 return None;
             }
             deployment.void_from(round, epoch);
+            state
+                .additions
+                .later_key_seals
+                .void_from(deployment.first_open);
         }
         // The log and the folders begin anew. A shard's incarnations count on, since they name the
         // books of the windows that are yet to be computed.

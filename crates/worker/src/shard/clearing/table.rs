@@ -141,6 +141,15 @@ impl Sharer {
         (auction / self.shards) as usize
     }
 
+    bulkhead_circuit::added! {
+        fn pads_on(&self, fragment: &Fragment) -> Arc<bulkhead_mpc_core::PadShares> {
+            match fragment.later_key(&self.schema) {
+                Some(key) => self.pads.of_later_key(fragment.party, *key),
+                None => self.pads.of(fragment.party),
+            }
+        }
+    }
+
     /// `shares` is scratch space.
     fn add(&self, index: u32, fragment: &Fragment, auctions: &mut [BidRows], shares: &mut Rows) {
         let party = fragment.party;
@@ -152,9 +161,14 @@ impl Sharer {
             (row.offset as usize, part)
         });
         shares.clear();
-        self.pads
-            .of(party)
-            .share_parts(&fragment.header, parts, shares);
+        bulkhead_circuit::changed!(
+            bulkhead_protocol::later_key::circuits_for(fragment.later_key(&self.schema)),
+            self.pads_on(fragment)
+                .share_parts(&fragment.header, parts, shares),
+            self.pads
+                .of(party)
+                .share_parts(&fragment.header, parts, shares)
+        );
 
         let mut plaintext_start = 0;
         let mut shares_start = 0;

@@ -600,9 +600,7 @@ impl IntakeDriver {
                 Effect::MoveClose(wanted) => server
                     .worker
                     .report(&Report::Submit(Entry::MoveClose(wanted))),
-                Effect::PartySeal(seal) => server
-                    .worker
-                    .report(&Report::Submit(Entry::PartySeal(seal))),
+                Effect::PartySeal(seal) => server.worker.report(&Report::Submit(*seal)),
                 Effect::Recovered => mailbox.handle(Event::Recovered),
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");

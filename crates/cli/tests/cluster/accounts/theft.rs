@@ -1,0 +1,127 @@
+//! An owner gets its account back: in the rounds that are open, and from whoever has seen its code.
+
+use super::*;
+use crate::confirming::{load, offer};
+
+#[test]
+fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() {
+    const RULE: &str = "freight_confirmed";
+    let market = Market::with_rule(RULE);
+    let new = NEW.replace("lane", RULE);
+    let run = |words: &str| market.run(words).succeeds();
+    let close = || close(&market.folder.path().join("cluster"), RULE);
+    let desk = run(&format!("bidder desk init {new}"));
+    market
+        .admin(&format!("registrar {RULE} {} carrier=1", desk.trim()))
+        .succeeds();
+    let code = run(&format!(
+        "account phone apply {new} --role carrier --company Ortiz"
+    ));
+    run("registrar desk accept phone/application.txt");
+    let shipper = Agent::at(market.folder.path().join("cluster/bidders/shipper-0"));
+    let _shipping = shipper.start();
+    let loads: Json = (0..4).map(load).collect();
+    assert_eq!(
+        shipper
+            .ask("POST /v1/rounds/1/postings", &loads.to_string())
+            .0,
+        200
+    );
+    close();
+    close();
+
+    let bid = |home, auction| {
+        run(&format!(
+            "bidder {home} bid offers {auction} {} --round 1",
+            offer(500)
+        ))
+    };
+    let recover = |home| {
+        market
+            .with_code(&code, &format!("account {home} recover {home} {new}"))
+            .succeeds()
+    };
+    for auction in 0..3 {
+        bid("phone", auction);
+    }
+    recover("tablet");
+    run("bidder tablet withdraw offers 0 --round 1");
+    bid("tablet", 3);
+    close();
+
+    run("bidder tablet confirm 1 --round 1");
+    recover("laptop");
+    assert!(
+        market
+            .run("bidder tablet confirm 2 --round 1")
+            .fails()
+            .contains("removed")
+    );
+    run("bidder laptop drop 1 --round 1");
+    run("bidder laptop confirm 2 --round 1");
+    let laptop = Agent::at(market.folder.path().join("laptop"));
+    let _hauling = laptop.start();
+    assert_eq!(
+        laptop.ask("PUT /v1/rounds/1/bids/confirm/3/0", "true").1["status"],
+        "saved"
+    );
+    close();
+
+    let results = run("bidder laptop results --round 1 --stage 1");
+    let winner = |line: &str| line.parse::<Json>().unwrap()["public"]["winner"].clone();
+    let winners = Json::from_iter(results.lines().map(winner));
+    assert_eq!(
+        winners,
+        json!([null, null, "carrier-100000", "carrier-100000"])
+    );
+    run("bidder laptop audit");
+}
+
+#[test]
+fn a_replaced_recovery_code_opens_nothing_and_the_devices_go_on() {
+    let market = Market::open();
+    market.admin(&market.appointment("carrier=1")).succeeds();
+    let old = market
+        .run(&format!(
+            "account phone apply {NEW} --role carrier --company Ortiz"
+        ))
+        .succeeds();
+    market
+        .run("registrar desk accept phone/application.txt")
+        .succeeds();
+    market
+        .with_code(&old, &format!("account office add-device office {NEW}"))
+        .succeeds();
+    let second = market
+        .with_code(&old, "account phone replace-code")
+        .succeeds();
+    let third = market
+        .with_code(&second, "account office replace-code")
+        .succeeds();
+
+    for stale in [&old, &second] {
+        market
+            .with_code(stale, &format!("account thief recover thief {NEW}"))
+            .fails();
+        let said = market
+            .with_code(stale, "account phone replace-code")
+            .fails();
+        assert!(said.contains("has been replaced"), "{said}");
+    }
+    let shown: Json = market.run("account phone show").succeeds().parse().unwrap();
+    assert_eq!(shown["devices"], json!(["first", "office"]));
+    market.run("bidder phone auctions").succeeds();
+    market
+        .with_code(&third, "account phone apply --company Renamed")
+        .succeeds();
+    market
+        .run("registrar desk accept phone/application.txt")
+        .succeeds();
+    let shown = market
+        .with_code(&third, &format!("account laptop recover laptop {NEW}"))
+        .succeeds();
+    assert!(
+        shown.contains("Renamed") && !shown.contains("office"),
+        "{shown}"
+    );
+}

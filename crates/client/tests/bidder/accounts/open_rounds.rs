@@ -1,0 +1,154 @@
+//! What an owner can do in the rounds that were open when it shut a device out.
+
+use super::*;
+use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
+
+/// Makes `new` the only device.
+async fn recover(
+    exchange: &Exchange,
+    code: &RecoveryCode,
+    record: &mut AccountRecord,
+    new: &str,
+) -> Client {
+    let amendment = Amendment::enrolling(record, new.into(), key_of(new).public(), true);
+    let owner = registry(exchange, code.key());
+    *record = owner.amend(code, record, amendment).await.unwrap().record;
+    start(exchange, new, record).await.unwrap().0
+}
+
+fn withdrawal(auction: u32) -> Order {
+    Order {
+        value: None,
+        ..offer(auction, 0)
+    }
+}
+
+#[test]
+fn after_a_removal_the_owner_can_take_back_what_the_thief_has_saved() {
+    test_with_four_shards_too(Setup::default(), async |exchange| {
+        let (code, mut record) = open_account(&exchange).await;
+        set_reserves(&exchange, 500).await;
+        let rival = exchange.client(CARRIER).await;
+        let (thief, _) = start(&exchange, "phone", &record).await.unwrap();
+        for auction in 0..3 {
+            assert_eq!(send(&rival, offer(auction, 100)).await, Fate::Saved);
+            assert_eq!(send(&thief, offer(auction, 200)).await, Fate::Saved);
+        }
+        let highest = Order {
+            version: Some(u64::MAX),
+            ..offer(0, 1)
+        };
+        assert_eq!(
+            exchange
+                .world
+                .host()
+                .timeout(A_WHILE, replay(&thief, highest))
+                .await,
+            None
+        );
+
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        assert_eq!(send(&laptop, withdrawal(0)).await, Fate::Saved);
+        assert_eq!(send(&laptop, offer(1, 301)).await, Fate::Saved);
+        let tablet = recover(&exchange, &code, &mut record, "tablet").await;
+        let dearer = Order {
+            slot: 1,
+            ..offer(2, 402)
+        };
+        assert_eq!(send(&tablet, dearer).await, Fate::Saved);
+        tablet.catch_up(0).await.unwrap();
+        assert_eq!(tablet.sheets(0).await.unwrap().len(), 6);
+
+        // The rival is paid the reserve, the second key's price and the first key's.
+        assert_eq!(
+            exchange.results(&rival).await,
+            [(0, won(500)), (1, won(301)), (2, won(200))]
+        );
+    });
+}
+
+#[test]
+fn the_stolen_pads_open_no_bid_that_the_owner_makes_in_an_open_round() {
+    test(|exchange| async move {
+        let (code, mut record) = open_account(&exchange).await;
+        let held = Arc::new(Mutex::new(Vec::new()));
+        let heard = held.clone();
+        let listen = move |operator, reply| {
+            if let Reply::PadKeys { keys, .. } = &reply {
+                heard
+                    .lock()
+                    .push((operator, codec::decode::<HeldPadKeys>(keys).unwrap()));
+            }
+            vec![reply]
+        };
+        let config = Config {
+            key: AccountKeys::open(&record, &key_of("phone"))
+                .unwrap()
+                .working_key("carrier"),
+            ..exchange.config(CARRIER)
+        };
+        let host = boot_lied_to(&exchange.world.machine("phone"), vec![Arc::new(listen)]);
+        let thief = Client::start(host, config).await.unwrap();
+        let as_the_thief_reads = async |client: &Client, auction| {
+            assert_eq!(send(client, offer(auction, 123_456)).await, Fate::Saved);
+            let sheets = client.sheets(0).await.unwrap();
+            let mut sheets = sheets.iter().map(|it| &it.sheet.sheet);
+            let sheet = sheets
+                .find(|it| it.header.bids[0].auction == auction)
+                .unwrap();
+            let held = held.lock();
+            let pads = PadKeys::agreed(
+                client.committee(),
+                held.iter().map(|(by, keys)| (*by, keys)),
+            );
+            let mut bytes = sheet.sealed.to_vec();
+            pads.unwrap()
+                .encrypt(&sheet.header.digest(client.roster().genesis()), &mut bytes);
+            bytes
+        };
+        let plain = as_the_thief_reads(&thief, 0).await;
+        assert_eq!(as_the_thief_reads(&thief, 1).await, plain);
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        assert_ne!(as_the_thief_reads(&laptop, 2).await, plain);
+    });
+}
+
+#[test]
+fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_withdrawal() {
+    test(|exchange| async move {
+        let quota = Quota {
+            bids: 2,
+            sheets: 4,
+            ..Quota::UNLIMITED
+        };
+        let (code, mut record) = open_account_with(&exchange, quota).await;
+        set_reserves(&exchange, 500).await;
+        let (thief, _) = start(&exchange, "phone", &record).await.unwrap();
+        let fate_of = async |client: &Client, orders: [Order; 2]| {
+            let ticket = client
+                .submit(WINDOW, orders.into())
+                .await
+                .unwrap()
+                .remove(0);
+            let verdict = exchange
+                .world
+                .host()
+                .timeout(A_WHILE, ticket.verdict())
+                .await;
+            verdict.map(|it| it.unwrap().fate)
+        };
+        assert_eq!(
+            fate_of(&thief, [0, 1].map(withdrawal)).await,
+            Some(Fate::Saved)
+        );
+        assert_eq!(
+            fate_of(&thief, [offer(0, 1), offer(1, 1)]).await,
+            Some(Fate::Saved)
+        );
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        assert_eq!(
+            fate_of(&laptop, [0, 1].map(withdrawal)).await,
+            Some(Fate::Saved)
+        );
+    });
+}

@@ -1,0 +1,39 @@
+//! Sheets of a key that its party got while their round was open: rule AC9 of `docs/protocol/governance.md`.
+//!
+//! Each party has one key when a round opens. If it replaces that, a thief may have the key and its pads, and
+//! the sheets that are saved must still count. So a *later key* names itself in each of its sheets, and that
+//! picks the pads. Bidders of protocol 12 must go on reading records, so the header has no field for it:
+//! a flag is set in the epoch, and the key follows the plaintext.
+
+use crate::{account::KeyBytes, release::ProtocolVersion, sheet::Header};
+use bulkhead_circuit::Version;
+use bulkhead_primitives::SeedEpoch;
+
+pub const LATER_KEYS_SINCE: ProtocolVersion = 13;
+
+const FLAG: SeedEpoch = 1 << (SeedEpoch::BITS - 1);
+
+/// The epoch as a later key states it.
+pub(crate) fn flagged(epoch: SeedEpoch) -> SeedEpoch {
+    epoch | FLAG
+}
+
+/// Which code turns a sheet into shares. That goes by the sheet and not by its round, so no change of
+/// circuits alters what a saved sheet means. A release without the newest has stopped before any such
+/// sheet can count (I5).
+pub fn circuits_for(later_key: Option<&KeyBytes>) -> Version {
+    later_key.map_or(Version::Previous, |_| Version::Newest)
+}
+
+impl Header {
+    /// `None` if the sheet is for the key that its party had when the round opened.
+    pub fn later_key(&self) -> Option<&KeyBytes> {
+        self.clear.last_chunk().filter(|_| self.epoch & FLAG != 0)
+    }
+
+    /// The header must have all its plaintext.
+    pub fn name_later_key(&mut self, key: &KeyBytes) {
+        self.epoch = flagged(self.epoch);
+        self.clear = [&self.clear[..], key].concat().into();
+    }
+}
