@@ -1,6 +1,7 @@
 //! A load's life through the agent: across rounds, kills, a restored folder and a long absence.
 
 mod changes;
+mod contests;
 mod references;
 
 use crate::{

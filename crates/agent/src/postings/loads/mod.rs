@@ -162,12 +162,12 @@ impl Bidder {
             }
             let steps = self.see_for_loads(listing, last_round).await?;
             let working = async {
-                let is_done = self.sign_for_loads(round, steps, signing).await;
+                let pause = self.sign_for_loads(round, steps, signing).await;
                 tokio::select! {
                     biased;
                     _ = changes.changed() => {}
                     _ = self.client.calendar_after(&calendar) => {}
-                    () = self.host.sleep(TRY_AGAIN), if !is_done => {}
+                    () = self.host.sleep(pause.unwrap_or_default()), if pause.is_some() => {}
                 }
             };
             tokio::select! {

@@ -1,6 +1,7 @@
 //! Signing what the loads want in the next listing, as far as the quota goes.
 //!
-//! Whatever is lost, refused or overtaken, the next listing shows it.
+//! Whatever is lost or refused, the next listing shows it. Two folders with the same loads sign at the same
+//! moment, and contest each other's sheets. Each then reads what the other has signed, and signs what is left.
 
 use super::TRY_AGAIN;
 use crate::{
@@ -8,13 +9,21 @@ use crate::{
     postings::{check, history::Fate},
     problem::Problem,
 };
-use anyhow::{Context, Result, anyhow, bail};
-use bulkhead_client::{Error, Post, Shortage, Ticket};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bulkhead_client::{CONTESTED, Error, Fate as SheetFate, Post, Shortage, Ticket};
 use bulkhead_language::table;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::sheet::Refusal;
 use futures::future::try_join_all;
-use std::collections::{BTreeMap, BTreeSet};
+use rand::RngExt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// The pause after a contest is random, or the same two folders would meet again.
+const CONTEST_PAUSE_MAX: Duration = Duration::from_secs(1);
+const UNSAVED: &str = "the operators have not saved them yet";
 
 /// References, for the next listing.
 #[derive(Default)]
@@ -29,8 +38,6 @@ pub(super) struct Steps {
 /// How far the signing in one round has come.
 #[derive(Default)]
 pub(super) struct Signing {
-    /// Whether the operators have shown what the party's other processes have signed.
-    is_caught_up: bool,
     /// Why the client has refused a posting. To try again would only spend the quota on inputs.
     refusal: Option<String>,
 }
@@ -41,23 +48,40 @@ enum Row {
     Withdrawal,
 }
 
+/// The last that the party has signed under one reference.
+struct Signed {
+    row: Row,
+    fate: Option<SheetFate>,
+}
+
+impl Signed {
+    fn is_contested(&self) -> bool {
+        self.fate == Some(SheetFate::Contested)
+    }
+}
+
 impl Bidder {
-    /// Signs in `round`, for the one after. Gives whether nothing is left to try.
+    /// Signs in `round`, for the one after. If something is left to try, gives the pause before that.
     pub(super) async fn sign_for_loads(
         &self,
         round: u64,
         mut steps: Steps,
         signing: &mut Signing,
-    ) -> bool {
+    ) -> Option<Duration> {
         let window = self.window(round, 0);
         if window < self.calendar().open {
-            return true;
+            return None;
         }
         let foreseen = steps.hindrance.take();
         let failure = self.sign_steps(window, steps, signing).await.err();
         let hindrance = failure.as_ref().map(|it| format!("{it:#}"));
         *self.loads.hindrance.lock() = hindrance.or(signing.refusal.clone()).or(foreseen);
-        failure.as_ref().is_none_or(is_refusal)
+        let failure = failure.filter(|it| !is_refusal(it))?;
+        if is_contest(&failure) {
+            let pauses = Duration::ZERO..CONTEST_PAUSE_MAX;
+            return Some(self.host.rng().random_range(pauses));
+        }
+        Some(TRY_AGAIN)
     }
 
     async fn sign_steps(
@@ -71,21 +95,27 @@ impl Bidder {
         }
         let opening = self.open_posting_window(window.round + 1).await;
         opening.map_err(Problem::into_error)?;
-        if !signing.is_caught_up {
-            let catching_up = self.host.timeout(TIMEOUT, self.catch_up(window.round));
-            catching_up.await.context("too few operators answer")??;
-            signing.is_caught_up = true;
-        }
+        // Another folder may have withdrawn a load since the last try, and to post it would undo that.
+        let catching_up = self.host.timeout(TIMEOUT, self.catch_up(window.round));
+        catching_up.await.context("too few operators answer")??;
         let (signed, objection) = self.signed_postings(window.round).await?;
-        steps.postings.retain(|it| !signed.contains_key(it));
-        let withdrawing = |last: Option<&Row>| {
-            let references = steps.withdrawals.iter().copied();
-            let references = references.filter(|it| signed.get(it) == last).collect();
-            self.sign_rows(window, Row::Withdrawal, references)
-        };
+        let mut wanted = steps.postings.iter().chain(&steps.withdrawals);
+        let may_be_contested = wanted.any(|it| signed.get(it).is_some_and(|it| it.fate.is_none()));
+        steps.postings.retain(|reference| {
+            let last = signed.get(reference);
+            last.is_none_or(|it| it.row == Row::Posting && it.is_contested())
+        });
+        // A contested posting most often counts as it is, so it takes no room from one that is not signed at all.
+        steps.postings.sort_by_key(|it| signed.contains_key(it));
+        steps.withdrawals.retain(|reference| {
+            let last = signed.get(reference);
+            last.is_none_or(|it| it.row == Row::Posting || it.is_contested())
+        });
+        let withdrawals = steps.withdrawals.into_iter();
+        let (named, unnamed) = withdrawals.partition(|it| signed.contains_key(it));
         // To take a posting back needs none of the quota, so it must not wait behind what does.
-        let taken_back = withdrawing(Some(&Row::Posting)).await;
-        let withdrawn = withdrawing(None).await;
+        let taken_back = self.sign_rows(window, Row::Withdrawal, named).await;
+        let withdrawn = self.sign_rows(window, Row::Withdrawal, unnamed).await;
         if signing.refusal.is_none() {
             if let Some(objection) = objection {
                 bail!("{objection}");
@@ -101,6 +131,7 @@ impl Bidder {
                 bail!(rival);
             }
         }
+        ensure!(!may_be_contested, UNSAVED);
         taken_back.and(withdrawn)
     }
 
@@ -128,7 +159,10 @@ impl Bidder {
 
     /// The last that the party has signed in this round under each reference. With that, what the operators hold
     /// against one of those postings or its inputs, since any more would fare no better.
-    async fn signed_postings(&self, round: u64) -> Result<(BTreeMap<u64, Row>, Option<Refusal>)> {
+    async fn signed_postings(
+        &self,
+        round: u64,
+    ) -> Result<(BTreeMap<u64, Signed>, Option<Refusal>)> {
         // A sheet is reported only once it is durable.
         self.client.flush().await?;
         let mut objections = Vec::from_iter(self.client.objection_to_terms(round + 1).await);
@@ -136,19 +170,19 @@ impl Bidder {
         let sheets = self.client.sheets(round).await?;
         for progress in &sheets {
             let header = &progress.sheet.sheet.header;
-            versions.extend(&header.postings);
+            versions.extend(header.postings.iter().map(|it| (it, progress.fate)));
             if progress.fate.is_none() && !header.postings.is_empty() && !header.only_withdraws() {
                 objections.extend(progress.objection);
             }
         }
-        versions.sort_by_key(|it| (it.reference, it.version));
+        versions.sort_by_key(|(it, _)| (it.reference, it.version));
         let mut signed = BTreeMap::new();
-        for posting in versions {
+        for (posting, fate) in versions {
             let row = posting
                 .parameters
                 .as_ref()
                 .map_or(Row::Withdrawal, |_| Row::Posting);
-            signed.insert(posting.reference, row);
+            signed.insert(posting.reference, Signed { row, fate });
         }
         Ok((signed, objections.into_iter().find(|it| it.is_objection())))
     }
@@ -230,18 +264,28 @@ impl Bidder {
             .context("the operators have not saved their inputs")??;
         let verdicts = try_join_all(tickets.into_iter().map(Ticket::verdict));
         let verdicts = self.host.timeout(TRY_AGAIN, verdicts).await;
-        verdicts.context("the operators have not saved them yet")??;
+        for verdict in verdicts.context(UNSAVED)?? {
+            match verdict.fate {
+                SheetFate::Saved => {}
+                SheetFate::Contested => bail!(Error::Orders(vec![(0, CONTESTED.into())])),
+                SheetFate::Refused(refusal) => bail!("{refusal}"),
+                SheetFate::Forgotten => bail!("round {} is over", window.round),
+            }
+        }
         Ok(())
     }
 }
 
+/// Whether another process of the party has come between, with the postings or with their inputs.
+fn is_contest(error: &anyhow::Error) -> bool {
+    let Some(Error::Orders(complaints)) = error.downcast_ref() else {
+        return false;
+    };
+    complaints.iter().all(|(_, reason)| reason == CONTESTED)
+}
+
 /// Whether the client would not sign the rows, as beyond the quota.
 fn is_refusal(error: &anyhow::Error) -> bool {
-    if let Some(Error::Orders(complaints)) = error.downcast_ref() {
-        // Two folders can contest each other's terms, and then neither may give the round up.
-        return complaints
-            .iter()
-            .any(|(_, why)| why != bulkhead_client::CONTESTED);
-    }
-    error.is::<Shortage>()
+    let is_unsigned = matches!(error.downcast_ref(), Some(Error::Orders(_)));
+    error.is::<Shortage>() || (is_unsigned && !is_contest(error))
 }
