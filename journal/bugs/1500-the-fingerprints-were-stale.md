@@ -6,10 +6,14 @@
 
 **Cause.** CI did not check them, since the script needed a release build of its own, with the circuits' hash held fixed.
 
-**Mend.** They are pinned anew. `make fingerprints` runs the same 200 seeds on the tests' build, with the true hash. So an edit to the circuits now needs a new pin, and `--fixed-hash` keeps the old comparison for such edits.
+**Mend.** `make fingerprints` is a stage of CI. It runs the same 200 seeds on the tests' build, with the true hash. So an edit to the circuits now needs a new pin, and `--fixed-hash` keeps the old comparison for such edits.
 
 **They do not depend on the machine.** At 8ac24a05, six seeds gave the same fingerprints in the tests' build and in the release build, with AVX-512. The same six did under Valgrind, which has only AVX2, and two did under QEMU's Westmere, which has no AVX.
 
-**Open.** As a stage of CI it failed on the very code that had been pinned. Seed 7100005 has two fingerprints: six runs of one binary gave one four times, and the other twice. The other 199 agreed, and every run passed its checks. So something in that run does not follow from its seed, and it has not been found. Until it is, CI does not run the stage.
+**One seed had two fingerprints.** As a stage of CI the check failed on the very code that had been pinned: six runs of seed 7100005 gave one fingerprint four times, and another twice.
+A list of the executor's steps showed the first difference. The log's archive woke the log's node and the control node, in either order. Both waited on one of Tokio's `watch` channels, which
+puts each waiter in one of eight queues by an unseeded random number. Each now has a channel of its own. The client's signal that a cluster is given up had the same fault, and is a `SetOnce`.
 
-**Test.** `bulkhead-lab simulate --seeds 7100005 --fingerprints`, run a few times.
+An executor that sorts the tasks that are ready would be proof against all such orders. We passed it over, since every seed of every simulated test would then run another schedule.
+
+**Test.** `make fingerprints`, a stage of CI.

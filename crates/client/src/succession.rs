@@ -17,7 +17,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 const PREFIX: &str = "given-up-";
 
@@ -46,7 +46,7 @@ pub(crate) struct Succession {
     /// What each operator has last named as its cluster's ancestors, and under which key.
     claims: watch::Sender<BTreeMap<OperatorId, (PublicKey, Lineage)>>,
     /// Set once the disk knows that our own cluster is given up.
-    is_over: watch::Sender<bool>,
+    is_over: SetOnce<()>,
 }
 
 impl Succession {
@@ -63,7 +63,7 @@ impl Succession {
             operators,
             marks: Mutex::new(marks),
             claims: watch::Sender::default(),
-            is_over: watch::Sender::default(),
+            is_over: SetOnce::new(),
         }))
     }
 
@@ -155,11 +155,11 @@ impl Succession {
             path = "cluster-given-up",
             "the operators have founded a successor"
         );
-        self.is_over.send_replace(true);
+        self.is_over.set(()).ok();
     }
 
     pub async fn over(&self) {
-        self.is_over.subscribe().wait_for(|it| *it).await.ok();
+        self.is_over.wait().await;
     }
 
     /// Runs a task for as long as the cluster is not given up.
@@ -180,7 +180,7 @@ impl Succession {
 impl Client {
     /// Whether this client's cluster is given up, so that its calls fail. A new one finds the successor.
     pub fn is_refounded(&self) -> bool {
-        *self.0.succession.is_over.borrow()
+        self.0.succession.is_over.initialized()
     }
 
     /// The round from which the operators' latest refounding has declared all bids, postings and results

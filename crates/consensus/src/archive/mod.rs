@@ -229,13 +229,13 @@ impl Archive {
         self.extent.subscribe()
     }
 
-    /// Does jobs, and tells `durable` how far the disk has got. Reads go on to [`serve`], so that no
-    /// sync waits for one.
+    /// Does jobs, and tells each of `durable` how far the disk has got. Reads go on to [`serve`],
+    /// so that no sync waits for one.
     pub async fn run(
         mut self,
         mut jobs: mpsc::Receiver<Job>,
         reads: mpsc::UnboundedSender<Access>,
-        durable: watch::Sender<View>,
+        durable: Vec<watch::Sender<View>>,
     ) -> Result<(), Error> {
         let mut batch = Vec::new();
         let host = self.files.host.clone();
@@ -271,9 +271,11 @@ impl Archive {
                 }
             }
             let tip = self.last.end.tip.view;
-            if *durable.borrow() < tip {
+            if durable.iter().any(|told| *told.borrow() < tip) {
                 self.last.sync().await?;
-                durable.send_replace(tip);
+                for told in &durable {
+                    told.send_replace(tip);
+                }
             }
             for done in waiting {
                 done.send(()).ok();
@@ -470,7 +472,7 @@ mod tests {
             let old_volume = name(*archive.files.volumes.iter().nth(1).unwrap());
             let (_asker, jobs) = mpsc::channel(1);
             let (to_reads, reads) = mpsc::unbounded_channel();
-            let _running = host.spawn(archive.run(jobs, to_reads, watch::channel(0).0));
+            let _running = host.spawn(archive.run(jobs, to_reads, vec![watch::channel(0).0]));
             let mut serving = std::pin::pin!(serve(host.clone(), reads));
             let a_while = 10 * SCRUB_PERIOD;
             assert!(host.timeout(a_while, &mut serving).await.is_none());
