@@ -163,16 +163,16 @@ impl Model for LaterKeys {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("a saved sheet counts", |model: &Self, state| {
+            Property::always("a saved sheet counts", |model: &Self, state: &State| {
                 (0..KEYS).all(|key| state.books(key) < ENOUGH || model.can_count(state, key))
             }),
-            Property::always("a removal shuts out", |model: &Self, state| {
+            Property::always("a removal shuts out", |model: &Self, state: &State| {
                 let is_late = |key: &usize| state.sheets[*key].is_some_and(|it| it.is_after_report);
                 (0..KEYS)
                     .filter(is_late)
                     .all(|key| !model.can_count(state, key))
             }),
-            Property::always("the owner has the last word", |model: &Self, state| {
+            Property::always("the owner has the last word", |model: &Self, state: &State| {
                 let counted = (0..KEYS - 1).filter(|key| model.can_count(state, *key));
                 let mut stolen = counted.filter_map(|key| state.sheets[key]);
                 state.sheets[KEYS - 1].is_none_or(|own| stolen.all(|it| it.version < own.version))

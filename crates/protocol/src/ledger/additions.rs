@@ -63,3 +63,17 @@ impl<'de> Visitor<'de> for StateVisitor {
         Ok(state)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::ledger;
+    use bulkhead_primitives::codec;
+
+    #[test]
+    fn an_image_of_protocol_12_has_no_additions() {
+        let ledger = ledger(1);
+        let old = codec::encode(&Writing(&ledger.state));
+        assert_eq!(ledger.image().unwrap().bytes()[..], old[..]);
+    }
+}

@@ -439,7 +439,7 @@ impl Driver {
                 let first = self.empty_seals.map_or(moves, |[first, _]| first);
                 self.empty_seals = Some([first, moves]);
             }
-            Effect::PartySeal(seal) => self.has_empty_list |= seal.statement.sheets.is_empty(),
+            Effect::PartySeal(seal) => { self.has_empty_list |= matches!(&*seal, Entry::PartySeal(it) if it.statement.sheets.is_empty()); }
             Effect::ToPeer(_, IntakeMessage::Report(report)) => {
                 let has_sheet = report.my_sheets > 0;
                 self.outage_status = Some(OutageStatus {
