@@ -8,7 +8,7 @@ use serde_json::{Value as Json, json};
 use std::{collections::BTreeMap, fs};
 
 const MONEY: &str =
-    "// Prices.\nfn taxed(price: u32) { price + tax(price) }\nfn tax(price) { price / 5 }\n";
+    "// Prices.\nfn taxed(price: u32) { price +| tax(price) }\nfn tax(price) { price / 5 }\n";
 
 fn rule(names: &str, value: &str) -> String {
     format!(

@@ -55,25 +55,22 @@ fn widening_saturating_and_capping_prevent_that() {
         "output capped to all = offers.map(|offer| min(offer.price, 1000) * 3);",
         "let mut total: u64 = 0;",
         "for offer in offers { total += offer.price; }",
-        "output total to all; output next to all = n + 1;",
+        "output total to all; output next to all = n as u9 + 1;",
     ]);
     assert_eq!(shown, "");
 }
 
 #[test]
 fn the_examples_have_no_warnings() {
-    for entry in std::fs::read_dir(examples_folder()).unwrap() {
-        let path = entry.unwrap().path();
-        if path.extension().is_some_and(|extension| extension == "bh") {
-            let text = std::fs::read_to_string(path).unwrap();
-            assert_eq!(rendered(&text, &warnings(&lowered(&text))), "");
+    for folder in ["", "business", "viaduct"] {
+        for entry in std::fs::read_dir(examples_folder().join(folder)).unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "bh") {
+                let text = std::fs::read_to_string(path).unwrap();
+                if !text.contains("\nimport ") {
+                    assert_eq!(rendered(&text, &warnings(&lowered(&text))), "");
+                }
+            }
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "it wraps in silence")]
-fn a_difference_of_plain_integers_does_not_wrap_in_silence() {
-    let shown = warned(&["output net to all = offers.map(|offer| offer.price - 100);"]);
-    assert_ne!(shown, "", "it wraps in silence");
 }

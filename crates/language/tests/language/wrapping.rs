@@ -1,0 +1,174 @@
+//! No number wraps around in silence.
+
+use crate::play::{lowered, with_body};
+use bulkhead_language::warnings;
+use proptest::prelude::*;
+
+fn is_warned(body: &str) -> bool {
+    let offers = "input offers: [{ price: u32, loads: u8, change: i8 }] slots 4 from Carrier {read: sender, trust: sender};";
+    let text = with_body("a: u8, b: u8, c: i8, d: i8", &format!("{offers}\n{body}"));
+    !warnings(&lowered(&text)).is_empty()
+}
+
+fn of_each(expression: &str) -> String {
+    format!("output it to all = offers.map(|offer| {expression});")
+}
+
+#[test]
+fn every_kind_of_wrap_is_told() {
+    let rules = [
+        of_each("offer.price - 100"),
+        of_each("offer.change + 1"),
+        of_each("-offer.change"),
+        of_each("offer.change / c"),
+        of_each("offer.change as u32"),
+        of_each("offer.price as u16"),
+        of_each("offer.price << 1"),
+        of_each("offer.price / 2 * 3"),
+        of_each("max(offer.price, 100) + 1"),
+        of_each("if offer.price > 100 { offer.price - 102 } else { 0 }"),
+        of_each("if offer.price > 100 { 0 } else { offer.price - 100 }"),
+        "output it to all = a + 1;".into(),
+        "state per a; state wins: u8 = 0; wins += 1; output wins to all;".into(),
+        "output it to all = offers.sum_by(|offer| offer.loads as u16);".into(),
+        "output it to all = offers.running_totals(|offer| offer.loads as u16).map(|row| row.1);".into(),
+        "output it to each = offers.by_sender(|_, own| own.sum_by(|offer| offer.loads as u9));".into(),
+        "let mut it: u16 = 0; for offer in offers { it += offer.loads; } output it to all;".into(),
+        "let mut it: u16 = 9999; for offer in offers { it -= offer.loads; } output it to all;".into(),
+        "let mut it: u32 = 1; for offer in offers { it += it; } output it to all;".into(),
+        "let mut it: u32 = 0; for x in offers { for y in offers { it += y.loads; } } output it to all;".into(),
+    ];
+    let silent: Vec<_> = rules.iter().filter(|rule| !is_warned(rule)).collect();
+    assert!(silent.is_empty(), "these wrap in silence: {silent:#?}");
+}
+
+#[test]
+fn what_a_guard_or_a_width_rules_out_is_not() {
+    let rules = [
+        of_each("if offer.price > 100 { offer.price - 101 } else { 0 }"),
+        of_each("if offer.price != 0 { offer.price - 1 } else { 0 }"),
+        of_each("if offer.loads < a || b == 0 { 0 } else { offer.loads - a }"),
+        of_each("offer.loads >= a && offer.loads - a > b"),
+        of_each("offer.loads - min(offer.loads, a)"),
+        of_each("max(offer.loads, a) - a"),
+        of_each("offer.price - offer.price / 10"),
+        of_each("distance(offer.change, c)"),
+        of_each("clamp(offer.change, 0, 9) as u4"),
+        of_each("(offer.price & 255) as u8"),
+        "output it to all = offers.enumerate().map(|(place, _)| place + 1);".into(),
+        "output it to all = offers.sum_by(|offer| offer.loads as u24);".into(),
+        "output it to each = offers.by_sender(|_, own| own.sum_by(|offer| offer.loads as u10));".into(),
+        "output it to all = offers.map(|offer| offer.price as u40).smallest(2, |it| it)[1].or(0) * 3;".into(),
+        "let mut it: u24 = 0; for offer in offers { it += offer.loads; } output it to all;".into(),
+        "let mut it = a; for offer in offers { it -= min(it, offer.loads); } output it to all;".into(),
+    ];
+    let warned: Vec<_> = rules.iter().filter(|rule| is_warned(rule)).collect();
+    assert!(warned.is_empty(), "these cannot wrap: {warned:#?}");
+}
+
+#[derive(Debug, Clone)]
+enum Tree {
+    Name(usize),
+    /// An operation with a literal on its right.
+    With(&'static str, Box<Tree>, i64),
+    Both(&'static str, Box<Tree>, Box<Tree>),
+    If(Box<[Tree; 3]>),
+}
+
+fn trees() -> impl Strategy<Value = Tree> {
+    let operation = |symbols: &'static [&'static str], tree: BoxedStrategy<Tree>| {
+        let symbol = || prop::sample::select(symbols);
+        let literal = prop::sample::select(&[1, 2, 3, 15, 100][..]);
+        prop_oneof![
+            (symbol(), tree.clone(), literal).prop_map(|(it, left, right)| Tree::With(
+                it,
+                left.into(),
+                right
+            )),
+            (symbol(), tree.clone(), tree).prop_map(|(it, left, right)| Tree::Both(
+                it,
+                left.into(),
+                right.into()
+            )),
+        ]
+    };
+    (0..2usize).prop_map(Tree::Name).prop_recursive(3, 12, 2, move |tree| {
+        let test = operation(&["<", "<=", ">", "==", "!="], tree.clone());
+        prop_oneof![
+            2 => operation(&["+", "-", "-", "*", "/", "%", "&", "|", "-|", "min", "max"], tree.clone()),
+            1 => (test, tree.clone(), tree).prop_map(|arms| Tree::If(Box::new(arms.into()))),
+        ]
+    })
+}
+
+impl Tree {
+    fn source(&self, names: [&str; 2]) -> String {
+        let apply = |symbol: &str, left: &Tree, right: String| match symbol {
+            "min" | "max" => format!("{symbol}({}, {right})", left.source(names)),
+            _ => format!("({} {symbol} {right})", left.source(names)),
+        };
+        match self {
+            Self::Name(place) => names[*place].into(),
+            Self::With(symbol, left, right) => apply(symbol, left, right.to_string()),
+            Self::Both(symbol, left, right) => apply(symbol, left, right.source(names)),
+            Self::If(parts) => {
+                let [test, then, otherwise] = parts.each_ref().map(|it| it.source(names));
+                format!("(if {test} {{ {then} }} else {{ {otherwise} }})")
+            }
+        }
+    }
+
+    /// Its value in a type that begins at `lowest`, if `fit` is applied after each operation.
+    fn value(&self, given: [i64; 2], lowest: i64, fit: fn(i64) -> i64) -> i64 {
+        let (symbol, left, right) = match self {
+            Self::Name(place) => return given[*place],
+            Self::If(parts) => {
+                return parts[2 - parts[0].value(given, lowest, fit) as usize]
+                    .value(given, lowest, fit);
+            }
+            Self::With(symbol, left, right) => (symbol, left.value(given, lowest, fit), *right),
+            Self::Both(symbol, left, right) => (
+                symbol,
+                left.value(given, lowest, fit),
+                right.value(given, lowest, fit),
+            ),
+        };
+        fit(match *symbol {
+            "+" => left.saturating_add(right),
+            "-" => left.saturating_sub(right),
+            "*" => left.saturating_mul(right),
+            "/" => left.checked_div(right).unwrap_or(0),
+            "%" => left.checked_rem(right).unwrap_or(left),
+            "&" => left & right,
+            "|" => left | right,
+            "-|" => left.saturating_sub(right).clamp(lowest, lowest + 255),
+            "min" => left.min(right),
+            "max" => left.max(right),
+            "<" => (left < right).into(),
+            "<=" => (left <= right).into(),
+            ">" => (left > right).into(),
+            "==" => (left == right).into(),
+            _ => (left != right).into(),
+        })
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 1500, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn without_a_warning_the_result_is_that_of_exact_arithmetic(tree in trees(), is_signed: bool) {
+        let (names, wrap): (_, fn(i64) -> i64) = match is_signed {
+            true => (["c", "d"], |it| (it as i8).into()),
+            false => (["a", "b"], |it| (it as u8).into()),
+        };
+        let lowest = wrap(128).min(0);
+        let source = tree.source(names);
+        if !is_warned(&format!("output it to all = {source};")) {
+            for word in 0..1 << 16 {
+                let given = [wrap(word), wrap(word >> 8)];
+                prop_assert_eq!(tree.value(given, lowest, wrap), tree.value(given, lowest, |it| it), "{} wraps at {:?}", source, given);
+            }
+        }
+    }
+}
