@@ -189,6 +189,21 @@ fn an_empty_folder_learns_the_awards_of_every_version_whichever_it_is_set_up_for
 }
 
 #[test]
+fn an_award_can_be_proved_after_the_folder_is_set_up_for_a_successor() {
+    let market = Market::with_an_award();
+    market.name_successor();
+    market.configure(&market.carrier, "lane-2");
+    let _agent = market.carrier.start();
+    let awards = market.carrier.until("/v1/awards", |it| it[0].is_object());
+    let path = format!("/v1/awards/{}/proof", awards[0]["id"]);
+    let proof = market.carrier.until(&path, |_| true);
+    let file = market.carrier.home.join("proof.json");
+    fs::write(&file, proof.to_string()).unwrap();
+    let cluster = market.cluster.join("cluster.toml");
+    bulkhead("verify {} --cluster {}", &[&file, &cluster]).succeeds();
+}
+
+#[test]
 fn an_empty_folder_does_not_say_that_nothing_was_won_while_no_operator_answers() {
     let folder = TempDir::new().unwrap();
     let agent = super::without_a_cluster(folder.path());
