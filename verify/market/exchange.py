@@ -1,0 +1,151 @@
+"""Seven operators on real processes, with the versions of one rule. Their windows close by hand."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+RULE = Path(__file__).resolve().parents[2] / "examples/lane.bh"
+# It never trades. Its folders read the listings and the record.
+OBSERVER = "carrier-2"
+PATIENCE_S = 120
+
+Found = TypeVar("Found")
+
+
+class Auction(NamedTuple):
+    version: str
+    round: int
+    number: int
+
+
+class Deal(NamedTuple):
+    """An auction with a winner. Each load has its reference for its miles, so the public record shows which it was."""
+
+    auction: Auction
+    shipper: str
+    reference: int
+    carrier: str
+
+
+def until(what: str, find: Callable[[], Found | None]) -> Found:
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := find()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited in vain until {what}")
+        time.sleep(0.1)
+    return found
+
+
+class Exchange:
+    def __init__(self, binary: Path, folder: Path) -> None:
+        self.binary = binary
+        self.folder = folder
+        self.cluster_file = folder / "cluster/cluster.toml"
+        self.environment = os.environ | {"BULKHEAD_CLUSTER": str(self.cluster_file), "BULKHEAD_HEAVY_THREADS": "2", "BULKHEAD_LIGHT_THREADS": "2"}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.open_rounds: dict[str, int] = {}
+        self.listed: dict[Auction, Any] = {}
+        self.deals: set[Deal] = set()
+        self.audited: set[Deal] = set()
+
+    def run(self, *words: object, given: str = "", may_fail: bool = False) -> str:
+        command = [str(word) for word in (self.binary, *words)]
+        done = subprocess.run(command, env=self.environment, cwd=self.folder, input=given, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+        if done.returncode and not may_fail:
+            raise RuntimeError(f"{' '.join(command[1:])}: {done.stderr}")
+        return done.stderr if done.returncode else done.stdout.strip()
+
+    def spawn(self, name: str, *words: object) -> None:
+        command = [str(word) for word in (self.binary, *words)]
+        with (self.folder / f"{name}.log").open("a") as log:
+            self.processes[name] = subprocess.Popen(command, env=self.environment, cwd=self.folder, stdout=log, stderr=log, start_new_session=True)
+
+    def kill(self, name: str) -> None:
+        process = self.processes.pop(name)
+        if name == "up":
+            # It ends only after its nodes have let go of their folders.
+            process.send_signal(signal.SIGINT)
+        else:
+            process.kill()
+        process.wait()
+
+    def stop(self) -> None:
+        for name in list(self.processes):
+            self.kill(name)
+
+    def start(self) -> None:
+        self.spawn("up", "up", "cluster", RULE)
+        until("the cluster is up", lambda: "The cluster is up" in (self.folder / "up.log").read_text())
+        self.observe("lane")
+        self.run("admin", "registrar", "lane", self.run("bidder", "desk", "init", *self.address("lane")), "carrier=2", "shipper=2")
+
+    def address(self, version: str) -> list[object]:
+        return ["--cluster", self.cluster_file, "--deployment", version]
+
+    def observe(self, version: str) -> None:
+        home = self.folder / f"observer-{version}"
+        shutil.copytree(self.folder / "cluster/bidders" / OBSERVER, home)
+        self.run("bidder", home, "init", *self.address(version))
+        self.open_rounds[version] = 0
+
+    def offer_successor(self) -> None:
+        latest = list(self.open_rounds)[-1]
+        version = f"lane-{len(self.open_rounds) + 1}"
+        self.run("admin", "deploy", RULE, "--name", version)
+        self.run("admin", "succeed", latest, version)
+        self.observe(version)
+
+    def close(self) -> None:
+        """Ends the open round of every version, and notes its deals."""
+        for version, number in self.open_rounds.items():
+            read = ("bidder", f"observer-{version}", "--round", number)
+            for row in map(json.loads, self.run(*read, "auctions").splitlines()):
+                self.listed[Auction(version, number, row["auction"])] = row["parameters"]
+            self.run("admin", "close", version)
+            self.deals |= self.deals_in(version, number, self.run(*read, "results", "--all"))
+            self.open_rounds[version] += 1
+
+    def deals_in(self, version: str, number: int, results: str) -> set[Deal]:
+        winners = {Auction(version, number, row["auction"]): row["public"]["winner"] for row in map(json.loads, results.splitlines())}
+        return {Deal(it, self.listed[it]["shipper"], self.listed[it]["miles"], winner) for it, winner in winners.items() if winner}
+
+    def audit(self) -> None:
+        """Notes the deals of the public record, which begins at the last refounding."""
+        for version, rounds in self.open_rounds.items():
+            record = self.folder / "record"
+            self.run("audit", "--live", f"observer-{version}", "--out", record)
+            for number in range(rounds):
+                for results in record.glob(f"d*-r{number}-*/results.jsonl"):
+                    self.audited |= self.deals_in(version, number, results.read_text())
+            shutil.rmtree(record)
+
+    def refound(self, lost: list[int]) -> None:
+        """These operators lose their disks, and the rest follows the runbook."""
+        self.audit()
+        for name in [it for it in self.processes if it.startswith(("up", "control-", "worker-"))]:
+            self.kill(name)
+        for folder in [self.folder / f"cluster/operator-{operator}/{node}" for operator in lost for node in ("control", "worker-0")]:
+            shutil.rmtree(folder)
+            folder.mkdir()
+        configs = [("--config", f"cluster/operator-{operator}/operator.toml") for operator in range(7)]
+        options = [(*config, "--exchange", "refounding") for config in configs]
+        survivors = [operator for operator in range(7) if operator not in lost]
+        [given_up, *_] = re.findall(r"--give-up (\w+)", self.run("refound", "report", *options[survivors[0]], may_fail=True))
+        for operator in survivors:
+            self.run("refound", "report", "--give-up", given_up, *options[operator])
+        [plan] = re.findall(r"^plan (\w+)", self.run("refound", "plan", *options[survivors[0]]), re.MULTILINE)
+        for operator in (survivors + lost)[:5]:
+            self.run("refound", "sign", plan, *options[operator])
+        for operator in range(7):
+            self.run("refound", "finish", plan, *options[operator])
+        shutil.rmtree(self.folder / "refounding")
+        for operator, config in enumerate(configs):
+            self.spawn(f"control-{operator}", "control", *config)
+            self.spawn(f"worker-{operator}", "worker", *config, "--index", 0)
