@@ -71,10 +71,19 @@ pub enum Author {
     /// A caller on this folder.
     #[default]
     Hand,
-    /// The standing bids of this folder. Only they tell their own bids from a caller's.
+    /// The standing bids of this folder.
     StandingBid,
-    /// It was taken back from the operators.
-    OtherFolder,
+    /// A caller on another folder.
+    OtherHand,
+    /// The standing bids of another folder.
+    OtherStandingBid,
+}
+
+impl Author {
+    /// Whether the bid was taken back from the operators.
+    pub fn is_other_folder(self) -> bool {
+        matches!(self, Self::OtherHand | Self::OtherStandingBid)
+    }
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -414,7 +423,7 @@ impl Bidder {
         Ok(())
     }
 
-    /// Every bid is signed here. It fails with [`Error::Unanswered`] if it needs the operators and too few answer.
+    /// Every bid by hand is signed here. It fails with [`Error::Unanswered`] if it needs the operators and too few answer.
     /// Nothing has then been signed.
     pub async fn sign(
         &self,
@@ -601,6 +610,15 @@ impl Bidder {
         Ok(Some(bids))
     }
 
+    fn author_of(&self, sheet: &SheetWithValues) -> Author {
+        match (sheet.origin, self.client.is_standing(&sheet.sheet)) {
+            (Origin::TakenBack, true) => Author::OtherStandingBid,
+            (Origin::TakenBack, false) => Author::OtherHand,
+            (_, true) => Author::StandingBid,
+            (_, false) => Author::Hand,
+        }
+    }
+
     /// Inputs that were saved with a posting are among them, once that very version is listed.
     pub fn latest_bids(&self, sheets: &[Progress], own: &OwnAuctions) -> Vec<Bid> {
         let by_posting = own
@@ -673,10 +691,7 @@ impl Bidder {
                 earlier,
                 undecided,
                 sheet: Some(progress.sheet.id),
-                author: match progress.sheet.origin {
-                    Origin::TakenBack => Author::OtherFolder,
-                    _ => Author::Hand,
-                },
+                author: self.author_of(&progress.sheet),
                 is_objected_to: progress.objection.is_some_and(Refusal::is_objection),
             });
         }

@@ -4,7 +4,8 @@
 use crate::{
     Client, Error, Listing, RequestName, Ticket,
     bidding::{
-        BidDraft, Call, Content, LIGHT_ORDERS, Naming, Patience, Submission, Value, WindowKeys,
+        BidDraft, Call, Content, LIGHT_ORDERS, NameMark, Naming, Patience, Submission, Value,
+        WindowKeys,
     },
     driver::Returned,
     sheet::Subject,
@@ -169,7 +170,30 @@ impl Client {
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
         }
-        self.sign_orders(window, naming, orders).await
+        let content = self.draft_orders(window, orders).await?;
+        Ok(self.sign_and_send(window, naming, content).await?.tickets)
+    }
+
+    /// As [`Self::submit`], for bids that no person has asked for one by one. Any folder of the party
+    /// [can tell](Self::is_standing) their sheets from others, and nobody else can.
+    pub async fn submit_standing(
+        &self,
+        window: Window,
+        orders: Vec<Order>,
+    ) -> Result<Vec<Ticket>, Error> {
+        check_given_versions(orders.iter().map(|order| order.version))?;
+        let content = self.draft_orders(window, orders).await?;
+        let submission = Submission {
+            mark: Some(NameMark::of_standing_bids(&self.0.key)),
+            ..self.submission(window, None, content)
+        };
+        let call = Call::Submit(Arc::new(submission));
+        Ok(self.0.driver.call(call).await?.tickets)
+    }
+
+    /// Whether one of the party's sheets comes of [`Self::submit_standing`].
+    pub fn is_standing(&self, sheet: &Sheet) -> bool {
+        NameMark::of_standing_bids(&self.0.key).is_on(sheet.header.salt)
     }
 
     /// Gives a [submission](Self::submit) up after so long, with [`Error::Unanswered`]. It has then signed nothing.
@@ -196,7 +220,8 @@ impl Client {
     /// party, for which no process ever chooses one: a sheet with a version above [`versions::RANGE`]
     /// can outrank a later one that is saved.
     pub async fn replay(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
-        self.sign_orders(window, None, orders).await
+        let content = self.draft_orders(window, orders).await?;
+        Ok(self.sign_and_send(window, None, content).await?.tickets)
     }
 
     /// Which of a sheet's bids are just what these orders would make, in the order of the orders. So a folder can test a
@@ -244,12 +269,7 @@ impl Client {
             .collect())
     }
 
-    async fn sign_orders(
-        &self,
-        window: Window,
-        naming: Option<Naming>,
-        orders: Vec<Order>,
-    ) -> Result<Vec<Ticket>, Error> {
+    async fn draft_orders(&self, window: Window, orders: Vec<Order>) -> Result<Content, Error> {
         let listing = self.listing_for(window.round, &orders);
         let (epoch, listing) = self.unless_key_replaced(listing).await?;
         let chooses = orders.iter().any(|order| order.version.is_none());
@@ -262,8 +282,7 @@ impl Client {
         });
         // This is most of the work, so it is done here, where calls can overlap.
         let drafts = setting.draft_all(orders).await?;
-        let signing = self.sign_and_send(window, naming, Content::Bids(keys, drafts));
-        Ok(signing.await?.tickets)
+        Ok(Content::Bids(keys, drafts))
     }
 
     /// If the pad keys must be fetched, and we are to choose versions, a range is reserved meanwhile.
@@ -304,14 +323,18 @@ impl Client {
         naming: Option<Naming>,
         content: Content,
     ) -> Result<Returned, Error> {
-        let strict_quota = self.strict_quota(window.round);
-        let submission = Submission {
-            window,
-            strict_quota,
-            naming,
-            content,
-        };
+        let submission = self.submission(window, naming, content);
         self.0.driver.call(Call::Submit(Arc::new(submission))).await
+    }
+
+    fn submission(&self, window: Window, naming: Option<Naming>, content: Content) -> Submission {
+        Submission {
+            window,
+            strict_quota: self.strict_quota(window.round),
+            naming,
+            mark: naming.map(|it| NameMark::new(it, &self.0.key)),
+            content,
+        }
     }
 
     /// The round's epoch, and those of its auctions that it takes to check these orders.

@@ -127,7 +127,8 @@ impl Change {
     pub fn obstacle(&self, held: &[Bid]) -> Option<&'static str> {
         let market = &self.market;
         let before = self.before.as_ref()?;
-        // An earlier release did not record which bids it placed, and another folder's values are not known.
+        let may_be_unmarked = before.last_unmarked_round == Some(market.window.round);
+        // Another folder's values are not known.
         let may_be_its_own = |bid: &&Bid| {
             let lot = market.lot(bid.auction);
             let value = |it: &Lot| {
@@ -141,8 +142,9 @@ impl Change {
             };
             match bid.author {
                 Author::StandingBid => false,
-                Author::OtherFolder => self.concerns(bid),
-                Author::Hand => self.concerns(bid) && has_its_price(),
+                Author::OtherStandingBid => self.concerns(bid),
+                Author::OtherHand => may_be_unmarked && self.concerns(bid),
+                Author::Hand => may_be_unmarked && self.concerns(bid) && has_its_price(),
             }
         };
         let foreign = Vec::from_iter(held.iter().filter(may_be_its_own));
@@ -223,7 +225,7 @@ impl Bidder {
             source = ListSource::Operators;
             self.open_bids(window.round).await?;
         }
-        let held = self.held(window).await?.0;
+        let held = self.bids_in_folder(window.round).await?;
         if !(held.iter()).any(|it| is_narrower || it.author == Author::StandingBid) {
             return Ok(None);
         }
@@ -251,7 +253,7 @@ impl Bidder {
         has_signed: &mut bool,
     ) -> Result<bool, Problem> {
         let window = change.market.window;
-        let held = self.held(window).await?.0;
+        let held = self.bids_in_folder(window.round).await?;
         let planned = change.clone();
         let orders = self.host.compute(move || planned.amendments(&held)).await;
         if !orders.is_empty() {
@@ -279,7 +281,7 @@ impl Bidder {
         }
         // An earlier attempt's amendments may still be on their way.
         self.until_answered(window.round).await;
-        let held = self.held(window).await?.0;
+        let held = self.bids_in_folder(window.round).await?;
         let change = change.clone();
         let checking = move || {
             let is_in_doubt = |bid: &Bid| change.market.can_amend(bid) && bid.leaves_another();

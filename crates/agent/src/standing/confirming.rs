@@ -156,7 +156,7 @@ impl Bidder {
         let offers = BTreeMap::from_iter(offers.iter().map(|it| (it.auction, it)));
         let mut guesses = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for bid in self.bids_in_folder(round).await? {
-            if bid.author == Author::OtherFolder
+            if bid.author.is_other_folder()
                 && bid.competes(interface)
                 && let Some(offer) = offers.get(&bid.auction)
                 && let Some(value) = value_for(&live, interface, offer, &bid.input)

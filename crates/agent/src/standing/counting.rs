@@ -44,6 +44,9 @@ impl StandingBid {
     /// Takes back what it has counted of rounds that run again. `first_void_rounds` has one for each
     /// refounding, the oldest first.
     pub(super) fn allow_for(&mut self, first_void_rounds: &[u64], open_round: u64) {
+        if self.refoundings.is_none() {
+            self.last_unmarked_round = Some(open_round);
+        }
         let known = match self.refoundings.replace(first_void_rounds.len()) {
             Some(known) => known,
             // An earlier release wrote it. It can be ahead of the cluster only by void rounds.

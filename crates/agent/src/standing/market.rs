@@ -3,12 +3,17 @@
 
 use super::{
     StandingBid,
+    provenance::outputs_naming_senders,
     terms::{searched_words, words},
 };
 use crate::program::Auction;
-use bulkhead_language::interface::Interface;
+use bulkhead_language::{interface::Interface, ir::Program};
 use bulkhead_primitives::{AuctionId, Digest, Party, Window};
-use std::{cell::LazyCell, collections::BTreeMap, sync::OnceLock};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
+};
 
 /// To make one or to choose from it is heavy work.
 pub(super) struct Market {
@@ -25,6 +30,8 @@ pub(super) struct Market {
     groups: BTreeMap<AuctionId, Vec<usize>>,
     /// False if the party follows only a part of a group, so that `groups` lacks the rest.
     pub has_whole_groups: bool,
+    /// The inputs of a group that can make their sender a winner with no other bid.
+    winning_inputs: BTreeSet<String>,
 }
 
 pub(super) struct Lot {
@@ -54,10 +61,26 @@ pub(super) fn mix(auctions: &mut [Auction], party: Party, round: u64, listed_at_
         .sort_by_cached_key(|it| Digest::of("order of standing bids", &(party, round, it.auction)));
 }
 
+fn winning_inputs(program: &Program, standing: &[StandingBid]) -> BTreeSet<String> {
+    let mut winning = BTreeSet::new();
+    let inputs = program.interface.inputs.iter().enumerate();
+    for (index, input) in inputs.filter(|(_, it)| it.of_group) {
+        let outputs = outputs_naming_senders(program, index);
+        let can_win = |it: &StandingBid| match &it.terms.won_by {
+            Some(output) => outputs.contains(output.as_str()),
+            None => !outputs.is_empty(),
+        };
+        if standing.iter().any(can_win) {
+            winning.insert(input.name.clone());
+        }
+    }
+    winning
+}
+
 impl Market {
     /// It takes the auctions in the order given.
     pub fn new(
-        interface: Interface,
+        program: &Program,
         window: Window,
         standing: Vec<StandingBid>,
         auctions: Vec<Auction>,
@@ -75,7 +98,8 @@ impl Market {
         }
         let searches = standing.iter().map(|it| words(&it.terms.search).collect());
         Self {
-            interface,
+            interface: program.interface.clone(),
+            winning_inputs: winning_inputs(program, &standing),
             window,
             searches: searches.collect(),
             standing,
@@ -119,6 +143,9 @@ impl Market {
         let Some(input) = inputs.iter().find(|it| it.of_group && it.name == input) else {
             return Reach::ItsAuction;
         };
+        if self.winning_inputs.contains(&input.name) {
+            return Reach::WholeGroup;
+        }
         let mut single = inputs.iter().filter(|it| !it.of_group);
         if input.slots == 1 && single.any(|it| lot.auction.inputs.contains(&it.name)) {
             Reach::Nothing

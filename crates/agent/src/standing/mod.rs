@@ -22,6 +22,7 @@ mod counting;
 mod market;
 mod placing;
 mod preview;
+mod provenance;
 mod quota;
 mod routes;
 mod terms;
@@ -54,6 +55,9 @@ struct StandingBid {
     /// How many refoundings of the cluster `won` allows for.
     #[serde(default)]
     refoundings: Option<usize>,
+    /// The last round in which an earlier release may have placed it. Those bids look like bids by hand.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_unmarked_round: Option<u64>,
 }
 
 type Locked = OwnedMutexGuard<Vec<StandingBid>>;

@@ -10,18 +10,15 @@ use super::{
 };
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
-    bids::{Author, Bid},
+    bids::Bid,
     problem::Problem,
 };
 use anyhow::Result;
-use bulkhead_client::{Error, Order, Progress, RequestName};
+use bulkhead_client::{Error, Order, Progress};
 use bulkhead_primitives::{Time, Window};
-use bulkhead_protocol::{
-    sheet::{Refusal, SheetId},
-    timing,
-};
+use bulkhead_protocol::{sheet::Refusal, timing};
 use rand::RngExt;
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// An administrator may list more auctions while a round is open, and a withdrawal makes room.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
@@ -134,7 +131,7 @@ impl Bidder {
 
         let market = self.current_market(window, live, kept).await?;
         let from = market.clone();
-        let is_foreign = |bid: &Bid| bid.author == Author::OtherFolder;
+        let is_foreign = |bid: &Bid| bid.author.is_other_folder();
         let excess = move |held: &[Bid]| from.to_withdraw(held, is_foreign, |_| true);
         let withdrawn = self.sign_chosen(window, all, excess).await?;
         if !matches!(withdrawn, Signed::Nothing(_)) {
@@ -146,7 +143,7 @@ impl Bidder {
         let placed = self.sign_chosen(window, all, move |held| from.to_place(held, &beside));
         let placed = placed.await?;
         if let Signed::Nothing(over_quota) = placed {
-            let held = self.held(window).await?.0;
+            let held = self.bids_in_folder(window.round).await?;
             let finding = move || market.hindrances(&held, &ahead, over_quota);
             hindrances.extend(self.host.compute(finding).await);
         }
@@ -214,33 +211,14 @@ impl Bidder {
         let listed_at_opening = self.client.listed_at_opening(window.round);
         let group_parameters = &self.description.group_parameters;
         let has_whole_groups = self.following.goes_only_by(group_parameters).await;
-        let interface = self.interface().clone();
+        let engine = self.client.engine().clone();
         let party = self.client.party();
         let making = move || {
             market::mix(&mut auctions, party, window.round, listed_at_opening);
-            Market::new(interface, window, live, auctions, has_whole_groups)
+            let program = &engine.program().program;
+            Market::new(program, window, live, auctions, has_whole_groups)
         };
         Ok(Arc::new(self.host.compute(making).await))
-    }
-
-    /// The party's bids in the folder, and the name for the next request. A request's name is synced with its
-    /// sheets, so the names tell which sheets the standing bids have signed.
-    pub(super) async fn held(&self, window: Window) -> Result<(Vec<Bid>, RequestName)> {
-        // No header or command line can hold this, so no caller's name is the same.
-        let name = |serial: u64| RequestName::new(format!("\0standing bids {serial}"));
-        let mut sheets = BTreeSet::<SheetId>::new();
-        let mut serial = 0;
-        while let Some(tickets) = self.client.tickets_named(window, name(serial)).await? {
-            sheets.extend(tickets.iter().map(|it| it.sheet));
-            serial += 1;
-        }
-        let mut bids = self.bids_in_folder(window.round).await?;
-        for bid in &mut bids {
-            if bid.sheet.is_some_and(|it| sheets.contains(&it)) {
-                bid.author = Author::StandingBid;
-            }
-        }
-        Ok((bids, name(serial)))
     }
 
     /// Sends what `choose` picks, given all that the party holds in the round. It picks either bids or
@@ -253,7 +231,7 @@ impl Bidder {
     ) -> Result<Signed, Problem> {
         // Taking stock takes over from any other process of the party, so it needs a reason.
         self.open_bids(window.round).await?;
-        let (orders, over_quota, _) = self.choose_within_quota(window, choose.clone()).await?;
+        let (orders, over_quota) = self.choose_within_quota(window, choose.clone()).await?;
         if orders.is_empty() {
             return Ok(Signed::Nothing(over_quota));
         }
@@ -265,7 +243,7 @@ impl Bidder {
         let _alone = self.signing.write().await;
         // A sheet is reported only once it is durable.
         self.client.flush().await.map_err(anyhow::Error::from)?;
-        let (orders, over_quota, name) = self.choose_within_quota(window, choose).await?;
+        let (orders, over_quota) = self.choose_within_quota(window, choose).await?;
         if orders.is_empty() {
             return Ok(Signed::Nothing(over_quota));
         }
@@ -273,7 +251,8 @@ impl Bidder {
         if *all != expected || !self.client.has_reserved(window) {
             return Ok(Signed::Overtaken);
         }
-        match self.sign(window, Some(name), orders).await {
+        let signing = self.client.submit_standing(window, orders);
+        match self.client.unless_unanswered(TIMEOUT, signing).await {
             Ok(_) => Ok(Signed::Something),
             Err(Error::Orders(mut wrong)) => Err(Problem::invalid(wrong.swap_remove(0).1)),
             Err(Error::Unanswered) => Err(Problem::unreachable()),
@@ -285,18 +264,18 @@ impl Bidder {
         &self,
         window: Window,
         choose: impl Fn(&[Bid]) -> Vec<Order> + Send + 'static,
-    ) -> Result<(Vec<Order>, Option<Refusal>, RequestName)> {
-        let (held, name) = self.held(window).await?;
+    ) -> Result<(Vec<Order>, Option<Refusal>)> {
+        let held = self.bids_in_folder(window.round).await?;
         let mut orders = self.host.compute(move || choose(&held)).await;
         // Withdrawals have a quota of their own.
         if orders.iter().all(|order| order.value.is_none()) {
-            return Ok((orders, None, name));
+            return Ok((orders, None));
         }
         let sheets = self.client.sheets(window.round).await?;
         let strict_bids = self.client.strict_quota(window.round).map(|it| it.bids);
         let sharding = self.client.sharding(window.round).await;
         let over_quota = quota::cut_to_fit(&mut orders, window, &sheets, strict_bids, sharding);
-        Ok((orders, over_quota, name))
+        Ok((orders, over_quota))
     }
 }
 

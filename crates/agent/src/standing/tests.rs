@@ -4,17 +4,22 @@ use crate::{
     program::Auction,
 };
 use bulkhead_client::Order;
-use bulkhead_language::interface::Interface;
+use bulkhead_language::{interface::Interface, ir::Program};
 use bulkhead_primitives::{Party, Window};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-static FREIGHT: LazyLock<Interface> = LazyLock::new(|| {
-    let source = include_str!("../../../../examples/freight.bh");
-    bulkhead_language::lower(source).unwrap().interface
-});
+static FREIGHT_RULE: LazyLock<Program> =
+    LazyLock::new(|| compiled(include_str!("../../../../examples/freight.bh")));
+static FREIGHT: LazyLock<Interface> = LazyLock::new(|| FREIGHT_RULE.interface.clone());
 const ROUND: u64 = 5;
+
+fn compiled(source: &str) -> Program {
+    bulkhead_compiler::compile(source, Default::default())
+        .unwrap()
+        .program
+}
 
 fn terms(changes: Value) -> Result<StandingTerms, String> {
     let mut terms = json!({
@@ -40,6 +45,7 @@ fn standing(changes: Value) -> StandingBid {
         uncounted_round: ROUND,
         won_by_round: Vec::new(),
         refoundings: Some(0),
+        last_unmarked_round: None,
     }
 }
 
@@ -75,8 +81,12 @@ fn orders(all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
     orders_among(ten_loads(), all, held)
 }
 
-/// In a window that closes a second into 1970.
 fn market_of(auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
+    market_under(&FREIGHT_RULE, auctions, all)
+}
+
+/// In a window that closes a second into 1970.
+fn market_under(rule: &Program, auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
     let window = Window {
         deployment: 0,
         round: ROUND,
@@ -85,7 +95,7 @@ fn market_of(auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
     let close = Time {
         unix_micros: 1_000_000,
     };
-    Market::new(FREIGHT.clone(), window, live_at(close, all), auctions, true)
+    Market::new(rule, window, live_at(close, all), auctions, true)
 }
 
 fn orders_among(auctions: Vec<Auction>, all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
@@ -393,10 +403,10 @@ fn it_makes_way_for_another_folders_bids_and_withdraws_none_that_was_made_by_han
         by(0, Author::Hand),
         by(1, Author::StandingBid),
         by(2, Author::StandingBid),
-        by(9, Author::OtherFolder),
+        by(9, Author::OtherStandingBid),
     ];
     let market = market_of(ten_loads(), &[standing(json!({"wins_max": 2}))]);
-    let orders = market.to_withdraw(&held, |it| it.author == Author::OtherFolder, |_| true);
+    let orders = market.to_withdraw(&held, |it| it.author.is_other_folder(), |_| true);
     let withdrawn = Vec::from_iter(orders.into_iter().map(|it| (it.auction, it.value)));
     assert_eq!(withdrawn, [(2, None)]);
 }
@@ -438,20 +448,40 @@ fn without_a_winner_only_the_auctions_that_it_bid_in_count() {
 }
 
 #[test]
-#[should_panic(expected = "a package for ten lanes is placed under a cap of 1")]
 fn a_package_that_is_given_once_beside_single_bids_takes_room() {
     let source = include_str!("../../../../examples/packages.bh").replace("slots 8", "once");
-    let interface = bulkhead_language::lower(&source).unwrap().interface;
     let mut package = standing(json!({"wins_max": 1}));
     package.terms.input = "packages".into();
     package.terms.value = json!({"lanes": 1023, "price": 1});
     let mut auctions = ten_loads();
     auctions[0].inputs.push("packages".into());
-    let mut market = market_of(auctions, &[package]);
-    market.interface = interface;
+    let market = market_under(&compiled(&source), auctions, &[package]);
     let is_placed = !market.to_place(&[], &[]).is_empty();
     assert!(
         !is_placed,
         "a package for ten lanes is placed under a cap of 1"
     );
+}
+
+#[test]
+fn trucks_and_rebates_put_no_auction_at_stake() {
+    let rebate = include_str!("../../../../examples/business/volume_rebate.bh").replace(
+        "import { Money } from common.haulage;",
+        "unit miles; type Money = u32.2;",
+    );
+    for (source, input) in [
+        (include_str!("../../../../examples/fleet.bh"), "trucks"),
+        (include_str!("../../../../examples/freight.bh"), "fleet"),
+        (
+            include_str!("../../../../examples/freight_confirmed.bh"),
+            "fleet",
+        ),
+        (&rebate, "promises"),
+    ] {
+        let market = market_under(&compiled(source), ten_loads(), &[standing(json!({}))]);
+        assert!(
+            market.at_stake(&market.lots[0], input).is_empty(),
+            "{input}"
+        );
+    }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Submission {
     /// That of the window's round.
     pub strict_quota: Option<Quota>,
     pub naming: Option<Naming>,
+    /// For the salt of its sheets.
+    pub mark: Option<NameMark>,
     pub content: Content,
 }
 
@@ -243,7 +245,7 @@ impl Submission {
             register,
             random: &mut context.random,
             floor: range.floor,
-            mark: self.naming.map(|it| NameMark::new(it, &context.me.key)),
+            mark: self.mark,
             signing: Signing::default(),
         };
         let mut awaiting_terms = None;

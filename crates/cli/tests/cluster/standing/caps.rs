@@ -400,7 +400,6 @@ fn with_no_quota_for_a_new_price_the_bids_at_the_old_one_are_withdrawn() {
 }
 
 #[test]
-#[should_panic(expected = "the new price is refused")]
 fn a_bid_by_hand_at_the_same_price_does_not_hinder_a_change() {
     let board = Board::new("freight");
     board.post(1, &[NORFOLK; 2]);
@@ -410,6 +409,25 @@ fn a_bid_by_hand_at_the_same_price_does_not_hinder_a_change() {
     carrier.until("/v1/rounds/1/auctions", |it| it[1].is_object());
     let by_hand = carrier.ask("PUT /v1/rounds/1/bids/offers/1/0", &offer(500).to_string());
     assert_eq!(by_hand.0, 200);
+    keep(&carrier, "all", offers(500, 2));
+    until_in_force(&carrier, 1, 2);
+    let (status, problem) = put(&carrier, "all", offers(700, 2));
+    assert_eq!(status, 200, "the new price is refused: {problem}");
+}
+
+#[test]
+fn nor_does_one_from_another_folder() {
+    let board = Board::new("freight");
+    board.post(1, &[NORFOLK; 2]);
+    board.close();
+    let carrier = board.agent("carrier-0");
+    let running = carrier.start();
+    carrier.until("/v1/rounds/1/auctions", |it| it[1].is_object());
+    let by_hand = carrier.ask("PUT /v1/rounds/1/bids/offers/1/0", &offer(500).to_string());
+    assert_eq!(by_hand.0, 200);
+    drop(running);
+    carrier.lose_folder();
+    let _running = carrier.start();
     keep(&carrier, "all", offers(500, 2));
     until_in_force(&carrier, 1, 2);
     let (status, problem) = put(&carrier, "all", offers(700, 2));

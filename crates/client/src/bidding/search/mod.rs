@@ -289,6 +289,7 @@ fn post() -> Call {
         terms: BTreeMap::new(),
     };
     Call::Submit(Arc::new(Submission {
+        mark: None,
         window: WINDOW,
         strict_quota: None,
         naming: None,
