@@ -324,20 +324,61 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
 }
 
 #[test]
-#[should_panic(expected = "a saved bid cannot be withdrawn")]
 fn each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own() {
-    let bench = Bench::new(0);
-    let summary = |only_withdraws, bids: u64| Summary {
-        only_withdraws,
-        bids: [(0, bids as u16)].into(),
-        ..Summary::of(&bench.sheet(0, 0), 1)
-    };
-    let mut usage = Usage::default();
-    usage.add(&summary(false, QUOTA.bids));
-    let withdrawal = summary(true, 1);
-    for _ in 0..QUOTA.bids {
-        let has_room = usage.has_room(&withdrawal, Allowance::RECEIPTS, &bench.ledger);
-        assert!(has_room, "a saved bid cannot be withdrawn");
-        usage.add(&withdrawal);
+    let mut bench = with_spare_sheets();
+    bench.submit(&bench.sheet(0, 0), 0..7);
+    // The first few are idle.
+    let withdrawals = Vec::from_iter((1..=QUOTA.bids + 5).map(|it| withdrawal(&bench, 0, it)));
+    for sheet in &withdrawals {
+        bench.submit(sheet, 0..5);
+        assert!(bench.is_saved(sheet), "a saved bid cannot be withdrawn");
     }
+    lose_disks(&mut bench, 0..5, &[]);
+    bench.close(0..7);
+    let agreed = bench.agreed();
+    assert!(withdrawals.iter().all(|it| agreed.contains(&bench.id(it))));
+}
+
+#[test]
+fn spare_sheets_are_bounded_and_take_nothing_from_a_quota() {
+    let mut bench = with_spare_sheets();
+    let mut flood = |party| {
+        let is_saved = |version: &u64| {
+            let sheet = withdrawal(&bench, party, *version);
+            bench.submit(&sheet, 0..7);
+            bench.is_saved(&sheet)
+        };
+        (0..).take_while(is_saved).count() as u64
+    };
+    let own = QUOTA.all_sheets();
+    assert_eq!([0, 1].map(&mut flood), [fixtures::CAPACITY.sheets / 4, own]);
+}
+
+#[test]
+#[should_panic(expected = "a saved bid cannot be withdrawn")]
+fn each_saved_bid_can_be_withdrawn_alone_after_a_flood_of_withdrawals() {
+    let mut bench = with_spare_sheets();
+    for version in 0..fixtures::CAPACITY.sheets / 4 {
+        bench.submit(&withdrawal(&bench, 1, version), 0..7);
+    }
+    bench.submit(&bench.sheet(0, 0), 0..7);
+    for version in 1..=QUOTA.bids {
+        let sheet = withdrawal(&bench, 0, version);
+        bench.submit(&sheet, 0..7);
+        assert!(bench.is_saved(&sheet), "a saved bid cannot be withdrawn");
+    }
+}
+
+fn with_spare_sheets() -> Bench {
+    let mut ledger = fixtures::ledger(1);
+    fixtures::raise_protocol(&mut ledger);
+    Bench::on(ledger, 0)
+}
+
+fn withdrawal(bench: &Bench, number: u32, version: u64) -> Sheet {
+    let mut header = header(SHARD, party(number), 0);
+    header.bids[0].version = version;
+    header.bids[0].withdrawn = true;
+    let genesis = bench.ledger.roster().genesis();
+    Sheet::sign(header, Bytes::new(), genesis, &bidder_key(party(number)))
 }

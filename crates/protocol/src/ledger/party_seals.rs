@@ -121,7 +121,11 @@ impl Ledger {
         // A book may have all that every operator could have given receipts for.
         let quota = deployment.ceiling(seal.party, seal.shard.window.round);
         let operators = self.roster.committee().size() as u64;
-        let sheets_max = quota.map_or(0, |quota| quota.all_sheets().saturating_mul(operators));
+        let mut sheets_max = quota.map_or(0, |quota| quota.all_sheets().saturating_mul(operators));
+        // How many were spare is not known, since the capacity may have shrunk.
+        if self.spare_sheets(deployment, seal.shard.window.round) > 0 {
+            sheets_max = u64::MAX;
+        }
         require(
             seal.sheets.len() as u64 <= sheets_max.min(PARTY_SEAL_SHEETS_MAX),
             "the list is too long",

@@ -3,10 +3,11 @@
 //! Who borrows how much is not in the log, since each operator lends by itself. So whether a sheet is
 //! valid, and whatever else all must agree on, goes by its party's *ceiling*, and never by the pool.
 
-use super::Deployment;
+use super::{Deployment, Ledger};
 use crate::{
     limits::{Pool, QUOTAS_MAX, Quota, WITHDRAWAL_SHEETS_MAX},
     party_seal::PARTY_SEAL_SHEETS_MAX,
+    release::ProtocolVersion,
 };
 use bulkhead_primitives::Party;
 
@@ -23,6 +24,26 @@ const CEILING: Quota = Quota {
     postings: 8192,
     ..Quota::UNLIMITED
 };
+
+const SPARE_SHEETS_SINCE: ProtocolVersion = 13;
+
+impl Ledger {
+    /// While an operator's book has fewer sheets that only withdraw, it takes them beyond any quota: rule Q9.
+    pub fn spare_sheets(&self, deployment: &Deployment, round: u64) -> u64 {
+        if self.protocol() < SPARE_SHEETS_SINCE {
+            return 0;
+        }
+        let capacity = deployment.former_capacity(round);
+        capacity.unwrap_or(deployment.capacity).sheets / 4
+    }
+
+    /// The most sheets of one party for which an operator gives receipts.
+    pub fn sheets_max(&self, deployment: &Deployment, ceiling: Quota, round: u64) -> u64 {
+        let own = ceiling.all_sheets();
+        let with_spare = own.saturating_add(self.spare_sheets(deployment, round) / 2);
+        own.max(with_spare.min(PARTY_SEAL_SHEETS_MAX))
+    }
+}
 
 impl Deployment {
     /// The most that a party may send in a round, with all that it could borrow. Like its quota, this is
