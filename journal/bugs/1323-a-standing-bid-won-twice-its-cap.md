@@ -10,7 +10,7 @@
 A listing can grow while the round is open, and a new auction must not get ahead of one in which a hidden sheet has bid. So only those are mixed that were listed with the round's postings, a number on which all honest operators agree. Later ones follow in order.
 A lower cap picks a prefix of what a higher one picks.
 
-Folders may also hold different standing bids, or follow different auctions. One that sees another folder's bids therefore withdraws those of its own that are beyond a cap. It knows its own by the names of its requests, which are synced with their sheets.
+Folders may also hold different standing bids, or follow different auctions. One that sees another folder's bids therefore withdraws those of its own that are beyond a cap. It knows its own by a tag in their sheets' salt.
 
 | option | against it |
 | --- | --- |

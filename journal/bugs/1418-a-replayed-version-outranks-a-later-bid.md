@@ -1,4 +1,4 @@
-# A replayed version can outrank a later bid (open)
+# A replayed version can outrank a later bid
 
 **Found by** the developer of [549](549-a-given-version.md).
 
@@ -6,8 +6,10 @@
 
 **Cause.** `replay` takes any version that a workload may have, and no reservation can cover one above all ranges.
 
-**Mend.** None. Only a program that calls this function of the library for a real party is affected: no command or route does.
+**Mend.** `replay` takes such a version only under a key from `made_up_key`, whose seed has two equal halves. The player makes those and never stores them. For any other party `replay` is `submit`.
 
-The player could send each version's rank instead, and `replay` could go. But a recorded history has the versions as they were signed, and its checkers match them with the workload's rows, so this would change that format. It was not built.
+The player could have sent each version's rank instead. But a recorded history has the versions as they were signed, and its checkers match them with the workload's rows.
 
-**Test.** `nor_does_a_version_of_a_workload_that_is_replayed_for_a_real_party` (client) is expected to fail.
+**Cost.** A made-up party's seed has 128 random bits.
+
+**Test.** `nor_does_a_version_of_a_workload_that_is_replayed_for_a_real_party` (client).

@@ -17,7 +17,14 @@ Deciding by the calendar's successor alone was considered and dropped: operators
 
 **Tests.** `disaster::lost_successors::another_rule_of_the_accepted_name_inherits_no_acceptance_and_no_standing_bid` (cli). `a_kept_successor_keeps_its_acceptance_and_its_standing_bid` is its control. The cancelling of loads has no test of its own.
 
-**Still open**, each with a test there that is expected to fail.
+## Bids by hand, and folders of the last release
 
-- A folder that no release with this mend has used under the lost rule has no `rule.json`. Its standing bids pass to the rule that takes the number, once the owner accepts or configures that. Nothing in them says which rule they were for, and dropping them all would lose sound ones. Its loads are held, as after any refounding. `a_folder_that_never_noted_its_rule_passes_on_no_standing_bid`.
-- `bidder.toml` has only a name. If that is the lost one, `bidder` and the agent take a bid by hand under the rule that now has the name, and do not say that it is another. `a_configured_name_keeps_to_the_rule_that_it_stood_for`.
+`bidder.toml` and a phone have only a name, so a bid by hand went to whichever rule had it. A folder without `rule.json` passed its standing bids on too.
+
+**Mend.** The client itself notes the first rule that it meets under each name (`known_rule.rs`), and signs nothing under another until the owner accepts that by its hash. That covers the agent, `bidder`, the phone and the library.
+An earlier release's folder has no note, but has pad keys of the lost deployment. It is asked about any rule that was deployed after that loss and that it has never used, and that rule gets no standing bids.
+
+**Cost.** One more small journal, and one sync when a folder first joins a cluster. An earlier release's folder is asked, and loses the lost rule's standing bids, even if the very same rule is deployed again.
+A folder that has never met the lost rule, such as one made anew from the key, has nothing to compare with.
+
+**Tests.** `a_configured_name_keeps_to_the_rule_that_it_stood_for`, `so_it_does_for_an_agent_on_an_earlier_releases_folder` and `a_folder_that_never_noted_its_rule_passes_on_no_standing_bid`. `it_keeps_the_standing_bid_of_a_rule_that_is_kept` is the control.

@@ -30,6 +30,7 @@ export class Successor {
   #banner;
   #program;
   #tab;
+  #isWarning = false;
 
   /**
    * @param {HTMLElement} element
@@ -45,7 +46,10 @@ export class Successor {
   }
 
   /** @param {Status} status */
-  async follow({ successor, colleague }) {
+  async follow({ successor, unaccepted_rule: unaccepted, colleague }) {
+    if (unaccepted) return this.#warnOfOtherRule(unaccepted, colleague === null);
+    if (this.#isWarning) this.#banner.hidden = true;
+    this.#isWarning = false;
     if (!successor || !this.#tab.hidden) return;
     this.#draw(await call("successor"), colleague === null);
     const onclick = () => {
@@ -59,6 +63,23 @@ export class Successor {
       make("button.link", { onclick }, "See what changes"),
     );
     this.#banner.hidden = this.#tab.hidden = false;
+  }
+
+  /**
+   * @param {string} hash
+   * @param {boolean} isOwner
+   */
+  #warnOfOtherRule(hash, isOwner) {
+    if (this.#isWarning) return;
+    this.#isWarning = true;
+    const { deployment } = this.#program;
+    fill(
+      this.#banner,
+      make("strong", `${deployment} may not be the rule that you know. `),
+      "The exchange has lost a rule in a refounding. Read what this one releases. Nothing is sent until it is accepted. ",
+      isOwner && this.#acceptance(deployment, hash),
+    );
+    this.#banner.hidden = false;
   }
 
   /**
@@ -91,7 +112,7 @@ export class Successor {
         "If you accept",
         make("ul", CONSEQUENCES.map(item)),
         make("p.faint", "Compiled, its hash is ", make("code", offer.program.hash)),
-        isOwner ? this.#acceptance(deployment) : make("p", "Only the agent's owner can accept."),
+        isOwner ? this.#acceptance(deployment, offer.program.hash) : make("p", "Only the agent's owner can accept."),
       ),
     );
   }
@@ -99,11 +120,12 @@ export class Successor {
   /**
    * The page loads itself anew once the agent has moved.
    * @param {string} deployment
+   * @param {string} hash
    */
-  #acceptance(deployment) {
+  #acceptance(deployment, hash) {
     const outcome = outcomeBox();
     const what = `Your acceptance of ${deployment}`;
-    const body = JSON.stringify({ deployment });
+    const body = JSON.stringify({ deployment, hash });
     const onclick = () => send({ what, outcome, method: "POST", path: "successor/accept", body });
     return [make("button.primary", { onclick }, `Accept ${deployment}`), outcome];
   }

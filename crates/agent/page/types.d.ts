@@ -76,6 +76,7 @@ export interface Status {
   latest_event: number;
   loads_revision: number;
   successor: string | null;
+  unaccepted_rule: string | null;
   has_account: boolean;
   colleague: Colleague | null;
 }

@@ -391,7 +391,7 @@ impl Attendance<'_> {
             .compute(move || Description::of(&subject))
             .await
             .context(Undescribed)?;
-        let former_rule = Rule::of(&client).displace_in(&archive).await?;
+        let former_rule = Rule::displace_in(&archive, &client).await?;
         let standing = StandingBids::open(archive.standing_bids_file())?;
         let following = Following::open(archive.following_file(), &client)?;
         let start = results::Start::find(&client, &archive).await?;
@@ -472,7 +472,9 @@ impl Bidder {
             let reason = "nothing was sent, because the exchange has revoked this party; ask its administrators";
             return Err(Problem::new(StatusCode::FORBIDDEN, reason));
         }
-        Ok(())
+        let accepted = self.client.check_rule_accepted();
+        accepted
+            .map_err(|why| Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {why}")))
     }
 
     /// As [`Self::check_open`], for a window in which something is to be signed.

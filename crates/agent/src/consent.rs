@@ -39,9 +39,17 @@ impl Rule {
 
     /// Gives the rule that the archive was last used with. If that is another, the owner's settings for it
     /// are emptied, so this must come before they are read.
-    pub async fn displace_in(&self, archive: &Archive) -> Result<Option<Self>> {
-        let former: Option<Self> = files::read_checked_blocking(&archive.rule_file())?;
-        if let Some(lost) = former.as_ref().filter(|it| *it != self) {
+    pub async fn displace_in(archive: &Archive, client: &Client) -> Result<Option<Self>> {
+        let present = Self::of(client);
+        let mut former: Option<Self> = files::read_checked_blocking(&archive.rule_file())?;
+        // An earlier release noted no rule.
+        if former.is_none() && client.may_have_had_other_rule() {
+            former = Some(Self {
+                deployment: present.deployment.clone(),
+                hash: String::new(),
+            });
+        }
+        if let Some(lost) = former.as_ref().filter(|it| **it != present) {
             tracing::warn!(
                 "a refounding has lost the rule that was `{}`, so its standing bids and loads have ended",
                 lost.deployment

@@ -51,6 +51,9 @@ pub struct Status {
     deployment: Option<String>,
     /// A new version that waits for the owner's acceptance.
     successor: Option<String>,
+    /// The hash of the present rule, if it has taken the name of one that a refounding lost. Nothing is sent until the
+    /// owner accepts it like a successor.
+    unaccepted_rule: Option<String>,
     /// False for a party that was admitted by a bare key.
     has_account: bool,
     /// Whose token this request had. Null for the owner.
@@ -134,6 +137,9 @@ impl AgentContext {
             successor: bidder
                 .and_then(|bidder| bidder.upgrade.offer())
                 .map(|offer| offer.deployment.clone()),
+            unaccepted_rule: bidder
+                .filter(|bidder| bidder.client.check_rule_accepted().is_err())
+                .map(|bidder| bidder.description.hash.clone()),
             has_account: self.account.is_some(),
             colleague: match caller {
                 Caller::Owner => None,

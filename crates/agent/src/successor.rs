@@ -49,8 +49,17 @@ pub struct Offer {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Acceptance {
-    /// As in the offer. A name stands for one program for good.
+    /// As in the offer.
     deployment: String,
+    /// The program's. It is needed only to accept the status's `unaccepted_rule`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    hash: Option<String>,
+}
+
+impl Acceptance {
+    fn is_of(&self, program: &Description) -> bool {
+        self.deployment == program.deployment && self.hash.iter().all(|it| *it == program.hash)
+    }
 }
 
 /// How far one version has come in being replaced.
@@ -178,11 +187,15 @@ async fn accept_successor(
         serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
     let bidder = context.bidder().await?;
     let offer = bidder.upgrade.offer();
-    let Some(offer) = offer
-        .as_ref()
-        .filter(|it| it.deployment == acceptance.deployment)
-    else {
-        if bidder.description.deployment == acceptance.deployment {
+    let Some(offer) = offer.as_ref().filter(|it| acceptance.is_of(&it.program)) else {
+        if acceptance.is_of(&bidder.description) {
+            // A name alone may be the repeat of an acceptance of the rule that is lost.
+            if acceptance.hash.is_some() {
+                let accepting = bidder.client.accept_rule();
+                accepting.await.map_err(anyhow::Error::from)?;
+            }
+            let accepted = bidder.client.check_rule_accepted();
+            accepted.map_err(|why| Problem::new(StatusCode::CONFLICT, why.to_string()))?;
             return Ok(Json(acceptance));
         }
         let other = Problem::new(StatusCode::CONFLICT, "another version is on offer");
@@ -194,6 +207,8 @@ async fn accept_successor(
     };
     // A caller that hangs up must not leave the disk accepted and the agent as it was.
     let accept = async move {
+        let successor = bidder.awards.versions.await_named(&rule.deployment).await;
+        successor.client.accept_rule().await?;
         bidder.keep_acceptance(rule).await?;
         context
             .bidder

@@ -16,6 +16,11 @@ impl Client {
         join_all(self.shards_of_round(round).map(recover)).await;
     }
 
+    /// As [`Self::catch_up`], but it asks only if there is a sign of another process, and waits no longer than a bid would.
+    pub async fn catch_up_briefly(&self, round: u64) {
+        self.recover_round(round, Patience::Short).await;
+    }
+
     /// Takes back what this folder lacks of a round, so that [`Self::sheets`] has the sheets of the
     /// party's earlier and other processes too. It always asks, since this process may have missed
     /// every sign of another. Once a round is published, that gives every sheet that has counted.

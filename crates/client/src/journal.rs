@@ -91,17 +91,23 @@ impl JournalNames {
         journal.sync().await
     }
 
-    /// Whether the disk has keys of a deployment that a refounding has lost since.
-    pub async fn has_keys_of_lost_deployment(&self) -> Result<bool, DiskError> {
+    pub fn keys_journal(&self) -> &str {
+        &self.keys_journal
+    }
+
+    /// The journals with keys of a deployment that a refounding has lost since.
+    pub async fn keys_of_lost_deployments(&self) -> Result<BTreeSet<String>, DiskError> {
         let names = self.host.journals().await?;
+        let mut lost = BTreeSet::new();
         let mut kept = usize::MAX;
-        Ok(self.roster.lineage().0.iter().rev().any(|ancestor| {
+        for ancestor in self.roster.lineage().0.iter().rev() {
             kept = kept.min(ancestor.void_from.len());
             let prefix = keys_prefix(&ancestor.genesis) + "d";
             let number =
                 |name: &String| name.strip_prefix(&prefix)?.split_once('-')?.0.parse().ok();
-            names.iter().filter_map(number).any(|it: usize| it >= kept)
-        }))
+            lost.extend(names.iter().filter(|it| number(it) >= Some(kept)).cloned());
+        }
+        Ok(lost)
     }
 
     pub async fn rounds(&self) -> Result<BTreeSet<u64>, DiskError> {

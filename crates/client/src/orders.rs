@@ -12,7 +12,7 @@ use crate::{
 };
 use bulkhead_engine::Participant;
 use bulkhead_host::Rng;
-use bulkhead_primitives::{AuctionId, SeedEpoch, Shard, Window};
+use bulkhead_primitives::{AuctionId, SecretKey, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     bidder::Interest,
     shards::Sharding,
@@ -162,11 +162,7 @@ impl Client {
         orders: Vec<Order>,
     ) -> Result<Vec<Ticket>, Error> {
         check_given_versions(orders.iter().map(|order| order.version))?;
-        let subjects = orders.iter().map(|order| {
-            let slot = Subject::Slot(order.auction, order.input, order.slot);
-            (slot, order.value.is_none())
-        });
-        let naming = name.map(|name| Naming::new(name, window, subjects));
+        let naming = name.map(|name| Naming::new(name, window, subjects_of(&orders)));
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
         }
@@ -216,10 +212,12 @@ impl Client {
         submission.now_or_never().unwrap_or(Err(Error::Unanswered))
     }
 
-    /// As [`Self::submit`], but with any version that a workload may have. It is only for a made-up
-    /// party, for which no process ever chooses one: a sheet with a version above [`versions::RANGE`]
-    /// can outrank a later one that is saved.
+    /// As [`Self::submit`], but a party with a [`made_up_key`] may give any version that a workload has.
     pub async fn replay(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
+        // A real party's processes choose versions, and one above the ranges could outrank their later bids.
+        if !is_made_up(&self.0.key) {
+            return self.submit(window, orders).await;
+        }
         let content = self.draft_orders(window, orders).await?;
         Ok(self.sign_and_send(window, None, content).await?.tickets)
     }
@@ -292,6 +290,8 @@ impl Client {
         epoch: SeedEpoch,
         chooses: bool,
     ) -> Result<WindowKeys, Error> {
+        // Every sheet needs these keys, so no bid goes to a rule that its owner has not seen.
+        self.check_rule_accepted()?;
         if self.is_key_replaced() {
             return Err(Error::KeyReplaced);
         }
@@ -478,6 +478,27 @@ impl Setting {
             party,
         })
     }
+}
+
+/// Each order's slot, and whether it withdraws.
+pub(crate) fn subjects_of(orders: &[Order]) -> impl Iterator<Item = (Subject, bool)> {
+    orders.iter().map(|order| {
+        let slot = Subject::Slot(order.auction, order.input, order.slot);
+        (slot, order.value.is_none())
+    })
+}
+
+/// A key for a party of a workload, which either gives all its versions or none. Its seed has two equal halves, as no
+/// real party's has.
+pub fn made_up_key(random: &mut Rng) -> SecretKey {
+    let mut seed: [u8; 32] = random.random();
+    seed.copy_within(..16, 16);
+    SecretKey::from_seed(&seed)
+}
+
+fn is_made_up(key: &SecretKey) -> bool {
+    let seed = key.expose_seed();
+    seed[..16] == seed[16..]
 }
 
 /// Fails unless each version that a caller gives is below all that any process chooses.

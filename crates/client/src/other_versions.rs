@@ -36,7 +36,8 @@ impl Client {
     /// Whether this folder was used with a deployment that a refounding has lost, so that a name which it
     /// remembers may now be another rule's.
     pub async fn has_known_lost_deployment(&self) -> Result<bool, crate::Error> {
-        Ok(self.0.journal_names.has_keys_of_lost_deployment().await?)
+        let lost = self.0.journal_names.keys_of_lost_deployments().await?;
+        Ok(!lost.is_empty())
     }
 
     async fn versions_named_by(&self, operator: OperatorId) -> BTreeSet<String> {

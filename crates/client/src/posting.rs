@@ -329,8 +329,14 @@ impl Client {
 }
 
 fn naming_of(window: Window, name: Option<RequestName>, posts: &[Post]) -> Option<Naming> {
-    let subject = |post: &Post| (Subject::Posting(post.reference), post.parameters.is_none());
-    name.map(|name| Naming::new(name, window, posts.iter().map(subject)))
+    name.map(|name| Naming::new(name, window, subjects_of(posts)))
+}
+
+/// Each post's reference, and whether it withdraws.
+pub(crate) fn subjects_of(posts: &[Post]) -> impl Iterator<Item = (Subject, bool)> {
+    posts
+        .iter()
+        .map(|post| (Subject::Posting(post.reference), post.parameters.is_none()))
 }
 
 /// Fails, naming the posts, unless all of their terms are saved.

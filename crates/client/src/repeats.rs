@@ -1,8 +1,10 @@
 //! The tickets of a named request, for one who repeats it: rule V7 of `docs/protocol/inputs.md`.
 
 use crate::{
-    Client, Error, Ticket, Verdict,
-    bidding::{JournalRecord, NamedRequest, Naming, RequestName},
+    Client, Error, Order, Post, Ticket, Verdict,
+    bidding::{Input, JournalRecord, NameMark, NamedRequest, Naming, RequestName},
+    orders, posting,
+    sheet::Subject,
 };
 use bulkhead_primitives::Window;
 use std::sync::Arc;
@@ -21,6 +23,57 @@ impl Client {
             return Ok(None);
         };
         self.tickets_of(window.round, &first).await.map(Some)
+    }
+
+    /// Asks the operators whether another folder of the party has signed these orders under this name. If so, they are
+    /// a repeat here too. [`Self::submit_named`] finds that out by itself, so this is for a caller that would refuse
+    /// them before that, as after the close.
+    pub async fn recognize_orders(
+        &self,
+        window: Window,
+        name: RequestName,
+        orders: &[Order],
+    ) -> Result<bool, Error> {
+        self.recognize(window, name, orders::subjects_of(orders).collect())
+            .await
+    }
+
+    /// As [`Self::recognize_orders`].
+    pub async fn recognize_posts(
+        &self,
+        window: Window,
+        name: RequestName,
+        posts: &[Post],
+    ) -> Result<bool, Error> {
+        self.recognize(window, name, posting::subjects_of(posts).collect())
+            .await
+    }
+
+    async fn recognize(
+        &self,
+        window: Window,
+        name: RequestName,
+        subjects: Vec<(Subject, bool)>,
+    ) -> Result<bool, Error> {
+        self.catch_up(window.round).await?;
+        let sheets = self.sheets(window.round).await?;
+        let naming = Naming::new(name, window, subjects.iter().copied());
+        let find = |key| {
+            let sheets = sheets.iter().map(|it| &it.sheet);
+            NameMark::new(naming, key).find(sheets, subjects.iter().map(|it| it.0))
+        };
+        let mut keys = [&self.0.key].into_iter().chain(&self.0.former_keys);
+        let Some(orders_by_sheet) = keys.find_map(find) else {
+            return Ok(false);
+        };
+        let first = NamedRequest {
+            naming,
+            fresh: Vec::new(),
+            orders_by_sheet,
+        };
+        self.0.driver.tell(Input::Adopt(window.round, first.into()));
+        self.flush().await?;
+        Ok(true)
     }
 
     /// The first one's tickets, if a request with this naming is a repeat.

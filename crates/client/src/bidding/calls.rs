@@ -304,7 +304,10 @@ fn plan(submission: &Arc<Submission>) -> Vec<Need> {
         Content::Bids(..) => limits_bids(strict_quota),
         _ => strict_quota.is_some_and(|it| it.postings != u64::MAX),
     };
-    if needs_range || is_limited {
+    if submission.naming.is_some() {
+        // Only those sheets can show that it is a repeat, which must not undo a later amendment.
+        calls.push(Call::Recover(window, Patience::Endless));
+    } else if needs_range || is_limited {
         calls.push(Call::Recover(window, Patience::Short));
     }
     if let Content::Terms {

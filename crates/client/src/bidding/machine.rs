@@ -4,7 +4,7 @@ use super::{
     calls::{Call, Calls, Parts},
     context::{CallId, Context, Durable, Effect, Job, JobId},
     fates::{Fates, Milestone, Status},
-    names::{Names, SentTerms},
+    names::{NamedRequest, Names, SentTerms},
     outgoing::Outgoing,
     ranges::Ranges,
     records::JournalRecord,
@@ -37,6 +37,8 @@ pub(crate) enum Input {
     Cancel(CallId),
     /// The terms of a named request will not be saved, so its name is free again.
     Abandon(Arc<SentTerms>),
+    /// Another folder has signed this request in this round, in sheets that we have taken back.
+    Adopt(u64, Arc<NamedRequest>),
     /// The next sync must make every sheet durable, even those that are held.
     Flush,
     Synced(Durable),
@@ -110,6 +112,10 @@ impl Bidding {
             Input::Call(id, call) => self.calls.add(id, call),
             Input::Cancel(id) => self.calls.cancel(id),
             Input::Abandon(sent) => self.register.names.abandon(&sent),
+            Input::Adopt(round, request) => {
+                self.register.names.remember(round, &request);
+                context.append(round, JournalRecord::Named(request));
+            }
             Input::Flush => self.outgoing.journal_all(context),
             Input::Synced(Durable::Sheets(sheets)) => self.durable.extend(sheets),
             Input::Synced(Durable::Rivalries) => self.reservations.note_synced(),

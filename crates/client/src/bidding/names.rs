@@ -7,7 +7,7 @@
 //! A folder can be lost, so the sheets' salt also has a [`NameMark`]. By that, any other folder of the party knows
 //! them once it has taken them back.
 
-use crate::sheet::{Origin, Subject};
+use crate::sheet::{Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{Digest, SecretKey, Window};
 use bulkhead_protocol::{posting::Posting, sheet::SheetId};
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,24 @@ impl NameMark {
 
     pub fn is_on(self, salt: [u8; 16]) -> bool {
         self.put_on(salt) == salt
+    }
+
+    /// Which of these sheets carry a request with this mark, if they carry all its subjects.
+    pub fn find<'a>(
+        self,
+        sheets: impl Iterator<Item = &'a Arc<SheetWithValues>>,
+        subjects: impl Iterator<Item = Subject>,
+    ) -> Option<OrdersBySheet> {
+        let mut sheet_of = BTreeMap::new();
+        for sheet in sheets.filter(|it| self.is_on(it.sheet.header.salt)) {
+            sheet_of.extend(sheet.versions().map(|(subject, _)| (subject, sheet.id)));
+        }
+        let mut orders_by_sheet = OrdersBySheet::new();
+        for (order, subject) in subjects.enumerate() {
+            let orders = orders_by_sheet.entry(*sheet_of.get(&subject)?);
+            orders.or_default().push(order);
+        }
+        (!orders_by_sheet.is_empty()).then_some(orders_by_sheet)
     }
 }
 

@@ -19,10 +19,7 @@ use super::{
 use crate::sheet::{Origin, Subject};
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{limits::Quota, versions};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// To draft or sign more orders than this is heavy work.
 pub(crate) const LIGHT_ORDERS: usize = 256;
@@ -134,35 +131,21 @@ impl Submission {
 
     /// The sheets in which another folder has signed this request, if the operators have shown them all.
     fn signed_elsewhere(&self, register: &Register, mark: NameMark) -> Option<OrdersBySheet> {
-        let mut sheet_of = BTreeMap::new();
-        for sheet in &register.of(self.window).taken_back {
-            if mark.is_on(sheet.sheet.header.salt) {
-                sheet_of.extend(sheet.versions().map(|(subject, _)| (subject, sheet.id)));
-            }
-        }
-        if sheet_of.is_empty() {
-            return None;
-        }
-        let subjects: Vec<_> = match &self.content {
+        let sheets = register.of(self.window).taken_back.iter();
+        match &self.content {
             Content::Bids(_, drafts) => {
                 let bids = drafts.iter().map(|it| it.bid);
-                bids.map(|it| Subject::Slot(it.auction, it.input, it.slot))
-                    .collect()
+                mark.find(
+                    sheets,
+                    bids.map(|it| Subject::Slot(it.auction, it.input, it.slot)),
+                )
             }
-            Content::Postings(_, posts) | Content::Terms { posts, .. } => posts
-                .iter()
-                .map(|it| Subject::Posting(it.reference))
-                .collect(),
-            Content::AfterTerms(..) => return None,
-        };
-        let mut orders_by_sheet = OrdersBySheet::new();
-        for (order, subject) in subjects.iter().enumerate() {
-            orders_by_sheet
-                .entry(*sheet_of.get(subject)?)
-                .or_default()
-                .push(order);
+            Content::Postings(_, posts) | Content::Terms { posts, .. } => mark.find(
+                sheets,
+                posts.iter().map(|it| Subject::Posting(it.reference)),
+            ),
+            Content::AfterTerms(..) => None,
         }
-        Some(orders_by_sheet)
     }
 
     /// Signs, and puts the sheets on their way. If it fails, it has changed nothing. `unread` are the windows

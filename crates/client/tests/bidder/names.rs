@@ -356,14 +356,16 @@ fn nor_does_it_post_again() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat was signed again")]
 fn a_repeat_after_a_lost_disk_is_known_although_the_sheets_come_late() {
     test(async |exchange| {
         let carrier = exchange.client(CARRIER).await;
         send_named(&carrier, "first", vec![offer(0, 400)]).await;
         exchange.machine(CARRIER).wipe();
-        let late: Lie =
-            Arc::new(|_, reply| Some(reply).filter(|it| !matches!(it, Reply::MySheets { .. })));
+        let world = exchange.world.clone();
+        let due = world.now() + Duration::from_secs(10);
+        let late: Lie = Arc::new(move |_, reply| {
+            Some(reply).filter(|it| !matches!(it, Reply::MySheets { .. }) || world.now() > due)
+        });
         let carrier = exchange.client_hearing(CARRIER, late).await;
         let name = Some(RequestName::new("first"));
         let tickets = carrier.submit_named(WINDOW, name, vec![offer(0, 400)]);

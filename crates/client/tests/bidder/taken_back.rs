@@ -1,9 +1,14 @@
 //! A process takes back the sheets that another process of its party has signed meanwhile.
 
 use crate::{A_WHILE, exchange::*, set_reserves, test, won};
-use bulkhead_client::{Client, Fate, Focus, Order};
-use bulkhead_primitives::Window;
-use bulkhead_protocol::{bidder::Reply, versions::RANGE};
+use bulkhead_client::{Client, Config, Fate, Focus, Order};
+use bulkhead_primitives::{Party, SecretKey, Window};
+use bulkhead_protocol::{
+    bidder::Reply,
+    limits::Quota,
+    motion::{Bidder, Change},
+    versions::RANGE,
+};
 use futures::future::join;
 use std::sync::{
     Arc, OnceLock,
@@ -197,29 +202,37 @@ fn no_version_that_a_caller_gives_outranks_a_later_process() {
 }
 
 #[test]
-#[should_panic(expected = "the saved amendment does not stand")]
 fn nor_does_a_version_of_a_workload_that_is_replayed_for_a_real_party() {
     test(move |exchange| async move {
-        set_reserves(&exchange, 500).await;
-        let older = exchange.client(CARRIER).await;
-        older.get_ready(0, &[0]).await;
-        older.take_stock(WINDOW).await;
-        let carrier = exchange.machine(CARRIER);
-        carrier.set_disk_hanging(true);
-        let given = Order {
-            version: Some(1 << 60),
+        let party = Party {
+            number: 9,
+            ..CARRIER
+        };
+        let host = exchange.world.machine("real").boot();
+        let key = SecretKey::generate(&mut host.rng());
+        let bidders = vec![Bidder {
+            party,
+            key: key.public().clone(),
+            quota: Quota::UNLIMITED,
+        }];
+        let admission = Change::Admit {
+            deployment: 0,
+            bidders,
+        };
+        exchange.admin.change(admission).await.unwrap();
+        exchange.world.sleep(A_WHILE).await;
+        let config = Config {
+            key,
+            ..exchange.config(party)
+        };
+        let real = Client::start(host, config).await.unwrap();
+        let given = |version| Order {
+            version: Some(version),
             ..offer(0, 900)
         };
-        let ticket = older.replay(WINDOW, vec![given]).await.unwrap().remove(0);
-
-        let later = on_another_folder(&exchange).await;
-        assert_eq!(send(&later, offer(0, 400)).await, Fate::Saved);
-        carrier.set_disk_hanging(false);
-        ticket.verdict().await.unwrap();
-        assert_eq!(
-            exchange.results(&later).await,
-            [(0, won(500))],
-            "the saved amendment does not stand"
-        );
+        let above_all_ranges = real.replay(WINDOW, vec![given(1 << 60)]).await;
+        assert!(above_all_ranges.is_err(), "it could outrank a later bid");
+        assert!(real.sheets(0).await.unwrap().is_empty());
+        assert!(real.replay(WINDOW, vec![given(RANGE)]).await.is_ok());
     });
 }

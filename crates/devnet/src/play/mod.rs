@@ -25,7 +25,7 @@ use bulkhead_client::{Admin, Event, Published};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, DeploymentId, Party, SecretKey, Time, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Party, Time, Window};
 use bulkhead_protocol::{
     admin::Request,
     circuits::Cost,
@@ -149,7 +149,7 @@ pub async fn play(
     let mut keys: Vec<_> = script
         .parties()
         .into_iter()
-        .map(|it| (it, SecretKey::generate(&mut random)))
+        .map(|it| (it, bulkhead_client::made_up_key(&mut random)))
         .collect();
     anyhow::ensure!(!keys.is_empty(), "the workload has no parties");
 
