@@ -8,8 +8,10 @@
 
 **Mend.** A cancelled reference is a doubt of its own, `revive`, in the agent and in `bidder`. The page asks about each withdrawn bid in a file of offers.
 
-**Other ways.** The API could ask about bids too. But to bid again in a slot is how programs amend.
+The API and `bidder upload` ask too, if a row of a CSV file repeats a value that its slot had before it was withdrawn. They compare it with the sealed bid, so that works for another folder's sheets.
 
-**Cost.** A program that undoes a withdrawal by `POST` needs the flag. `PUT` does not.
+**Other ways.** To ask about any bid in a withdrawn slot would stop programs that withdraw and then bid another price.
 
-**Test.** `loads::references::a_file_does_not_bring_back_what_was_cancelled_in_its_round` (cli), and `crates/agent/browser/postings.test.js`.
+**Cost.** A program that undoes a withdrawal by `POST` needs the flag, unless it sends bids as JSON. `PUT` does not. Under a rule in which a sender draws lots, no two bids compare equal, and only the page asks.
+
+**Test.** `loads::references::a_file_does_not_bring_back_what_was_cancelled_in_its_round` and `a_file_brings_back_a_withdrawn_bid_only_if_that_is_meant` (cli), and `crates/agent/browser/postings.test.js`.

@@ -1,15 +1,21 @@
-# 1472: A quota can still keep a party from taking something back (open)
+# 1472: A quota could keep a party from taking something back (partly open)
 
 **Found by** an earlier test of confirming, and while mending [1303](1303-withdrawals-were-charged-as-bids.md).
 
-A party that has a sheet left can withdraw all its bids, postings and confirmations in one request. Three cases remain, and in each the party is told which limit it has met.
-
-| how it shows | cause | what was weighed |
+| how it showed | cause | mend |
 | --- | --- | --- |
-| Bids that are withdrawn one by one use up the sheets: the quota's, and 32 more at most | A sheet is priced at 12 KiB of memory, and a bid at a few dozen bytes | A sheet for each bid would cut the capacity in bids about a hundredfold, and a revocation can name only 16,384 sheets. The client could keep the last sheet for a withdrawal of everything, but would then refuse one that passes today |
-| A request with bids and withdrawals counts in full against the ordinary quota | An operator does not know which slots stand | If its withdrawals had the other quota, a file with blank rows that is sent twice would use that up, and no true withdrawal could follow |
-| With a full quota, a drop is refused and the confirmation stands | A drop is a sealed `false`, which nobody may tell from a confirmation | Withdrawing the confirmation works, but is public before the close. So the agent does not do it unasked |
+| Bids that were withdrawn one by one used up the sheets: the quota's, and 32 more at most | A sheet is priced at 12 KiB of memory, and a bid at a few dozen bytes | Spare sheets, under rule Q9 |
+| Repeated withdrawals of one slot used up the rows for the others | An operator does not know which slots stand | A sheet with one withdrawal takes no row |
+| With a full quota, a drop was refused and the confirmation stood | A drop is a sealed `false`, which nobody may tell from a confirmation | The agent, the phone and `bidder` then withdraw the confirmation, which drops too (`confirming::dropping`) |
 
-**Left to try.** Keep a few sheets for withdrawals of everything, in the operators' count.
+A request with bids and withdrawals still counts in full against the ordinary quota. Its withdrawals can always be sent by themselves. To split it unasked would save half of a request that is refused.
 
-**Test.** `each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own` (intake) is expected to fail.
+**Cost.** Spare sheets are not in the price. If all parties fill their quotas too, a shard has a quarter more sheets than its capacity. With two cheaters that is 7.5% of the memory that sheets are priced at, and 1/64 of the disk.
+A drop at a full quota is public before the close. A drop waits up to 5 s for the operators' objection, whatever `wait_ms` says.
+
+**Still open.** Spare sheets are shared, and one party gets an eighth of the capacity's sheets at most, within 16,384. Beyond that, or once other parties have flooded the shard with withdrawals, it has only its own.
+A sheet of its own for each bid would cut the capacity in bids about a hundredfold, and a revocation can name only 16,384 sheets.
+`each_saved_bid_can_be_withdrawn_alone_after_a_flood_of_withdrawals` (intake) is expected to fail.
+
+**Test.** `each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own` and `spare_sheets_are_bounded_and_take_nothing_from_a_quota` (intake). `bids_are_withdrawn_one_by_one_beyond_the_quota_of_sheets`,
+`a_full_quota_of_bids_refuses_no_drop` and `nor_does_a_full_quota_of_sheets` (cli).

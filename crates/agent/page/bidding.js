@@ -443,6 +443,7 @@ export class Bidding {
       noun: "bid",
       pathOf: (round) => `rounds/${round}/bids/${input.name}`,
       review: (rows, file) => this.#review(input, rows, file),
+      doubts: () => ({ revive: true }),
       mayGo: giveNotice,
     });
   }

@@ -106,8 +106,10 @@ export class Upload {
     const reading = await send({ ...change, query: { ...span, ...doubts?.(Boolean(span)), dry_run: true } });
     if (!reading) return;
     if (round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
-    if (!(await this.#confirm(round, file, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
-    const sent = await send({ ...change, query: span ?? { wait_ms: 0 } });
+    const review = this.#options.review(reading.rows, file);
+    if (!(await this.#confirm(round, review, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
+    const given = review.revived?.length ? { revive: true } : null;
+    const sent = await send({ ...change, query: span ?? { wait_ms: 0, ...given } });
     if (!sent) return;
     const rows = reading.rows.length;
     if (!span) return fill(outcome, `${count(rows, noun)} signed for round ${round}. The table shows what is saved.`);
@@ -118,11 +120,11 @@ export class Upload {
 
   /**
    * @param {number} round
-   * @param {File} file
+   * @param {Review} review
    * @param {{rows: Value[], notes?: string[]}} reading
    */
-  async #confirm(round, file, { rows, notes = [] }) {
-    const { samples, describe, warnings, revived = [] } = this.#options.review(rows, file);
+  async #confirm(round, review, { rows, notes = [] }) {
+    const { samples, describe, warnings, revived = [] } = review;
     const shown = samples.slice(0, SAMPLES_SHOWN).map(describe);
     const paragraphs = [
       ...warnings.map((it) => it && make("b.wait", it)),

@@ -1,36 +1,26 @@
-//! Sending bids, and saying what has become of them.
+//! A party's bids, and what has become of them.
+
+pub use crate::sending::Sent;
 
 use crate::{
-    arrivals::{Arrival, SlotId},
     bidder::{Bidder, ListSource, TIMEOUT},
-    orders::{self, Rows},
     postings::OwnAuctions,
-    problem::{Complaint, Problem},
+    problem::Problem,
 };
-use anyhow::{Result, anyhow};
-use axum::http::StatusCode;
-use bulkhead_client::{Error, Fate, Order, Origin, Progress, RequestName, SheetWithValues, Ticket};
+use anyhow::Result;
+use bulkhead_client::{Fate, Origin, Progress, SheetWithValues};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::Window;
 use bulkhead_protocol::{
     sheet::{self, Refusal, SheetId},
     terms::{TERMS_VERSION, Terms},
     timing,
 };
-use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
-use tokio::sync::oneshot;
+use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 const CONTESTED: &str = "another process of this party has taken higher versions, so any bid of its own in the same slot stands instead; send this again";
-
-type Sheets = BTreeMap<SheetId, Arc<SheetWithValues>>;
 
 /// The last thing that this party has said in one slot.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -101,16 +91,6 @@ struct Content {
     value: Value,
 }
 
-/// One row of a request, as the agent has understood it.
-#[derive(Serialize, ToSchema)]
-pub struct ReadBid {
-    row: usize,
-    auction: u32,
-    slot: u8,
-    /// Null for a withdrawal.
-    value: Option<Value>,
-}
-
 /// A bid in the form that its input's schema gives. The folder keeps it as it was typed, which may
 /// be `$2,400`.
 pub fn canonical(interface: &Interface, input: u8, text: &str) -> Option<Value> {
@@ -169,47 +149,6 @@ impl BidStatus {
             }
         }
         (None, undecided)
-    }
-}
-
-/// What became of the bids or postings of one request. They may travel apart, and then the round's list tells of each.
-#[derive(Serialize, ToSchema)]
-pub struct Sent {
-    /// The worst among them.
-    pub status: BidStatus,
-    /// How many bids the request had, if it had bids.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub bids: Option<usize>,
-    /// How many postings it had, if it had postings.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub postings: Option<usize>,
-    saved: usize,
-    /// Set if an earlier request had the same `Idempotency-Key`. This answer is about that one's values, and nothing was sent.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    repeat: bool,
-    /// What was passed over in a CSV file.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub notes: Vec<String>,
-    #[serde(skip)]
-    reason: Option<String>,
-}
-
-impl Sent {
-    pub fn failure(&self) -> String {
-        let reason = self
-            .reason
-            .as_deref()
-            .unwrap_or("only the public record can tell whether the rest counted");
-        let sent = match self.postings {
-            Some(postings) => format!("{postings} postings"),
-            None => format!("{} bids", self.bids.unwrap_or(0)),
-        };
-        let advice = if self.repeat {
-            " (to send it anew, give it another Idempotency-Key)"
-        } else {
-            ""
-        };
-        format!("{} of {sent} were saved: {reason}{advice}", self.saved)
     }
 }
 
@@ -276,259 +215,7 @@ pub fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
     }
 }
 
-/// `what` is `bid` or `posting`, and `numbers` has each order's row.
-fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
-    match error {
-        Error::Orders(wrong) => {
-            let complaint = |(index, error): (usize, String)| Complaint {
-                row: numbers[index],
-                error,
-            };
-            Problem::in_rows(what, wrong.into_iter().map(complaint).collect())
-        }
-        Error::NameTaken => Problem::invalid(
-            "nothing was sent, because another request of this round had that Idempotency-Key",
-        ),
-        Error::Unanswered => Problem::unreachable(),
-        error => anyhow!(error).into(),
-    }
-}
-
 impl Bidder {
-    pub fn input(&self, name: &str) -> Result<u8, Problem> {
-        self.interface()
-            .input_named(name)
-            .map_err(|advice| Problem::new(StatusCode::NOT_FOUND, advice))
-    }
-
-    fn window_of(&self, round: u64, input: u8) -> Window {
-        self.window(round, self.interface().inputs[usize::from(input)].stage)
-    }
-
-    /// The rows as orders, or all that is wrong with them.
-    async fn check_bids(&self, round: u64, input: u8, rows: Rows) -> Result<Vec<Order>, Problem> {
-        self.check_admitted()?;
-        self.check_signable(self.window_of(round, input)).await?;
-        let auctions = orders::auctions_of(&rows);
-        let is_of_group = self.interface().inputs[usize::from(input)].of_group;
-        if is_of_group {
-            self.listing_with_postings(round).await?;
-        }
-        let mut listing = self.listed_among(round, &auctions).await?;
-        // A group's first auction may be any earlier one, which this agent need not follow.
-        if is_of_group && let Some((&last, _)) = listing.last_key_value() {
-            listing = self.listed_among(round, &Vec::from_iter(0..=last)).await?;
-        }
-        orders::check(rows, self.interface(), input, self.client.party(), &listing)
-    }
-
-    /// What [`Self::send`] would send.
-    pub async fn read_back(
-        &self,
-        name: Option<RequestName>,
-        round: u64,
-        input: u8,
-        rows: Rows,
-    ) -> Result<Vec<ReadBid>, Problem> {
-        let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
-        let window = self.window_of(round, input);
-        let orders = if self.is_repeat(window, name).await? {
-            let orders = orders::unchecked(rows, input)?;
-            // A repeat signs nothing, and is refused if its slots differ.
-            let repeated = self.sign(window, name, orders.clone()).await;
-            repeated.map(|_| orders)
-        } else {
-            let orders = self.check_bids(round, input, rows).await?;
-            let checked = self.client.check_quota(window, &orders).await;
-            checked.map(|()| orders)
-        };
-        let orders = orders.map_err(|error| not_sent(error, "bid", &numbers))?;
-        let read = |(row, order): (usize, Order)| ReadBid {
-            row,
-            auction: order.auction,
-            slot: order.slot,
-            value: order
-                .value
-                .and_then(|value| canonical_value(self.interface(), input, &value)),
-        };
-        Ok(numbers.into_iter().zip(orders).map(read).collect())
-    }
-
-    /// Sends all the rows or none, and then waits so long for them to be saved.
-    pub async fn send(
-        &self,
-        arrival: Arrival,
-        name: Option<RequestName>,
-        round: u64,
-        input: u8,
-        rows: Rows,
-        wait: Duration,
-    ) -> Result<Sent, Problem> {
-        let bids = rows.iter().filter_map(|(_, bid)| bid.as_ref().ok());
-        let slots = bids.map(|bid| SlotId::Bid {
-            round,
-            input,
-            auction: bid.auction,
-            slot: bid.slot,
-        });
-        arrival.set_slots(slots.collect());
-        let window = self.window_of(round, input);
-        let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
-        let orders = if self.is_repeat(window, name).await? {
-            orders::unchecked(rows, input)?
-        } else {
-            let mut seen = None;
-            if arrival.is_click() {
-                seen = Some(self.sheets_of_other_folders(round).await?);
-            }
-            let orders = self.check_bids(round, input, rows).await?;
-            self.prepare_to_sign(window).await?;
-            if let Some(seen) = seen {
-                self.check_not_overtaken(round, &orders, &seen).await?;
-            }
-            arrival.turn(Some(window)).await?;
-            orders
-        };
-        let signing = self.signing.read().await;
-        let submitted = self.sign(window, name, orders).await;
-        drop((signing, arrival));
-        Ok(Sent {
-            bids: Some(numbers.len()),
-            ..self
-                .await_saved(window, submitted, "bid", &numbers, wait)
-                .await?
-        })
-    }
-
-    async fn sheets_of_other_folders(&self, round: u64) -> Result<Sheets> {
-        let sheets = self.client.sheets(round).await?.into_iter();
-        let others = sheets.filter(|it| it.sheet.origin == Origin::TakenBack);
-        Ok(others.map(|it| (it.sheet.id, it.sheet)).collect())
-    }
-
-    /// A click may wait for the network, and would then outrank what another device has saved meanwhile.
-    async fn check_not_overtaken(
-        &self,
-        round: u64,
-        orders: &[Order],
-        seen: &Sheets,
-    ) -> Result<(), Problem> {
-        let slots = BTreeSet::from_iter(orders.iter().map(|it| (it.auction, it.input, it.slot)));
-        let mut unseen = self.sheets_of_other_folders(round).await?;
-        unseen.retain(|id, _| !seen.contains_key(id));
-        let mut bids = unseen.values().flat_map(|it| &it.sheet.header.bids);
-        if bids.any(|it| slots.contains(&(it.auction, it.input, it.slot))) {
-            return Err(Problem::overtaken());
-        }
-        Ok(())
-    }
-
-    /// Every bid by hand is signed here. It fails with [`Error::Unanswered`] if it needs the operators and too few answer.
-    /// Nothing has then been signed.
-    pub async fn sign(
-        &self,
-        window: Window,
-        name: Option<RequestName>,
-        orders: Vec<Order>,
-    ) -> Result<Vec<Ticket>, Error> {
-        let signing = self.client.submit_named(window, name, orders);
-        self.client.unless_unanswered(TIMEOUT, signing).await
-    }
-
-    /// A repeat signs nothing, so it is answered after the close and in an outage too.
-    pub async fn is_repeat(&self, window: Window, name: Option<RequestName>) -> Result<bool> {
-        let Some(name) = name else {
-            return Ok(false);
-        };
-        Ok(self.client.tickets_named(window, name).await?.is_some())
-    }
-
-    /// All waiting for operators comes before any signing, so that giving up means that nothing was sent.
-    pub async fn prepare_to_sign(&self, window: Window) -> Result<(), Problem> {
-        let prepared = self
-            .host
-            .timeout(TIMEOUT, self.client.take_stock(window))
-            .await;
-        prepared.ok_or_else(Problem::unreachable)
-    }
-
-    /// Waits so long for what was submitted to be saved. `numbers` has each order's row.
-    pub async fn await_saved(
-        &self,
-        window: Window,
-        submitted: Result<Vec<Ticket>, Error>,
-        what: &str,
-        numbers: &[usize],
-        wait: Duration,
-    ) -> Result<Sent, Problem> {
-        let tickets = submitted.map_err(|error| not_sent(error, what, numbers))?;
-        self.client.flush().await.map_err(anyhow::Error::from)?;
-
-        let repeat = tickets.iter().any(|ticket| ticket.is_repeat);
-        let began = self.host.now();
-        let follow = |ticket: Ticket| {
-            let bids = ticket.orders.len();
-            let fate = async { ticket.verdict().await.ok().map(|verdict| verdict.fate) };
-            (fate.boxed().shared(), bids)
-        };
-        let fates: Vec<_> = tickets.into_iter().map(follow).collect();
-        let readying = self.keep_prepared(window, fates.iter().map(|it| it.0.clone()).collect());
-        let await_fate = async |(fate, bids)| {
-            let fate: Option<Option<Fate>> = self.host.timeout(wait, fate).await;
-            (fate.flatten(), bids)
-        };
-        let mut saved = 0;
-        let mut worst = None;
-        for (fate, bids) in join_all(fates.into_iter().map(await_fate)).await {
-            if fate == Some(Fate::Saved) {
-                saved += bids;
-            }
-            worst = worst.max(Some(judge(fate)));
-        }
-        let (status, reason) = worst.unwrap_or(judge(None));
-        // The next process on this folder must not judge anew what this one has told.
-        self.client.flush().await.map_err(anyhow::Error::from)?;
-        if status == BidStatus::Saved {
-            let left = wait.saturating_sub(self.host.now().since(began));
-            self.host.timeout(left.min(TIMEOUT), readying).await;
-        }
-        Ok(Sent {
-            status,
-            bids: None,
-            postings: None,
-            saved,
-            repeat,
-            notes: Vec::new(),
-            reason,
-        })
-    }
-
-    /// Workers that have restarted cannot confirm a range, and then a bid's check gives it up. Without a
-    /// new one, that bid could not be amended in an outage. This goes on when the request has been
-    /// answered, and tells when it is done.
-    fn keep_prepared(
-        &self,
-        window: Window,
-        fates: Vec<impl Future<Output = Option<Fate>> + Send + 'static>,
-    ) -> oneshot::Receiver<()> {
-        let host = self.host.clone();
-        let client = self.client.clone();
-        let (done, prepared) = oneshot::channel();
-        let preparing = async move {
-            let fates = join_all(fates).await;
-            // If it is contested, another process has taken over, and only a new bid takes that back.
-            let is_saved = fates.iter().all(|fate| *fate == Some(Fate::Saved));
-            // A repeat may be for a round that the client has forgotten, and would take all its sheets back.
-            let is_agreed = client.known_calendar().is_some_and(|it| window < it.open);
-            if is_saved && !is_agreed && !client.has_reserved(window) {
-                host.timeout(TIMEOUT, client.take_stock(window)).await;
-            }
-            done.send(()).ok();
-        };
-        self.host.spawn(preparing).detach();
-        prepared
-    }
-
     /// The folder may be old, and another process may have bid, so only the operators can say which
     /// bids stand. The archive has what they said once that could no longer change.
     pub async fn bids(&self, round: u64, source: ListSource) -> Result<Vec<Bid>, Problem> {

@@ -110,23 +110,24 @@ pub fn auctions_of(rows: &Rows) -> Vec<u32> {
 }
 
 /// The rows of a repeat as orders. They are only compared with the first request's slots.
-pub fn unchecked(rows: Rows, input: u8) -> Result<Vec<Order>, Problem> {
-    let order = |(row, bid): (usize, Result<NewBid, String>)| {
+pub fn unchecked(rows: &Rows, input: u8) -> Result<Vec<Order>, Problem> {
+    let order = |&(row, ref bid): &(usize, Result<NewBid, String>)| {
+        let bid = bid.as_ref().map_err(String::clone);
         let bid = bid.map_err(|error| Problem::in_rows("bid", vec![Complaint { row, error }]))?;
         Ok(Order {
             auction: bid.auction,
             input,
             slot: bid.slot,
             version: None,
-            value: bid.value,
+            value: bid.value.clone(),
         })
     };
-    rows.into_iter().map(order).collect()
+    rows.iter().map(order).collect()
 }
 
 /// The rows as orders of `party` for one input, or all that is wrong with them.
 pub fn check(
-    rows: Rows,
+    rows: &Rows,
     interface: &Interface,
     input: u8,
     party: Party,
@@ -136,14 +137,14 @@ pub fn check(
     let name = &declared.name;
     let known = listing.iter().map(|(number, words)| (*number, &words[..]));
     let mut taken = BTreeMap::new();
-    let mut order = |row,
-                     NewBid {
-                         auction,
-                         slot,
-                         value,
-                         withdraw,
-                         description,
-                     }| {
+    let mut order = |row, bid: &NewBid| {
+        let NewBid {
+            auction,
+            slot,
+            ref value,
+            withdraw,
+            ref description,
+        } = *bid;
         let parameters = listing
             .get(&auction)
             .ok_or_else(|| format!("this round has no auction {auction}"))?;
@@ -171,7 +172,7 @@ pub fn check(
             return Err("give either a `value` or `\"withdraw\": true`".into());
         } else if let Some(earlier) = taken.insert((auction, slot), row) {
             return Err(format!("row {earlier} is for the same auction and slot"));
-        } else if let Some(value) = &value {
+        } else if let Some(value) = value {
             interface
                 .from_json(&declared.shape, value)
                 .map_err(|mismatch| mismatch.to_string())?;
@@ -181,12 +182,13 @@ pub fn check(
             input,
             slot,
             version: None,
-            value,
+            value: value.clone(),
         })
     };
     let mut orders = Vec::new();
     let mut complaints = Vec::new();
-    for (row, bid) in rows {
+    for &(row, ref bid) in rows {
+        let bid = bid.as_ref().map_err(String::clone);
         match bid.and_then(|bid| order(row, bid)) {
             Ok(order) => orders.push(order),
             Err(error) => complaints.push(Complaint { row, error }),
@@ -216,7 +218,7 @@ mod tests {
         let listing = (0..10)
             .map(|auction| (auction, [shipper.to_word(), 100].into()))
             .collect();
-        match read(&interface).and_then(|rows| check(rows, &interface, 1, carrier, &listing)) {
+        match read(&interface).and_then(|rows| check(&rows, &interface, 1, carrier, &listing)) {
             Ok(orders) => orders
                 .into_iter()
                 .map(|it| json!([it.auction, it.slot, it.value]))

@@ -115,6 +115,15 @@ impl Problem {
         }
     }
 
+    /// Whether it is with how things stand, so that the same request may have passed earlier.
+    pub fn is_conflict(&self) -> bool {
+        matches!(self.status, StatusCode::CONFLICT | StatusCode::FORBIDDEN)
+    }
+
+    pub fn is_outage(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+
     pub fn with_advice(self, advice: &str) -> Self {
         let error = format!("{}; {advice}", self.error);
         Self { error, ..self }

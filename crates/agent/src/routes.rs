@@ -17,7 +17,9 @@ use crate::{
     program::{Auction, Description},
     proofs, request_checks,
     results::Results,
-    schemas, standing,
+    schemas,
+    sending::{BidRequest, Upload},
+    standing,
     status::Status,
     successor, tokens,
 };
@@ -208,6 +210,9 @@ pub struct Options {
     /// Send nothing, and answer with the rows as the agent has understood them.
     #[serde(default)]
     dry_run: bool,
+    /// Send a CSV file although it brings back bids that have been withdrawn.
+    #[serde(default)]
+    revive: bool,
 }
 
 /// Only [`IntoParams`] reads it.
@@ -225,6 +230,7 @@ pub struct Naming {
 pub struct Change {
     pub position: Position,
     pub name: Option<RequestName>,
+    is_csv: bool,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Change {
@@ -239,7 +245,12 @@ impl<S: Send + Sync> FromRequestParts<S> for Change {
             return Err(Problem::invalid("the Idempotency-Key is empty").into_response());
         }
         let name = key.map(RequestName::new);
-        Ok(Self { position, name })
+        let is_csv = is_csv(&head.headers);
+        Ok(Self {
+            position,
+            name,
+            is_csv,
+        })
     }
 }
 
@@ -292,20 +303,24 @@ pub async fn send(
     let interface = bidder.interface();
     let Parsed { rows, notes } = read(interface, &interface.inputs[usize::from(input)])?;
     bidder.check_no_terms_of_loads(round, input, &rows).await?;
+    let upload = Upload {
+        home: &context.home,
+        may_revive: options.revive,
+    };
+    let request = BidRequest {
+        name: change.name,
+        round,
+        input,
+        rows,
+        upload: change.is_csv.then_some(upload),
+    };
     if options.dry_run {
         drop(arrival);
-        let rows = bidder.read_back(change.name, round, input, rows).await?;
+        let rows = bidder.read_back(request).await?;
         return Ok(Json(ReadBack { rows, notes }).into_response());
     }
     let sent = bidder
-        .send(
-            arrival,
-            change.name,
-            round,
-            input,
-            rows,
-            patience(options.wait_ms),
-        )
+        .send(arrival, request, patience(options.wait_ms))
         .await?;
     respond(sent, notes)
 }
@@ -338,7 +353,8 @@ pub fn respond(mut sent: Sent, notes: Vec<String>) -> Result<Response, Problem> 
 ///
 /// A CSV file has the columns `auction`, `slot` if need be, and the input's fields, as the input's
 /// `csv_template` shows. A row whose fields are all empty withdraws. If any row is wrong, none is sent.
-/// A column `round`, or one that is named after a parameter, must agree with the auction.
+/// A column `round`, or one that is named after a parameter, must agree with the auction. A file that has neither
+/// gets 409 if its rows were sent before, for other auctions.
 /// A repeat without an `Idempotency-Key` replaces the same bids, and counts against the quota again.
 #[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Options, Naming), responses(Sending),
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
@@ -347,12 +363,12 @@ async fn send_bids(
     change: Change,
     Path(target): Path<Target>,
     Query(options): Query<Options>,
-    headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Problem> {
     let round = target.round;
+    let is_csv = change.is_csv;
     let read = |interface: &Interface, input: &Input| {
-        if is_csv(&headers) {
+        if is_csv {
             orders::from_csv(&body, interface, input, round)
         } else {
             Ok(orders::from_json(&body)?.into())

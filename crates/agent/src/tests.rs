@@ -34,6 +34,17 @@ async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
     launch(exchange, home).bidder().await.ok().unwrap()
 }
 
+/// For round 0.
+fn request_of(input: u8, rows: crate::orders::Rows) -> crate::sending::BidRequest<'static> {
+    crate::sending::BidRequest {
+        name: None,
+        round: 0,
+        input,
+        rows,
+        upload: None,
+    }
+}
+
 fn launch(exchange: &Exchange, home: &Path) -> Arc<AgentContext> {
     launch_on(exchange.machine(CARRIER).boot(), exchange, home)
 }
@@ -69,7 +80,7 @@ async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
     let body = br#"[{"auction": 0, "value": {"linehaul": 400, "fuel": 0, "transit": 1}}]"#;
     let rows = orders::from_json(body).ok().unwrap();
     let arrival = Arrivals::default().add(Position::next());
-    let sent = agent.send(arrival, None, 0, 1, rows, wait).await;
+    let sent = agent.send(arrival, request_of(1, rows), wait).await;
     sent.ok().unwrap().status
 }
 
@@ -245,10 +256,7 @@ fn a_request_that_waits_is_overtaken_only_in_other_slots() {
                 let sent = agent
                     .send(
                         arrivals.add(Position::next()),
-                        None,
-                        0,
-                        1,
-                        rows,
+                        request_of(1, rows),
                         Duration::ZERO,
                     )
                     .await;
@@ -453,10 +461,7 @@ fn in_an_outage_nothing_that_the_folder_knows_passes_for_the_operators_word() {
             let rows = orders::from_json(withdrawal.as_bytes()).ok().unwrap();
             let sending = agent.send(
                 Arrivals::default().add(Position::next()),
-                None,
-                0,
-                1,
-                rows,
+                request_of(1, rows),
                 TIMEOUT,
             );
             let statuses = [
@@ -535,10 +540,7 @@ fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
                 let rows = orders::from_json(br#"[{"auction": 0, "value": 9}]"#);
                 let sent = agent.send(
                     Arrivals::default().add(Position::next()),
-                    None,
-                    0,
-                    0,
-                    rows.ok().unwrap(),
+                    request_of(0, rows.ok().unwrap()),
                     wait,
                 );
                 sent.await.ok().unwrap().status

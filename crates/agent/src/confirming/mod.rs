@@ -3,8 +3,10 @@
 //! The answer is a bid in a later stage, and the rule gives the verdict, so both sides learn the same at the same
 //! close. The agent knows such a rule by three names, and keeps no state of its own for it.
 
+mod dropping;
 mod routes;
 
+pub use dropping::{are_drops, submit};
 pub(crate) use routes::routes;
 
 use crate::{

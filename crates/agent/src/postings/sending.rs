@@ -95,19 +95,17 @@ impl Bidder {
             reference: post.reference,
         });
         arrival.set_slots(slots.collect());
-        let window = match self.window_of_repeat(round, name).await? {
-            Some(window) => window,
-            None => {
-                let window = self.window_for(round, &read).await?;
-                self.prepare_to_sign(window).await?;
-                // In our turn, no other request for these references is signed between the look and
-                // our signing.
-                arrival.turn(Some(window)).await?;
-                self.check_sendable(window, name, &posts, &read, &confirmed)
-                    .await?;
-                window
-            }
+        let checking = async {
+            let window = self.window_for(round, &read).await?;
+            self.prepare_to_sign(window).await?;
+            // In our turn, no other request for these references is signed between the look and
+            // our signing.
+            arrival.turn(Some(window)).await?;
+            self.check_sendable(window, name, &posts, &read, &confirmed)
+                .await?;
+            Ok(window)
         };
+        let (window, _) = self.unless_repeat(round, name, &posts, checking).await?;
         let claiming = self.loads.claiming.read().await;
         self.loads.check_none_in(&read).await?;
         let posting = self.client.post_named(window, name, posts);
@@ -138,31 +136,47 @@ impl Bidder {
         confirmed: Confirmed,
     ) -> Result<Vec<ReadPosting>, Problem> {
         let (posts, read) = self.check_postings(rows)?;
-        if let Some(window) = self.window_of_repeat(round, name).await? {
+        let checking = async {
+            let window = self.window_for(round, &read).await?;
+            self.check_sendable(window, name, &posts, &read, &confirmed)
+                .await?;
+            Ok(window)
+        };
+        if let (window, true) = self.unless_repeat(round, name, &posts, checking).await? {
             // A repeat signs nothing, whatever its rows are.
             let repeated = self.client.post_named(window, name, posts).await;
             let numbers: Vec<_> = read.iter().map(|it| it.row).collect();
             let sent = self.await_saved(window, repeated, "posting", &numbers, Duration::ZERO);
             respond(sent.await?, Vec::new())?;
-        } else {
-            let window = self.window_for(round, &read).await?;
-            self.check_sendable(window, name, &posts, &read, &confirmed)
-                .await?;
         }
         Ok(read)
     }
 
-    /// `None` unless an earlier request for the round had this name.
-    async fn window_of_repeat(
+    /// The request's window, and whether it is a repeat, for which `checking` need not pass.
+    async fn unless_repeat(
         &self,
         round: u64,
         name: Option<RequestName>,
-    ) -> Result<Option<Window>, Problem> {
+        posts: &[Post],
+        checking: impl Future<Output = Result<Window, Problem>>,
+    ) -> Result<(Window, bool), Problem> {
         self.check_not_dropped(round)?;
-        match self.client.posting_window(round) {
-            Some(window) if self.is_repeat(window, name).await? => Ok(Some(window)),
-            _ => Ok(None),
+        let Some((window, name)) = self.client.posting_window(round).zip(name) else {
+            return Ok((checking.await?, false));
+        };
+        if self.is_repeat(window, Some(name)).await? {
+            return Ok((window, true));
         }
+        let problem = match checking.await {
+            Err(problem) if !problem.is_outage() => problem,
+            outcome => return Ok((outcome?, false)),
+        };
+        // A folder that is lost may have had it saved.
+        let recognizing = self.client.recognize_posts(window, name, posts);
+        if self.patiently(recognizing).await? {
+            return Ok((window, true));
+        }
+        Err(problem)
     }
 
     /// That in which these rows can be signed now.

@@ -6,7 +6,7 @@
 use super::{StandingBid, placing::Signed};
 use crate::{
     bidder::{Bidder, TIMEOUT},
-    bids::{Author, Bid},
+    bids::Bid,
     confirming::{CONFIRM, Confirming, OFFERED},
     problem::Problem,
     results::AuctionResult,
@@ -79,7 +79,7 @@ pub(super) fn choose(
             value.is_some_and(|value| bid.has_counted_as(&value))
         };
         match answers.get(&offer.auction) {
-            Some(answer) if answer.is_saved_as(&false.into()) => continue,
+            Some(answer) if answer.is_saved_as(&false.into()) || !answer.may_count() => continue,
             Some(_) => {}
             None => {
                 let own = bids.get(&offer.auction);

@@ -37,7 +37,7 @@ fn a_request_that_needs_more_of_a_strict_quota_in_an_outage_is_refused_in_time()
             ));
             let rows = || orders::from_json(body.to_string().as_bytes()).ok().unwrap();
             let arrival = Arrivals::default().add(Position::next());
-            let sending = agent.send(arrival, None, 0, 0, rows(), Duration::ZERO);
+            let sending = agent.send(arrival, request_of(0, rows()), Duration::ZERO);
             let answer = agent.host.timeout(2 * TIMEOUT, sending).await;
             assert_eq!(answer.map(status_of), Some(503));
             bring_back(&exchange);
@@ -46,9 +46,9 @@ fn a_request_that_needs_more_of_a_strict_quota_in_an_outage_is_refused_in_time()
 
             // A dry run knows that quota too.
             let arrival = Arrivals::default().add(Position::next());
-            let sent = agent.send(arrival, None, 0, 0, rows(), TIMEOUT).await;
+            let sent = agent.send(arrival, request_of(0, rows()), TIMEOUT).await;
             assert_eq!(status_of(sent), 200);
-            assert_eq!(status_of(agent.read_back(None, 0, 0, rows()).await), 422);
+            assert_eq!(status_of(agent.read_back(request_of(0, rows())).await), 422);
         });
 }
 
@@ -75,7 +75,7 @@ fn a_click_that_waits_for_the_network_does_not_outrank_what_another_device_saves
                 let rows = orders::from_json(body).ok().unwrap();
                 let click = serde_json::from_value(json!({"page": 1, "heard": 0})).ok();
                 let arrival = Arrivals::default().add(Position::next_for(click));
-                status_of(phone.send(arrival, None, 0, 1, rows, TIMEOUT).await)
+                status_of(phone.send(arrival, request_of(1, rows), TIMEOUT).await)
             };
             let meanwhile = async {
                 world.sleep(Duration::from_secs(1)).await;

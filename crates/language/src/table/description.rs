@@ -10,9 +10,12 @@ use crate::{
 use bulkhead_primitives::AuctionId;
 use serde_json::Value as Json;
 
-/// Values of parameters, each with its index among the program's.
 #[derive(Default)]
-pub struct AuctionDescription(Vec<(usize, Json)>);
+pub struct AuctionDescription {
+    /// Each with its index among the program's.
+    parameters: Vec<(usize, Json)>,
+    pub(super) has_round: bool,
+}
 
 /// The columns by which a file of bids may say which round and which auctions it is for.
 pub(super) struct DescribingColumns {
@@ -46,15 +49,16 @@ impl DescribingColumns {
         Self { round, parameters }
     }
 
-    pub fn check_round(&self, row: &Table, round: u64) -> Result<(), String> {
+    /// False if the row names none.
+    pub fn check_round(&self, row: &Table, round: u64) -> Result<bool, String> {
         let Some(column) = self.round else {
-            return Ok(());
+            return Ok(false);
         };
         match super::key::<u64>(row, column, "round", "a round's number")? {
             Some(written) if written != round => Err(format!(
                 "`round` is {written} here, but the file is sent to round {round}; it may be an old file, and each round numbers its auctions afresh"
             )),
-            _ => Ok(()),
+            written => Ok(written.is_some()),
         }
     }
 
@@ -82,13 +86,21 @@ impl DescribingColumns {
             }
             values.push((index, value));
         }
-        Ok(AuctionDescription(values))
+        Ok(AuctionDescription {
+            parameters: values,
+            has_round: false,
+        })
     }
 }
 
 impl AuctionDescription {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.parameters.is_empty()
+    }
+
+    /// Whether the row has nothing but a number to say which auction it means.
+    pub fn fits_any_round(&self) -> bool {
+        self.is_empty() && !self.has_round
     }
 
     /// Fails unless it agrees with the words of the parameters with which the auction is listed.
@@ -103,7 +115,7 @@ impl AuctionDescription {
         }
         // Values are compared and not words, since a poster's words may have bits that mean nothing.
         let all_listed = interface.words_to_json(&interface.parameter_shape(), parameters);
-        for (index, written) in &self.0 {
+        for (index, written) in &self.parameters {
             let field = &interface.parameters[*index];
             let name = &field.name;
             let listed = &all_listed[name];

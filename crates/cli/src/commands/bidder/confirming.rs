@@ -121,12 +121,7 @@ impl Bidder {
             value: Some(will_haul.into()),
         };
         let orders = BTreeSet::from_iter(auctions).into_iter().map(order);
-        self.send(
-            self.round_to_bid_in(input)?,
-            orders.collect(),
-            &[],
-            |_, why| why,
-        )
-        .await
+        self.send(self.round_to_bid_in(input)?, orders.collect(), None)
+            .await
     }
 }

@@ -170,19 +170,33 @@ impl Bidder {
         let window = window
             .with_context(|| format!("nothing was sent: round {round} takes no more postings"))?;
         if !self.is_repeat(window).await? {
-            self.check_open(window, &posts).await?;
-            // Its first attempt has passed, and a repeat replaces nothing that has come since.
-            if !self
-                .client
-                .has_begun(window, self.request_name, &posts)
-                .await
-            {
-                let wrong = self.objections(window, &posts, &confirmed).await?;
-                if !wrong.is_empty() {
-                    return Err(refuse(on_lines(wrong)));
+            let checking = async {
+                self.check_open(window, &posts).await?;
+                // Its first attempt has passed, and a repeat replaces nothing that has come since.
+                if !self
+                    .client
+                    .has_begun(window, self.request_name, &posts)
+                    .await
+                {
+                    let wrong = self.objections(window, &posts, &confirmed).await?;
+                    if !wrong.is_empty() {
+                        return Err(refuse(on_lines(wrong)));
+                    }
                 }
+                anyhow::Ok(())
+            };
+            if let Err(refusal) = checking.await {
+                let Some(name) = self.request_name else {
+                    return Err(refusal);
+                };
+                // A folder that is lost may have had it saved.
+                let recognizing = self.client.recognize_posts(window, name, &posts);
+                ensure!(self.patiently(recognizing).await??, refusal);
             }
-        } else if let Some(dropped) = self.dropped(round).await? {
+        }
+        if self.is_repeat(window).await?
+            && let Some(dropped) = self.dropped(round).await?
+        {
             bail!("{dropped}");
         }
 

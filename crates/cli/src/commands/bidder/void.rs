@@ -1,7 +1,7 @@
-//! Telling a party what a refounding has declared void.
+//! Telling a party what a refounding has declared void, or has lost.
 
 use super::Bidder;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use std::io::Write;
 
@@ -22,6 +22,17 @@ impl Bidder {
             ));
         }
         Ok(())
+    }
+
+    pub(super) async fn accept(&self, hash: &str) -> Result<()> {
+        let program = self.client.program();
+        ensure!(
+            program.hash.to_string() == hash,
+            "nothing was accepted: the hash of `{}` is {}",
+            program.name,
+            program.hash
+        );
+        Ok(self.client.accept_rule().await?)
     }
 
     pub(super) async fn tell_of_void_sheets(&self, round: u64) -> Result<()> {

@@ -111,31 +111,93 @@ fn a_kept_successor_keeps_its_acceptance_and_its_standing_bid() {
     assert_eq!(standing_bids(&agent), 1);
 }
 
-/// Earlier releases wrote no `rule.json`.
+/// Leaves the folder as an earlier release would have.
+fn remove_notes_of_rules(exchange: &Exchange) {
+    let mut folders = vec![exchange.path("carrier-0")];
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+            let is_note = entry.file_name().to_str().unwrap().starts_with("rule");
+            match (is_note, entry.path().is_dir()) {
+                (true, true) => fs::remove_dir_all(entry.path()).unwrap(),
+                (true, false) => fs::remove_file(entry.path()).unwrap(),
+                (false, true) => folders.push(entry.path()),
+                (false, false) => {}
+            }
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "a lost rule's standing bid runs")]
 fn a_folder_that_never_noted_its_rule_passes_on_no_standing_bid() {
     let (exchange, agent) = refounded(true);
-    for entry in fs::read_dir(exchange.path("carrier-0")).unwrap() {
-        fs::remove_file(entry.unwrap().path().join("rule.json")).ok();
-    }
+    remove_notes_of_rules(&exchange);
     succeed_with_public_prices(&exchange);
     let _running = agent.start();
     accept(&agent);
     assert_eq!(standing_bids(&agent), 0, "a lost rule's standing bid runs");
+    list_a_load(&exchange);
+    assert_eq!(agent.ask("PUT /v1/rounds/0/bids/offers/0/0", OFFER).0, 200);
 }
 
 #[test]
-#[should_panic(expected = "a bid by hand is taken under another rule")]
-fn a_configured_name_keeps_to_the_rule_that_it_stood_for() {
-    let (exchange, _) = refounded(true);
+fn it_keeps_the_standing_bid_of_a_rule_that_is_kept() {
+    let (exchange, agent) = refounded(false);
+    remove_notes_of_rules(&exchange);
+    let _running = agent.start();
+    assert_eq!(version(&agent), "lane-2");
+    assert_eq!(standing_bids(&agent), 1);
+}
+
+fn list_a_load(exchange: &Exchange) {
+    fs::write(exchange.path("loads.csv"), "shipper,miles\nshipper-0,500\n").unwrap();
+    exchange.ok("admin list lane-2 loads.csv --round 0");
+}
+
+/// The carrier's settings name the lost rule, and another has that name.
+fn with_a_name_taken() -> (Exchange, Agent) {
+    let (exchange, agent) = refounded(true);
     let file = exchange.path("carrier-0/bidder.toml");
     let settings = fs::read_to_string(&file).unwrap();
     fs::write(file, settings.replace(r#""lane""#, r#""lane-2""#)).unwrap();
     succeed_with_public_prices(&exchange);
-    fs::write(exchange.path("loads.csv"), "shipper,miles\nshipper-0,500\n").unwrap();
-    exchange.ok("admin list lane-2 loads.csv --round 0");
-    let mut bid = exchange.run("bidder carrier-0 --round 0 bid offers 0");
-    let is_taken = bid.arg(OFFER).output().unwrap().status.success();
-    assert!(!is_taken, "a bid by hand is taken under another rule");
+    list_a_load(&exchange);
+    (exchange, agent)
+}
+
+#[test]
+fn a_configured_name_keeps_to_the_rule_that_it_stood_for() {
+    let (exchange, _) = with_a_name_taken();
+    let bid = || {
+        let mut bid = exchange.run("bidder carrier-0 --round 0 bid offers 0");
+        bid.arg(OFFER).output().unwrap()
+    };
+    let refusal = bid();
+    assert!(
+        !refusal.status.success(),
+        "a bid by hand is taken under another rule"
+    );
+    let advice = String::from_utf8(refusal.stderr).unwrap();
+    let (_, hash) = advice
+        .trim_end_matches(['`', '\n'])
+        .rsplit_once(' ')
+        .unwrap();
+    exchange.ok(&format!("bidder carrier-0 accept {hash}"));
+    assert!(bid().status.success());
+}
+
+#[test]
+fn so_it_does_for_an_agent_on_an_earlier_releases_folder() {
+    let (exchange, agent) = with_a_name_taken();
+    remove_notes_of_rules(&exchange);
+    let running = agent.start();
+    let bid = || agent.ask("PUT /v1/rounds/0/bids/offers/0/0", OFFER).0;
+    assert_eq!(bid(), 409);
+    assert_eq!(standing_bids(&agent), 0);
+    assert_eq!(agent.ask("POST /v1/successor/accept", ACCEPTANCE).0, 409);
+    let hash = agent.ask("GET /v1/status", "").1["unaccepted_rule"].take();
+    let acceptance = json!({"deployment": "lane-2", "hash": hash}).to_string();
+    assert_eq!(agent.ask("POST /v1/successor/accept", &acceptance).0, 200);
+    drop(running);
+    let _running = agent.start();
+    assert_eq!(bid(), 200);
 }

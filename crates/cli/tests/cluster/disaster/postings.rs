@@ -104,7 +104,6 @@ fn a_new_folder_can_post_although_an_old_record_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "a saved request's repeat is refused")]
 fn a_named_repeat_after_a_lost_disk_and_the_close_is_known() {
     let (exchange, agent) = with_a_shipper();
     let post = || {

@@ -1,5 +1,7 @@
 //! A standing bid's cap through second folders, changes, quotas and groups.
 
+mod by_hand;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
@@ -368,7 +370,6 @@ fn an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close() {
 }
 
 #[test]
-#[should_panic(expected = "an old file has bid on another load")]
 fn a_file_of_bids_that_names_neither_round_nor_load_is_not_taken_in_a_later_round() {
     let board = Board::new("lane");
     board.list("shipper,miles\nshipper-0,100\n");

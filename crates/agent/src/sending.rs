@@ -1,0 +1,444 @@
+//! Checking a request's bids, signing them, and waiting for them to be saved.
+
+use crate::{
+    arrivals::{Arrival, SlotId},
+    bid_files::{self, BidFile},
+    bidder::{Bidder, TIMEOUT},
+    bids::{BidStatus, canonical_value, judge},
+    confirming,
+    orders::{self, Rows},
+    problem::{Complaint, Doubt, Problem},
+};
+use anyhow::{Result, anyhow};
+use axum::http::StatusCode;
+use bulkhead_client::{Error, Fate, Order, Origin, RequestName, SheetWithValues, Ticket};
+use bulkhead_primitives::Window;
+use bulkhead_protocol::sheet::SheetId;
+use futures::{FutureExt, future::join_all};
+use serde::Serialize;
+use serde_json::Value;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::oneshot;
+use utoipa::ToSchema;
+
+type Sheets = BTreeMap<SheetId, Arc<SheetWithValues>>;
+
+/// Bids for one input of one round.
+pub struct BidRequest<'a> {
+    pub name: Option<RequestName>,
+    pub round: u64,
+    pub input: u8,
+    pub rows: Rows,
+    /// Set if the rows are a CSV file's.
+    pub upload: Option<Upload<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Upload<'a> {
+    /// The folder, which knows the earlier files.
+    pub home: &'a Path,
+    pub may_revive: bool,
+}
+
+/// One row of a request, as the agent has understood it.
+#[derive(Serialize, ToSchema)]
+pub struct ReadBid {
+    row: usize,
+    auction: u32,
+    slot: u8,
+    /// Null for a withdrawal.
+    value: Option<Value>,
+}
+
+/// What became of the bids or postings of one request. They may travel apart, and then the round's list tells of each.
+#[derive(Serialize, ToSchema)]
+pub struct Sent {
+    /// The worst among them.
+    pub status: BidStatus,
+    /// How many bids the request had, if it had bids.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bids: Option<usize>,
+    /// How many postings it had, if it had postings.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postings: Option<usize>,
+    saved: usize,
+    /// Set if an earlier request had the same `Idempotency-Key`. This answer is about that one's values, and nothing was sent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    repeat: bool,
+    /// What was passed over in a CSV file.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
+    #[serde(skip)]
+    reason: Option<String>,
+}
+
+impl Sent {
+    pub fn failure(&self) -> String {
+        let reason = self
+            .reason
+            .as_deref()
+            .unwrap_or("only the public record can tell whether the rest counted");
+        let sent = match self.postings {
+            Some(postings) => format!("{postings} postings"),
+            None => format!("{} bids", self.bids.unwrap_or(0)),
+        };
+        let advice = if self.repeat {
+            " (to send it anew, give it another Idempotency-Key)"
+        } else {
+            ""
+        };
+        format!("{} of {sent} were saved: {reason}{advice}", self.saved)
+    }
+}
+
+/// `what` is `bid` or `posting`, and `numbers` has each order's row.
+fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
+    match error {
+        Error::Orders(wrong) => {
+            let complaint = |(index, error): (usize, String)| Complaint {
+                row: numbers[index],
+                error,
+            };
+            Problem::in_rows(what, wrong.into_iter().map(complaint).collect())
+        }
+        Error::NameTaken => Problem::invalid(
+            "nothing was sent, because another request of this round had that Idempotency-Key",
+        ),
+        Error::Unanswered => Problem::unreachable(),
+        error => anyhow!(error).into(),
+    }
+}
+
+impl Bidder {
+    pub fn input(&self, name: &str) -> Result<u8, Problem> {
+        self.interface()
+            .input_named(name)
+            .map_err(|advice| Problem::new(StatusCode::NOT_FOUND, advice))
+    }
+
+    fn window_of(&self, round: u64, input: u8) -> Window {
+        self.window(round, self.interface().inputs[usize::from(input)].stage)
+    }
+
+    /// The request's orders, and whether it is a repeat. Or else all that is wrong with it.
+    async fn check_request(&self, request: &BidRequest<'_>) -> Result<(Vec<Order>, bool), Problem> {
+        let window = self.window_of(request.round, request.input);
+        let unchecked = || orders::unchecked(&request.rows, request.input);
+        if self.is_repeat(window, request.name).await? {
+            return Ok((unchecked()?, true));
+        }
+        let problem = match self.check_new_request(window, request).await {
+            Ok(orders) => return Ok((orders, false)),
+            Err(problem) => problem,
+        };
+        // A folder that is lost may have had it saved.
+        if let Some(name) = request.name
+            && problem.is_conflict()
+            && let Ok(orders) = unchecked()
+            && self
+                .patiently(self.client.recognize_orders(window, name, &orders))
+                .await?
+        {
+            return Ok((orders, true));
+        }
+        Err(problem)
+    }
+
+    /// For a call of the client's that waits for the operators.
+    pub async fn patiently<T>(
+        &self,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Problem> {
+        let outcome = self.host.timeout(TIMEOUT, call).await;
+        let outcome = outcome.ok_or_else(Problem::unreachable)?;
+        Ok(outcome.map_err(anyhow::Error::from)?)
+    }
+
+    async fn check_new_request(
+        &self,
+        window: Window,
+        request: &BidRequest<'_>,
+    ) -> Result<Vec<Order>, Problem> {
+        let BidRequest {
+            round,
+            input,
+            ref rows,
+            ..
+        } = *request;
+        let checked = self.check_bids(round, input, rows).await;
+        let Some(Upload { home, may_revive }) = request.upload else {
+            return checked;
+        };
+        let file_of = async |orders: &[Order]| {
+            let listing = self.listed_among(round, &orders::auctions_of(rows)).await;
+            listing.map(|listing| BidFile::new(round, orders, &listing))
+        };
+        if checked.is_err()
+            && window < self.calendar().open
+            && let Ok(orders) = orders::unchecked(rows, input)
+            && let Some(Ok(late)) = self
+                .host
+                .timeout(bid_files::LATE_PATIENCE, file_of(&orders))
+                .await
+        {
+            late.note(home).await;
+        }
+        let orders = checked?;
+        let file = file_of(&orders).await?;
+        let mut bids = rows.iter().flat_map(|(_, bid)| bid);
+        if bids.all(|bid| bid.description.fits_any_round()) {
+            let checked = file.check_not_old(home).await;
+            checked.map_err(|why| {
+                Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {why}"))
+            })?;
+        }
+        file.note(home).await;
+        if may_revive {
+            return Ok(orders);
+        }
+        let revived = bid_files::revived(&self.client, window, &orders);
+        let revived = self.patiently(revived).await?;
+        if revived.is_empty() {
+            return Ok(orders);
+        }
+        let complaint = |index: usize| Complaint {
+            row: rows[index].0,
+            error: bid_files::REVIVED.into(),
+        };
+        let reason = "nothing was sent, because the file has bids that have been withdrawn";
+        let complaints = revived.into_iter().map(complaint).collect();
+        Err(Problem::in_doubt(
+            reason,
+            [Doubt::Revive].into(),
+            complaints,
+        ))
+    }
+
+    /// The rows as orders, or all that is wrong with them.
+    async fn check_bids(&self, round: u64, input: u8, rows: &Rows) -> Result<Vec<Order>, Problem> {
+        self.check_admitted()?;
+        self.check_signable(self.window_of(round, input)).await?;
+        let auctions = orders::auctions_of(rows);
+        let is_of_group = self.interface().inputs[usize::from(input)].of_group;
+        if is_of_group {
+            self.listing_with_postings(round).await?;
+        }
+        let mut listing = self.listed_among(round, &auctions).await?;
+        // A group's first auction may be any earlier one, which this agent need not follow.
+        if is_of_group && let Some((&last, _)) = listing.last_key_value() {
+            listing = self.listed_among(round, &Vec::from_iter(0..=last)).await?;
+        }
+        orders::check(rows, self.interface(), input, self.client.party(), &listing)
+    }
+
+    /// What [`Self::send`] would send.
+    pub async fn read_back(&self, request: BidRequest<'_>) -> Result<Vec<ReadBid>, Problem> {
+        let BidRequest {
+            name, round, input, ..
+        } = request;
+        let numbers: Vec<_> = request.rows.iter().map(|row| row.0).collect();
+        let window = self.window_of(round, input);
+        let (orders, is_repeat) = self.check_request(&request).await?;
+        let orders = if is_repeat {
+            // A repeat signs nothing, and is refused if its slots differ.
+            let repeated = self.client.submit_named(window, name, orders.clone()).await;
+            repeated.map(|_| orders)
+        } else if confirming::are_drops(&self.client, &orders) {
+            Ok(orders)
+        } else {
+            let checked = self.client.check_quota(window, &orders).await;
+            checked.map(|()| orders)
+        };
+        let orders = orders.map_err(|error| not_sent(error, "bid", &numbers))?;
+        let read = |(row, order): (usize, Order)| ReadBid {
+            row,
+            auction: order.auction,
+            slot: order.slot,
+            value: order
+                .value
+                .and_then(|value| canonical_value(self.interface(), input, &value)),
+        };
+        Ok(numbers.into_iter().zip(orders).map(read).collect())
+    }
+
+    /// Sends all the rows or none, and then waits so long for them to be saved.
+    pub async fn send(
+        &self,
+        arrival: Arrival,
+        request: BidRequest<'_>,
+        wait: Duration,
+    ) -> Result<Sent, Problem> {
+        let BidRequest {
+            name,
+            round,
+            input,
+            ref rows,
+            ..
+        } = request;
+        let bids = rows.iter().filter_map(|(_, bid)| bid.as_ref().ok());
+        let slots = bids.map(|bid| SlotId::Bid {
+            round,
+            input,
+            auction: bid.auction,
+            slot: bid.slot,
+        });
+        arrival.set_slots(slots.collect());
+        let window = self.window_of(round, input);
+        let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
+        let mut seen = None;
+        if arrival.is_click() {
+            seen = Some(self.sheets_of_other_folders(round).await?);
+        }
+        let (orders, is_repeat) = self.check_request(&request).await?;
+        drop(request);
+        if !is_repeat {
+            self.prepare_to_sign(window).await?;
+            if let Some(seen) = seen {
+                self.check_not_overtaken(round, &orders, &seen).await?;
+            }
+            arrival.turn(Some(window)).await?;
+        }
+        let signing = self.signing.read().await;
+        let submitted = self.sign(window, name, orders).await;
+        drop((signing, arrival));
+        Ok(Sent {
+            bids: Some(numbers.len()),
+            ..self
+                .await_saved(window, submitted, "bid", &numbers, wait)
+                .await?
+        })
+    }
+
+    async fn sheets_of_other_folders(&self, round: u64) -> Result<Sheets> {
+        let sheets = self.client.sheets(round).await?.into_iter();
+        let others = sheets.filter(|it| it.sheet.origin == Origin::TakenBack);
+        Ok(others.map(|it| (it.sheet.id, it.sheet)).collect())
+    }
+
+    /// A click may wait for the network, and would then outrank what another device has saved meanwhile.
+    async fn check_not_overtaken(
+        &self,
+        round: u64,
+        orders: &[Order],
+        seen: &Sheets,
+    ) -> Result<(), Problem> {
+        let slots = BTreeSet::from_iter(orders.iter().map(|it| (it.auction, it.input, it.slot)));
+        let mut unseen = self.sheets_of_other_folders(round).await?;
+        unseen.retain(|id, _| !seen.contains_key(id));
+        let mut bids = unseen.values().flat_map(|it| &it.sheet.header.bids);
+        if bids.any(|it| slots.contains(&(it.auction, it.input, it.slot))) {
+            return Err(Problem::overtaken());
+        }
+        Ok(())
+    }
+
+    /// Every bid by hand is signed here. It fails with [`Error::Unanswered`] if it needs the operators and too few answer.
+    /// Nothing has then been signed.
+    pub async fn sign(
+        &self,
+        window: Window,
+        name: Option<RequestName>,
+        orders: Vec<Order>,
+    ) -> Result<Vec<Ticket>, Error> {
+        confirming::submit(&self.host, &self.client, window, name, orders, TIMEOUT).await
+    }
+
+    /// A repeat signs nothing, so it is answered after the close and in an outage too.
+    pub async fn is_repeat(&self, window: Window, name: Option<RequestName>) -> Result<bool> {
+        let Some(name) = name else {
+            return Ok(false);
+        };
+        Ok(self.client.tickets_named(window, name).await?.is_some())
+    }
+
+    /// All waiting for operators comes before any signing, so that giving up means that nothing was sent.
+    pub async fn prepare_to_sign(&self, window: Window) -> Result<(), Problem> {
+        let prepared = self
+            .host
+            .timeout(TIMEOUT, self.client.take_stock(window))
+            .await;
+        prepared.ok_or_else(Problem::unreachable)
+    }
+
+    /// Waits so long for what was submitted to be saved. `numbers` has each order's row.
+    pub async fn await_saved(
+        &self,
+        window: Window,
+        submitted: Result<Vec<Ticket>, Error>,
+        what: &str,
+        numbers: &[usize],
+        wait: Duration,
+    ) -> Result<Sent, Problem> {
+        let tickets = submitted.map_err(|error| not_sent(error, what, numbers))?;
+        self.client.flush().await.map_err(anyhow::Error::from)?;
+
+        let repeat = tickets.iter().any(|ticket| ticket.is_repeat);
+        let began = self.host.now();
+        let follow = |ticket: Ticket| {
+            let bids = ticket.orders.len();
+            let fate = async { ticket.verdict().await.ok().map(|verdict| verdict.fate) };
+            (fate.boxed().shared(), bids)
+        };
+        let fates: Vec<_> = tickets.into_iter().map(follow).collect();
+        let readying = self.keep_prepared(window, fates.iter().map(|it| it.0.clone()).collect());
+        let await_fate = async |(fate, bids)| {
+            let fate: Option<Option<Fate>> = self.host.timeout(wait, fate).await;
+            (fate.flatten(), bids)
+        };
+        let mut saved = 0;
+        let mut worst = None;
+        for (fate, bids) in join_all(fates.into_iter().map(await_fate)).await {
+            if fate == Some(Fate::Saved) {
+                saved += bids;
+            }
+            worst = worst.max(Some(judge(fate)));
+        }
+        let (status, reason) = worst.unwrap_or(judge(None));
+        // The next process on this folder must not judge anew what this one has told.
+        self.client.flush().await.map_err(anyhow::Error::from)?;
+        if status == BidStatus::Saved {
+            let left = wait.saturating_sub(self.host.now().since(began));
+            self.host.timeout(left.min(TIMEOUT), readying).await;
+        }
+        Ok(Sent {
+            status,
+            bids: None,
+            postings: None,
+            saved,
+            repeat,
+            notes: Vec::new(),
+            reason,
+        })
+    }
+
+    /// Workers that have restarted cannot confirm a range, and then a bid's check gives it up. Without a
+    /// new one, that bid could not be amended in an outage. This goes on when the request has been
+    /// answered, and tells when it is done.
+    fn keep_prepared(
+        &self,
+        window: Window,
+        fates: Vec<impl Future<Output = Option<Fate>> + Send + 'static>,
+    ) -> oneshot::Receiver<()> {
+        let host = self.host.clone();
+        let client = self.client.clone();
+        let (done, prepared) = oneshot::channel();
+        let preparing = async move {
+            let fates = join_all(fates).await;
+            // If it is contested, another process has taken over, and only a new bid takes that back.
+            let is_saved = fates.iter().all(|fate| *fate == Some(Fate::Saved));
+            // A repeat may be for a round that the client has forgotten, and would take all its sheets back.
+            let is_agreed = client.known_calendar().is_some_and(|it| window < it.open);
+            if is_saved && !is_agreed && !client.has_reserved(window) {
+                host.timeout(TIMEOUT, client.take_stock(window)).await;
+            }
+            done.send(()).ok();
+        };
+        self.host.spawn(preparing).detach();
+        prepared
+    }
+}
