@@ -172,11 +172,15 @@ impl Model for LaterKeys {
                     .filter(is_late)
                     .all(|key| !model.can_count(state, key))
             }),
-            Property::always("the owner has the last word", |model: &Self, state: &State| {
-                let counted = (0..KEYS - 1).filter(|key| model.can_count(state, *key));
-                let mut stolen = counted.filter_map(|key| state.sheets[key]);
-                state.sheets[KEYS - 1].is_none_or(|own| stolen.all(|it| it.version < own.version))
-            }),
+            Property::always(
+                "the owner has the last word",
+                |model: &Self, state: &State| {
+                    let counted = (0..KEYS - 1).filter(|key| model.can_count(state, *key));
+                    let mut stolen = counted.filter_map(|key| state.sheets[key]);
+                    state.sheets[KEYS - 1]
+                        .is_none_or(|own| stolen.all(|it| it.version < own.version))
+                },
+            ),
             Property::always("no earlier key has the pads", |_, state: &State| {
                 (0..KEYS).all(|key| state.sheets[key].is_none_or(|it| it.pads == key))
             }),

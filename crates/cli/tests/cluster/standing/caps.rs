@@ -1,5 +1,7 @@
 //! A standing bid's cap through second folders, changes, quotas and groups.
 
+mod by_hand;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
@@ -368,7 +370,6 @@ fn an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close() {
 }
 
 #[test]
-#[should_panic(expected = "an old file has bid on another load")]
 fn a_file_of_bids_that_names_neither_round_nor_load_is_not_taken_in_a_later_round() {
     let board = Board::new("lane");
     board.list("shipper,miles\nshipper-0,100\n");
@@ -400,7 +401,6 @@ fn with_no_quota_for_a_new_price_the_bids_at_the_old_one_are_withdrawn() {
 }
 
 #[test]
-#[should_panic(expected = "the new price is refused")]
 fn a_bid_by_hand_at_the_same_price_does_not_hinder_a_change() {
     let board = Board::new("freight");
     board.post(1, &[NORFOLK; 2]);
@@ -410,6 +410,25 @@ fn a_bid_by_hand_at_the_same_price_does_not_hinder_a_change() {
     carrier.until("/v1/rounds/1/auctions", |it| it[1].is_object());
     let by_hand = carrier.ask("PUT /v1/rounds/1/bids/offers/1/0", &offer(500).to_string());
     assert_eq!(by_hand.0, 200);
+    keep(&carrier, "all", offers(500, 2));
+    until_in_force(&carrier, 1, 2);
+    let (status, problem) = put(&carrier, "all", offers(700, 2));
+    assert_eq!(status, 200, "the new price is refused: {problem}");
+}
+
+#[test]
+fn nor_does_one_from_another_folder() {
+    let board = Board::new("freight");
+    board.post(1, &[NORFOLK; 2]);
+    board.close();
+    let carrier = board.agent("carrier-0");
+    let running = carrier.start();
+    carrier.until("/v1/rounds/1/auctions", |it| it[1].is_object());
+    let by_hand = carrier.ask("PUT /v1/rounds/1/bids/offers/1/0", &offer(500).to_string());
+    assert_eq!(by_hand.0, 200);
+    drop(running);
+    carrier.lose_folder();
+    let _running = carrier.start();
     keep(&carrier, "all", offers(500, 2));
     until_in_force(&carrier, 1, 2);
     let (status, problem) = put(&carrier, "all", offers(700, 2));
