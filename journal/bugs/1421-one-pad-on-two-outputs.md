@@ -1,7 +1,7 @@
 # A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open)
 
 **How it showed.** The threat model admitted it. If five administrators move a half-computed window to a release that computes a private output differently, cheaters learn the XOR of its two values.
-No two releases of format 12 can do that, since they have the same circuits.
+No two releases of format 12 can do that, since their circuits give the same outputs.
 
 **Cause.** A move gives every gate a new mask. The pad on an output is named by its recipient, epoch, window and auction alone.
 

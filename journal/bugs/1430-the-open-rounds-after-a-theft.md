@@ -1,25 +1,34 @@
-# After a theft the owner cannot act in the open rounds, or replace its recovery code (finding 1430, open)
+# After a theft the owner could not act in the open rounds, or replace its recovery code (finding 1430)
 
-**How it showed.** The manual admitted it. What a thief has saved in the two open rounds stands, and the owner can neither withdraw it nor confirm an offer there.
+**How it showed.** The manual admitted it. What a thief had saved in the two open rounds stood, and an owner who had only lost its phone could not confirm an offer there.
 
-**Cause.** A round has one key and one set of pads for each party, which workers use before the close. The thief is shut out by sealing the whole party in those rounds (AC4), since workers learn of the removal at different times.
-An account is named by its recovery key, from which its working keys are derived too.
+**Cause.** A round had one key and one set of pads for each party, and the thief was shut out by sealing the whole party. An account was named by its recovery key.
 
-**What we looked at.** All of this is argued, and none was built.
+## The open rounds
+**Mend.** Rule AC9. A key that comes while a round is open names itself in its sheets there. That picks its own pads, so the thief reads nothing new, and the saved sheets keep theirs.
+Each key has party seals of its own, since the second may be lost in the same round. No worker sights a version of an account above its ledger's height, so the owner outranks the thief. The later keys get room of their own to withdraw.
+The commands, the page and the phone needed no new action: they bid, withdraw and confirm as in any round.
 
 | idea | why not |
 | --- | --- |
-| Strike all of the party's sheets in the open rounds | It drops the owner's own saved bids, against P2 and P127 |
-| Let the new key sign there under the old pads | The thief has those pads, and reads the bids with one cheater's help |
-| Let it sign only withdrawals, and seal by key | This is the most promising, since a withdrawal has no secret. It changes which sheets count, and the thief may have used up the quota and the versions that the owner needs (AC7). So it needs a model first. It still confirms no offer |
-| Name the pads in each sheet | That changes the hashed code that turns sheets into shares, and so takes new circuits |
-| A record that names its next recovery key | It needs a new form of record, which the previous release's devices cannot read. It helps only an owner who is quicker than the thief. A *lost* code cannot be replaced at all while P125 holds, since a stolen device could then do the same |
+| Strike all of the party's sheets | It drops the owner's own saved bids, against P2 and P127 |
+| Let the owner *disown* the old key's sheets (36ee4739) | The model held, but the owner could confirm nothing, and agents would have to learn that saved bids are void |
+| Let the new key sign only sheets without a secret | That needs no new circuits, and was our first plan. But the answer in `freight_confirmed` is secret |
+| Sign under the old pads | The thief reads the bids with one cheater's help |
+| Look the key up in the ledger when a sheet becomes shares | The shard that clears may be behind the one that took the sheet |
+| A new field in the header | Bidders of 8ac24a05 could no longer read that round's record |
 
-**A second, independent reading** finds that a theft is outside the model, but that the first half is a true bug all the same: an owner who has only lost its phone cannot confirm an offer.
+**Cost.** New circuits, which differ only for such sheets, so a deployed rule needs protocol 13 and no switch. A new kind of entry. An account that changes its key can send a second allowance of withdrawals in the two open rounds, for which the capacity does not pay.
 
-- Signing only withdrawals cannot work. The highest version stands, in hashed code, and a thief can sign the highest that there is.
-- The owner could instead ask to *disown* all of its old key's sheets in the open windows. 36ee4739 searches three such rules, at four operators. On the owner's word alone, any bidder can withdraw after the close, since the ledger has no clock. If workers just seal empty lists, one cheater can keep the thief's bid, or bring back a withdrawn one.
-- The third rule held: each party seal says whether its worker saw the request before the close, and all is struck if an honest signer did. That changes no hashed code. It needs new forms of the declaration, the party seal and the snapshot, and agents must learn that saved bids and postings are void. It was not built, and would still confirm no offer.
-- Whoever has a stolen code can do all that its owner can. A way to replace the code would let the thief shut the owner out for good, unless the registrar had to agree.
+**What a thief can still do** before it is removed, and only in the two open rounds: use up the quota of bids, equivocate, or, with a rewritten client, take all draws or get more bids counted than one quota of withdrawals covers. Those are signed acts of the party, and P127 keeps them.
 
-**Test.** `after_a_removal_the_owner_can_take_back_what_the_thief_has_saved` (protocol) and `an_owner_that_has_its_recovery_code_can_replace_it` (protocol) are expected to fail. There is no request for a new code, so the second asks by an adoption, the only form that the old code can sign.
+**Tests.** `accounts::open_rounds` (client), `accounts::theft` (cli), `accounts::tests::later_keys` (protocol) and the model `later_keys`.
+
+## The recovery code
+**Mend.** The first recovery key goes on naming the account. A record may name another, if the present one signs for it and the working keys are replaced. The new code is shown before anything is sent.
+Devices of 8ac24a05 still read the record, where the new key passes for a device without a name.
+
+**Cost.** A thief who has the code can now replace it first. Before, it could remove the owner's devices again and again, so the remedy is the same: the administrators revoke the parties.
+A *lost* code cannot be replaced while P125 holds, since a stolen device could then do the same.
+
+**Tests.** `accounts::tests::new_codes` (protocol), `a_replaced_recovery_code_opens_nothing_and_the_devices_go_on` (cli), and the phone's `trading.test.js`.

@@ -60,20 +60,24 @@ fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() 
     run("bidder laptop drop 1 --round 1");
     run("bidder laptop confirm 2 --round 1");
     let laptop = Agent::at(market.folder.path().join("laptop"));
-    let _hauling = laptop.start();
+    let hauling = laptop.start();
     assert_eq!(
         laptop.ask("PUT /v1/rounds/1/bids/confirm/3/0", "true").1["status"],
         "saved"
     );
     close();
 
-    let results = run("bidder laptop results --round 1 --stage 1");
-    let winner = |line: &str| line.parse::<Json>().unwrap()["public"]["winner"].clone();
-    let winners = Json::from_iter(results.lines().map(winner));
-    assert_eq!(
-        winners,
-        json!([null, null, "carrier-100000", "carrier-100000"])
-    );
+    drop(hauling);
+    let results = run("bidder laptop results --round 1");
+    let results = results.lines().map(|it| it.parse::<Json>().unwrap());
+    let named_as = |output: &str| {
+        let ours = results
+            .clone()
+            .filter(|it| it["public"][output] == "carrier-100000");
+        Json::from_iter(ours.map(|it| it["auction"].clone()))
+    };
+    assert_eq!(named_as("offered"), json!([1, 2, 3]));
+    assert_eq!(named_as("winner"), json!([2, 3]));
     run("bidder laptop audit");
 }
 
