@@ -79,15 +79,17 @@ export class Awards {
   }
 
   /** @param {Status} status */
-  async follow({ latest_award: latest, latest_event: latestEvent, has_all_awards: hasAll }) {
+  async follow({ latest_award: latest, latest_event: latestEvent, has_all_awards: hasAll, lost_rounds: lost }) {
     const query = this.#query({ before: this.#pages.at(-1), limit: ROWS_IN_A_PAGE + 1 });
     // An award that is voided leaves the list, and only an event shows that.
-    const wanted = `${latest} ${latestEvent} ${hasAll} ${query}`;
+    const wanted = `${latest} ${latestEvent} ${hasAll} ${lost.length} ${query}`;
     if (this.#element.hidden || this.#shown === wanted) return;
     /** @type {Award[]} */
     const found = await call(`awards?${query}&unchecked=true`);
     this.#shown = wanted;
-    fill(this.#title, hasAll ? "All your awards" : "Your awards so far: still checking for more");
+    const rounds = [...new Set(lost.map((it) => it.round))].join(", ");
+    const all = rounds ? `Your awards, but for any in rounds that the exchange has lost: ${rounds}` : "All your awards";
+    fill(this.#title, hasAll ? all : "Your awards so far: still checking for more");
     const awards = found.slice(0, ROWS_IN_A_PAGE);
     this.#lastId = awards.at(-1)?.id ?? 0;
     this.#newer.disabled = this.#pages.length === 0;

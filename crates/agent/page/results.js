@@ -117,6 +117,7 @@ export class Results {
 
   #proof(results) {
     if (!results) return make("p.faint", "The agent has no results of this round.");
+    if (results.lost) return make("p.bad", "The exchange lost disks, and has no such results. There may have been awards.");
     const { signers, head } = results.proof;
     const words = `✓ Verified on this machine: signed by ${signers.length} operators `;
     return make(

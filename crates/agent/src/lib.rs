@@ -30,6 +30,7 @@ mod digits;
 mod events;
 mod files;
 mod following;
+mod losses;
 mod orders;
 mod page_request;
 mod platform;

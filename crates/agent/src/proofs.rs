@@ -82,6 +82,7 @@ pub async fn download(
             | Error::NoSavedBid(_)
             | Error::NoReceipts(_)
             | Error::NoVoucher
+            | Error::Lost(_)
             | Error::Expired(_)),
         ) => {
             return Err(Problem::new(StatusCode::NOT_FOUND, error.to_string()));

@@ -6,8 +6,9 @@
 
 use crate::{archive::Archive, bidder::Bidder, profiles::Profile};
 use anyhow::Result;
-use bulkhead_client::{Client, Ending, Opened, Published};
+use bulkhead_client::{Client, Ending, Error, Opened, Published};
 use bulkhead_primitives::Window;
+use bulkhead_protocol::results::Head;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::{collections::BTreeMap, convert::Infallible};
@@ -18,13 +19,17 @@ use utoipa::ToSchema;
 pub struct Results {
     round: u64,
     stage: u8,
+    /// True if the operators have lost these results in a disaster. The proof and the auctions are then empty, **but there may have been awards**.
+    #[schema(value_type = bool, required = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lost: Option<bool>,
     proof: Proof,
     /// Those in which this party bid, is a parameter, gets an output or is named by a public output or an abort, in this stage or an earlier one; or all, with `--all`.
     pub auctions: Vec<AuctionResult>,
 }
 
 /// What the agent has checked. A proof for others is at `/v1/rounds/{round}/proofs/{auction}/award`.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Default, Serialize, Deserialize, ToSchema)]
 struct Proof {
     /// The hash that covers every result of this window and of all before it. It is the same for every bidder.
     head: String,
@@ -48,6 +53,13 @@ pub struct AuctionResult {
     /// If it names this party or gives it a private output: the profiles of those whom it names, by party.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub profiles: BTreeMap<String, Profile>,
+}
+
+impl Results {
+    /// Whoever would conclude something from the absence of an auction must ask this first.
+    pub fn is_lost(&self) -> bool {
+        self.lost == Some(true)
+    }
 }
 
 /// Where an agent takes up the results.
@@ -93,10 +105,33 @@ impl Bidder {
         if let Some(results) = self.archive.results(window).await {
             return Ok(results);
         }
-        let published = self.client.results(window, &self.focus).await?;
-        let results = self.with_profiles(window, &published).await?;
+        let (results, _) = self.fetch_results(window).await?;
         self.archive.keep_results(window, &results).await?;
         Ok(results)
+    }
+
+    /// From the operators, with the head by which they are marked as read.
+    pub async fn fetch_results(&self, window: Window) -> Result<(Results, Head)> {
+        match self.client.results(window, &self.focus).await {
+            // Only a disaster takes the keys to outputs.
+            Err(Error::Lost(_) | Error::Expired(_)) => {
+                let lost = Results {
+                    round: window.round,
+                    stage: window.stage,
+                    lost: Some(true),
+                    proof: Proof::default(),
+                    auctions: Vec::new(),
+                };
+                // This folder may have the last copy.
+                let kept = self.archive.results(window).await;
+                Ok((kept.unwrap_or(lost), Head::superseded(window)))
+            }
+            outcome => {
+                let published = outcome?;
+                let results = self.with_profiles(window, &published).await?;
+                Ok((results, published.head.statement))
+            }
+        }
     }
 
     async fn with_profiles(&self, window: Window, published: &Published) -> Result<Results> {
@@ -108,16 +143,24 @@ impl Bidder {
         Ok(results)
     }
 
+    /// Results that have turned up again take the place of the note of their loss.
+    pub async fn archive_if_new(&self, window: Window, results: &Results) -> Result<()> {
+        if self.archive.has(window)
+            && let Some(kept) = self.archive.results::<Results>(window).await
+            && (!kept.is_lost() || results.is_lost())
+        {
+            return Ok(());
+        }
+        self.archive.keep_results(window, results).await
+    }
+
     pub async fn follow_results(&self) -> Result<Infallible> {
         let mut window = self.start.unread;
         loop {
-            let published = self.client.results(window, &self.focus).await?;
-            let results = self.with_profiles(window, &published).await?;
+            let (results, head) = self.fetch_results(window).await?;
             // Whoever is shown the results finds their awards listed.
             self.keep_awards(window, &results).await?;
-            if !self.archive.has(window) {
-                self.archive.keep_results(window, &results).await?;
-            }
+            self.archive_if_new(window, &results).await?;
             let next = window.next(self.stages());
             self.awaited
                 .send_modify(|awaited| *awaited = next.max(*awaited));
@@ -131,7 +174,7 @@ impl Bidder {
             if next.round > window.round {
                 self.archive_postings(next.round).await?;
             }
-            self.client.mark_read(&published.head.statement).await?;
+            self.client.mark_read(&head).await?;
             window = next;
         }
     }
@@ -157,6 +200,7 @@ impl Bidder {
         Ok(Results {
             round,
             stage,
+            lost: Some(false),
             proof,
             auctions,
         })

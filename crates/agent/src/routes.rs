@@ -26,7 +26,7 @@ use axum::{
     body::Bytes,
     extract::{DefaultBodyLimit, FromRequestParts, Path, Query, State},
     http::{HeaderMap, StatusCode, header, request::Parts},
-    middleware::{from_fn, from_fn_with_state, map_response},
+    middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state},
     response::{IntoResponse, Response, sse::Event},
     routing::get,
 };
@@ -98,6 +98,7 @@ pub fn api(context: Arc<AgentContext>) -> Router {
     let description = Arc::new(json!(description));
     let refuse_unknown_options =
         from_fn_with_state(description.clone(), request_checks::refuse_unknown_options);
+    let tell_of_losses = map_response_with_state(context.clone(), crate::losses::add_header);
     // The program's own types are known once the operators have welcomed the agent.
     let describe = async move || {
         let mut description = Value::clone(&description);
@@ -114,6 +115,7 @@ pub fn api(context: Arc<AgentContext>) -> Router {
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
         .layer(map_response(digits::keep))
+        .layer(tell_of_losses)
 }
 
 /// Whether the cluster answers, and which round takes bids

@@ -10,7 +10,7 @@ use bulkhead_protocol::posting::{Posted, PostingFate, Resolution, Resolved, reso
 use std::collections::BTreeMap;
 
 impl Client {
-    /// `None` if the records leave it open which auctions they became, or if the client has stopped.
+    /// `None` if the records are lost or leave it open which auctions they became, or if the client has stopped.
     pub(crate) async fn postings_in_records(&self, round: u64) -> Option<Vec<Posted>> {
         let sent_in = self.posting_window(round)?;
         let may_post = self.program().form.may_post(self.party());
@@ -18,12 +18,9 @@ impl Client {
             return Some(Vec::new());
         }
         let mut signed = Vec::new();
-        for own in self
-            .0
-            .own_sheets
-            .in_record(self.intake_shard(sent_in))
-            .await
-        {
+        let shard = self.intake_shard(sent_in);
+        let reading = self.0.own_sheets.in_record(shard);
+        for own in self.0.own_sheets.unless_lost(shard, reading).await? {
             let postings = own.sheet.header.postings.iter();
             signed.extend(postings.map(|posting| (self.party(), posting.clone())));
         }

@@ -362,6 +362,9 @@ pub enum Reply {
     OtherVersions(Vec<String>),
     /// To [`Request::clock`]: the gateway's time.
     Clock(Time),
+    /// To a [`LOSS_PROBE`](crate::record::LOSS_PROBE): the window is from before a refounding, the operator lacks
+    /// this shard's record, and no peer gives it.
+    Lost(Shard),
 }
 
 /// All honest operators give the same page, however far each has got in the log.

@@ -6,7 +6,7 @@ use super::window_of;
 use crate::bidder::{Bidder, TIMEOUT};
 use anyhow::Result;
 use bulkhead_primitives::Window;
-use bulkhead_protocol::ledger::BACKLOG_ROUNDS;
+use bulkhead_protocol::{ledger::BACKLOG_ROUNDS, timing};
 
 /// After a crash, so many are looked through again at most.
 const UNSAVED_ROUNDS_MAX: u64 = 64;
@@ -67,6 +67,7 @@ impl Bidder {
     pub async fn read_missed_rounds(&self) -> Result<()> {
         let progress = &self.awards.progress;
         let name = self.name_in_progress();
+        let lost_before = progress.lost_rounds(&name);
         let mut patience = TIMEOUT;
         while !progress.gaps(&name).is_empty() {
             for (count, round) in (0..).zip(progress.gaps(&name).into_iter().flatten()) {
@@ -75,15 +76,43 @@ impl Bidder {
                 }
                 // A record that the operators cannot read now must not hide the later ones.
                 match self.host.timeout(patience, self.read_round(round)).await {
-                    Some(outcome) => outcome?,
-                    None => continue,
+                    Some(Ok(())) => progress.note(&name, round),
+                    Some(Err(error)) => self.put_off(round, error).await,
+                    None => {}
                 }
-                progress.note(&name, round);
             }
             self.save_progress().await?;
             patience = patience.saturating_add(TIMEOUT);
         }
+        for round in lost_before {
+            if let Err(error) = self.ask_again_for(round).await {
+                self.put_off(round, error).await;
+            }
+        }
         Ok(())
+    }
+
+    /// Trouble with a past round must not stop the trade in the present one.
+    async fn put_off(&self, round: u64, error: anyhow::Error) {
+        tracing::warn!("round {round} cannot be looked through for now: {error:#}");
+        self.host.sleep(timing::RESEND_MIN).await;
+    }
+
+    /// An operator that was away may have brought what was lost.
+    async fn ask_again_for(&self, round: u64) -> Result<()> {
+        for stage in 0..self.stages() {
+            let window = self.window(round, stage);
+            let (results, _) = self.fetch_results(window).await?;
+            self.keep_awards(window, &results).await?;
+            self.archive_if_new(window, &results).await?;
+            self.note_whether_lost(window, results.is_lost());
+        }
+        self.save_progress().await
+    }
+
+    pub(super) fn note_whether_lost(&self, window: Window, is_lost: bool) {
+        let progress = &self.awards.progress;
+        progress.note_whether_lost(&self.name_in_progress(), self.as_lost(window), is_lost);
     }
 
     async fn read_round(&self, round: u64) -> Result<()> {

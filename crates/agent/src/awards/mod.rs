@@ -244,6 +244,10 @@ fn window_of(batch_name: &str) -> Option<Window> {
 impl Bidder {
     /// Writes a window's offers, awards and events, as far as the folder lacks them.
     pub async fn keep_awards(&self, window: Window, results: &Results) -> Result<()> {
+        if results.is_lost() {
+            self.note_whether_lost(window, true);
+            return self.announce_loss(window).await;
+        }
         let name = self.batch_name(window);
         let offers = self.offer_events(window, results).await?;
         let awards = self.awards_in(window, results).await?;

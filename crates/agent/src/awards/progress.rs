@@ -3,11 +3,15 @@
 //! Nothing else can say. The client's mark is moved by `bidder results` too, and the archive is filled by
 //! whoever reads. To look through a round again does no harm, so a file that is lost or damaged is begun anew.
 
-use crate::files;
+use crate::{files, losses::LostRound};
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Range, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    path::PathBuf,
+};
 
 pub struct Progress {
     file: PathBuf,
@@ -32,6 +36,9 @@ struct Reading {
     end: u64,
     /// The earlier ones that are not read either, rising.
     gaps: Vec<Range<u64>>,
+    /// These count as read, and are asked for once more at each start.
+    #[serde(default)]
+    lost: BTreeSet<LostRound>,
 }
 
 impl Reading {
@@ -41,6 +48,7 @@ impl Reading {
         }
         self.refoundings = first_void_rounds.len();
         self.close_gaps(self.end..u64::MAX);
+        self.lost.retain(|it| it.round < self.end);
         let missed = self.end.max(past.start)..past.end;
         self.end = self.end.max(past.end);
         if !missed.is_empty() {
@@ -97,6 +105,28 @@ impl Progress {
     /// The round's awards and events must be on disk.
     pub fn note(&self, version: &str, round: u64) {
         self.change(version, |it| it.note(round));
+    }
+
+    pub fn note_whether_lost(&self, version: &str, window: LostRound, is_lost: bool) {
+        self.change(version, |reading| {
+            if is_lost {
+                reading.lost.insert(window);
+            } else {
+                reading.lost.remove(&window);
+            }
+        });
+    }
+
+    /// Under all versions.
+    pub fn lost(&self) -> Vec<LostRound> {
+        let all = self.readings.lock();
+        all.values().flat_map(|it| &it.lost).cloned().collect()
+    }
+
+    pub fn lost_rounds(&self, version: &str) -> BTreeSet<u64> {
+        let all = self.readings.lock();
+        let lost = all.get(version).into_iter().flat_map(|it| &it.lost);
+        lost.map(|it| it.round).collect()
     }
 
     fn change(&self, version: &str, edit: impl FnOnce(&mut Reading)) {

@@ -11,6 +11,7 @@ use crate::{
     awards::Award,
     bidder::Bidder,
     events::{Event, News},
+    losses::LOST,
     results::{AuctionResult, Results},
 };
 use anyhow::Result;
@@ -88,7 +89,7 @@ impl Bidder {
         };
         if window.stage == rule.offer_stage {
             return self
-                .tell_of_offers(window, results, News::AwardOffered)
+                .tell_of_offers(OFFERS, window, results, News::AwardOffered)
                 .await;
         }
         if window.stage != rule.winner_stage {
@@ -101,12 +102,24 @@ impl Bidder {
             Box::pin(self.results(self.window(window.round, rule.offer_stage))).await?;
         let is_dropped = |it: &AuctionResult| !won.contains(&(it.auction, it.named_as(OFFERED)));
         offers.auctions.retain(is_dropped);
-        self.tell_of_offers(window, &offers, News::AwardDropped)
+        self.tell_of_offers(OFFERS, window, &offers, News::AwardDropped)
+            .await
+    }
+
+    /// The same for those that a lost window would have decided.
+    pub(crate) async fn undecided_offers(&self, window: Window) -> Result<Vec<Event>> {
+        let rule = Confirming::of(self.interface());
+        let Some(rule) = rule.filter(|it| it.winner_stage == window.stage) else {
+            return Ok(Vec::new());
+        };
+        let offers = Box::pin(self.results(self.window(window.round, rule.offer_stage))).await?;
+        self.tell_of_offers(LOST, window, &offers, News::AwardUnknown)
             .await
     }
 
     async fn tell_of_offers(
         &self,
+        prefix: &str,
         window: Window,
         offers: &Results,
         news: fn(Award) -> News,
@@ -118,7 +131,7 @@ impl Bidder {
         };
         let source = self.batch_name(window);
         let event = |offer: Award| {
-            let subject = format!("{OFFERS}{source}/{}", offer.auction);
+            let subject = format!("{prefix}{source}/{}", offer.auction);
             Event::new(party, &subject, news(offer))
         };
         let offers = self.as_awards(window, offers, concerns_us).await?;

@@ -19,6 +19,7 @@ use crate::{
     bidder::TIMEOUT,
     confirming::OFFERS,
     files,
+    losses::LostRound,
     postings::{DroppedPosting, loads::Load},
 };
 use anyhow::{Context, Result, ensure};
@@ -54,6 +55,9 @@ pub enum News {
     /// The operators have lost disks, and declared the round of an earlier award void.
     #[serde(rename = "award.voided")]
     AwardVoided(Award),
+    /// The stage that would have decided an offer is lost.
+    #[serde(rename = "award.unknown")]
+    AwardUnknown(Award),
     #[serde(rename = "load.held")]
     LoadHeld(Load),
     #[serde(rename = "load.awarded")]
@@ -67,6 +71,8 @@ pub enum News {
     /// It will not run, since the rule is retired or a refounding has voided its round.
     #[serde(rename = "posting.dropped")]
     PostingDropped(DroppedPosting),
+    #[serde(rename = "round.lost")]
+    RoundLost(LostRound),
 }
 
 pub struct Events {

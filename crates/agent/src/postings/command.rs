@@ -31,14 +31,18 @@ impl Source for Unattended<'_> {
         self.client.postings(round).await.map(Arc::from)
     }
 
-    async fn outputs(&self, window: Window) -> Result<Vec<(AuctionId, Value)>> {
+    async fn outputs(&self, window: Window) -> Result<Option<Vec<(AuctionId, Value)>>> {
+        let published = match self.client.results(window, &Focus::OWN).await {
+            Err(bulkhead_client::Error::Lost(_)) => return Ok(None),
+            outcome => outcome?,
+        };
         let mut outputs = Vec::new();
-        for result in self.client.results(window, &Focus::OWN).await?.results {
+        for result in published.results {
             if let Ending::Result { public, .. } = &result.ending {
                 outputs.push((result.auction, self.client.engine().public(public)?.into()));
             }
         }
-        Ok(outputs)
+        Ok(Some(outputs))
     }
 }
 

@@ -54,11 +54,14 @@ impl Source for Bidder {
         }
     }
 
-    async fn outputs(&self, window: Window) -> Result<Vec<(AuctionId, Value)>> {
-        let results = self.results(window).await?.auctions.into_iter();
-        Ok(results
-            .filter_map(|it| Some((it.auction, it.public?)))
-            .collect())
+    async fn outputs(&self, window: Window) -> Result<Option<Vec<(AuctionId, Value)>>> {
+        let results = self.results(window).await?;
+        if results.is_lost() {
+            return Ok(None);
+        }
+        let auctions = results.auctions.into_iter();
+        let outputs = auctions.filter_map(|it| Some((it.auction, it.public?)));
+        Ok(Some(outputs.collect()))
     }
 }
 

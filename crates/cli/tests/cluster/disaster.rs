@@ -3,6 +3,7 @@
 
 mod accounts;
 mod audits;
+mod lost_rounds;
 mod lost_successors;
 mod open_rounds;
 mod postings;

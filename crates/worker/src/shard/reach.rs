@@ -92,6 +92,12 @@ impl Reach {
         self.count_recent(now) + 1 >= committee.quorum()
     }
 
+    pub fn has_heard_quorum_since(&self, committee: Committee, since: Instant) -> bool {
+        let answered = self.answered.lock();
+        let later = answered.values().filter(|moment| **moment > since);
+        later.count() + 1 >= committee.quorum()
+    }
+
     /// Whether so few have answered for so long that they may be talking to a successor.
     pub fn is_abandoned(&self) -> bool {
         self.probes.read(Probes::is_abandoned)

@@ -55,11 +55,11 @@ pub(crate) trait Source: Sync {
     /// As [`Client::postings`].
     fn listed(&self, round: u64) -> impl Future<Output = Option<Arc<[Posted]>>> + Send;
 
-    /// The public outputs of at least the party's own auctions.
+    /// The public outputs of at least the party's own auctions. `None` if they are lost.
     fn outputs(
         &self,
         window: Window,
-    ) -> impl Future<Output = Result<Vec<(AuctionId, Value)>>> + Send;
+    ) -> impl Future<Output = Result<Option<Vec<(AuctionId, Value)>>>> + Send;
 }
 
 impl Fate {
@@ -178,6 +178,7 @@ async fn closed_round(
     };
     let has_run = |it: &Posted| matches!(it.fate, PostingFate::Listed(_));
     let mut awarded = BTreeSet::new();
+    let mut if_unawarded = Fate::Unsold;
     if postings
         .iter()
         .any(|it| has_run(it) && is_wanted(it.reference))
@@ -189,7 +190,11 @@ async fn closed_round(
                 round,
                 stage,
             };
-            for (auction, outputs) in source.outputs(window).await? {
+            let Some(all) = source.outputs(window).await? else {
+                if_unawarded = Fate::Unknown;
+                continue;
+            };
+            for (auction, outputs) in all {
                 if names.iter().any(|name| is_something(&outputs[name])) {
                     awarded.insert(auction);
                 }
@@ -200,7 +205,7 @@ async fn closed_round(
         if awarded.contains(&auction) {
             Fate::Awarded
         } else {
-            Fate::Unsold
+            if_unawarded
         }
     }))
 }
@@ -224,7 +229,15 @@ fn fates_of(postings: &[Posted], of_auction: impl Fn(AuctionId) -> Fate) -> Vec<
 /// For a round whose listing cannot be made again.
 async fn unlisted(client: &Client, round: u64) -> Result<Vec<(u64, Fate)>> {
     client.catch_up(round - 1).await?;
-    signed(client, round, Fate::Unknown).await
+    let mut fates = BTreeMap::new();
+    // If the postings' own record is lost, their terms in the next still name the references.
+    client.catch_up(round).await?;
+    for progress in client.sheets(round).await? {
+        let terms = progress.sheet.sheet.header.terms.iter();
+        fates.extend(terms.map(|it| (it.posting.reference, Fate::Unknown)));
+    }
+    fates.extend(signed(client, round, Fate::Unknown).await?);
+    Ok(Vec::from_iter(fates))
 }
 
 /// By the sheets in this folder.

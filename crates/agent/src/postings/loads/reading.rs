@@ -184,8 +184,11 @@ impl Bidder {
     ) -> Result<()> {
         let round = listing.round;
         let mut by_auction: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut is_lost = false;
         for stage in 0..self.stages() {
-            for result in self.results(self.window(round, stage)).await?.auctions {
+            let results = self.results(self.window(round, stage)).await?;
+            is_lost |= results.is_lost();
+            for result in results.auctions {
                 by_auction.entry(result.auction).or_default().push(result);
             }
         }
@@ -223,6 +226,9 @@ impl Bidder {
                 };
                 match life.auction().map(|auction| by_auction.get(&auction)) {
                     Some(Some(stages)) if stages.iter().any(is_won) => Finding::Awarded,
+                    // Whoever read the lost results in time may hold an award of this load.
+                    Some(_) if is_lost => Finding::Unclear,
+                    None if is_lost && listing.fates.is_none() => Finding::Unclear,
                     Some(Some(_)) if inputs.keys().any(is_amended) => Finding::Amended,
                     Some(Some(_)) => Finding::Unawarded,
                     Some(None) => Finding::Unclear,

@@ -16,6 +16,7 @@ use bulkhead_protocol::{
     incarnation::NewIncarnation,
     ledger::Entry,
     ledger::OPEN_ROUNDS,
+    sheet::Refusal,
     versions::{Grants, Reservation, Reserved, VersionRange},
 };
 use parking_lot::Mutex;
@@ -78,6 +79,13 @@ impl ShardServer {
             }
         } else if let Some(mailbox) = self.mailbox(window) {
             mailbox.intake_driver.send(IntakeEvent::Sheets(batch)).ok();
+        } else if self.is_lost(window) {
+            for Submission {
+                account, sheets, ..
+            } in batch
+            {
+                self.worker.refuse(&account, &sheets, Refusal::Forgotten);
+            }
         } else {
             self.worker.put_off(batch);
         }

@@ -10,6 +10,9 @@
 //! A record counts as stored once the window's intake journal is gone. A removal that a crash left
 //! half done is finished when the worker starts (`disk_check`). One that has gone to the
 //! operator's `cold` store still counts as stored.
+//!
+//! A record from before a refounding may be on no disk at all. Once `state_sync` has given it up, it is
+//! *lost*: nothing waits for it any more, and parties that ask are told so.
 
 use crate::{
     Error,
@@ -138,6 +141,8 @@ struct ArchiveState {
     horizon: Window,
     /// Windows too old to be live, whose records have to come from a peer.
     missing: BTreeSet<Window>,
+    /// Those of them that no peer gives.
+    lost: BTreeSet<Window>,
     watchers: BTreeMap<Window, Watchers>,
     rewrites: u64,
 }
@@ -158,6 +163,10 @@ impl ArchiveState {
         self.stored.contains(&window) || self.is_cold(window)
     }
 
+    fn is_complete(&self) -> bool {
+        self.missing.is_subset(&self.lost)
+    }
+
     fn is_cold(&self, window: Window) -> bool {
         window < self.horizon && !self.stored.contains(&window) && !self.missing.contains(&window)
     }
@@ -172,6 +181,7 @@ impl Archive {
             stored: BTreeSet::new(),
             horizon: Window::first(deployment),
             missing: BTreeSet::new(),
+            lost: BTreeSet::new(),
             watchers: BTreeMap::new(),
             rewrites: 0,
         };
@@ -213,12 +223,13 @@ impl Archive {
         self.state.read(|state| state.horizon)
     }
 
-    /// Gives the one before. The windows that it passes are no longer missing.
+    /// Gives the one before. The windows that it passes are no longer missing, unless they are lost.
     pub fn set_horizon(&self, horizon: Window) -> Window {
         self.state.update(|state| {
             let before = std::mem::replace(&mut state.horizon, horizon);
             let passed = before.min(horizon)..horizon;
-            state.missing.extract_if(passed, |_| true).for_each(drop);
+            let is_kept = |window: &Window| !state.lost.contains(window);
+            state.missing.extract_if(passed, is_kept).for_each(drop);
             before
         })
     }
@@ -293,11 +304,42 @@ impl Archive {
     }
 
     pub async fn complete(&self) {
-        self.state.until(|state| state.missing.is_empty()).await;
+        self.state.until(ArchiveState::is_complete).await;
     }
 
     pub fn is_complete(&self) -> bool {
-        self.state.read(|state| state.missing.is_empty())
+        self.state.read(ArchiveState::is_complete)
+    }
+
+    pub fn give_up(&self, window: Window) {
+        self.state.update(|state| {
+            if state.missing.contains(&window) {
+                state.lost.insert(window);
+            }
+        });
+    }
+
+    /// Takes back every [`Self::give_up`].
+    pub fn hope_again(&self) {
+        self.state.update(|state| state.lost.clear());
+    }
+
+    pub fn is_lost(&self, window: Window) -> bool {
+        self.state.read(|state| state.lost.contains(&window))
+    }
+
+    pub async fn lost(&self, window: Window) {
+        self.state.until(|state| state.lost.contains(&window)).await;
+    }
+
+    pub fn lost_in_turn(&self, rota: &mut Rota) -> Option<Window> {
+        self.state.read(|state| rota.next(&state.lost))
+    }
+
+    pub async fn stored_or_lost(&self, window: Window) {
+        self.state
+            .until(|state| state.is_stored(window) || state.lost.contains(&window))
+            .await;
     }
 
     pub async fn stored(&self, window: Window) {
@@ -470,6 +512,7 @@ impl Archive {
         tracing::debug!(%shard, "stored");
         self.state.update(|state| {
             state.missing.remove(&shard.window);
+            state.lost.remove(&shard.window);
             state.stored.insert(shard.window);
             // These came after it had left `recent`. They will ask again.
             state.watchers.remove(&shard.window);

@@ -214,7 +214,13 @@ impl Keeper {
         // Its voucher may still have to go into the log.
         let now = server.worker.host.now();
         let is_in_use = server.vouching.holds_seeds_of(horizon, now);
-        if !is_due || is_in_use || (self.has_shard(horizon) && !self.upload(horizon).await?) {
+        if !is_due || is_in_use {
+            return Ok(false);
+        }
+        // A record that nobody has must not keep all later ones on the disk.
+        if server.archive.is_lost(horizon) {
+            self.losses.add(self.number_of(horizon)).await;
+        } else if self.has_shard(horizon) && !self.upload(horizon).await? {
             return Ok(false);
         }
         self.unfinished.remove(&horizon);

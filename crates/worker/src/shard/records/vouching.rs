@@ -168,6 +168,7 @@ pub async fn vouch(server: Arc<ShardServer>) -> Result<(), Error> {
             biased;
             () = server.vouchers.until_stored(window) => None,
             () = worker.view.until(is_erased) => None,
+            () = server.archive.lost(window) => None,
             made = make(&server, window, program, &mut allowances) => Some(made),
             () = fetch_once_logged(&server, window) => None,
         };

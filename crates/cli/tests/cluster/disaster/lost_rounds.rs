@@ -1,0 +1,168 @@
+//! Going on after a refounding has lost a round's record.
+
+use super::{ALL, Exchange, once, postings::with_a_shipper};
+use crate::{
+    Expect,
+    agent::Agent,
+    files_in,
+    loads::{await_saved, await_states},
+    processes::until,
+};
+use serde_json::{Value as Json, json};
+use std::{fs, ops::Range, path::PathBuf};
+
+const RECORD: &str = "worker-0/journal-record-d0";
+
+impl Exchange {
+    fn record(&self, operator: u8, round: u64) -> PathBuf {
+        self.path(&format!("operator-{operator}/{RECORD}-r{round}-s0-0"))
+    }
+
+    fn pass(&self, rule: &str, rounds: Range<u64>) {
+        for round in rounds {
+            self.ok(&format!("admin close {rule} --round {round}"));
+            for operator in 0..3 {
+                let voucher =
+                    format!("operator-{operator}/worker-0/journal-voucher-d0-r{round}-s0-0");
+                until(|| self.path(&voucher).exists());
+            }
+        }
+    }
+
+    /// It goes from every disk and every cold store.
+    fn refound_without(&mut self, round: u64) {
+        self.nodes.clear();
+        for operator in ALL {
+            fs::remove_dir_all(self.record(operator, round)).ok();
+            for file in files_in(&self.path(&format!("operator-{operator}/cold"))) {
+                if file.to_string_lossy().contains(&format!("/r{round:012}-")) {
+                    fs::remove_file(file).unwrap();
+                }
+            }
+        }
+        self.found_successor(3, once);
+        self.spawn(ALL);
+    }
+}
+
+fn told(events: &Json) -> Vec<String> {
+    let line = |it: &Json| format!("{} {}", it["type"].as_str().unwrap(), it["data"]["round"]);
+    events.as_array().unwrap().iter().map(line).collect()
+}
+
+#[test]
+fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() {
+    let mut exchange = Exchange::new();
+    let agent = Agent::at(exchange.path("carrier-0"));
+    exchange.pass("budget", 0..1);
+    exchange.list(1);
+    let running = agent.start();
+    let terms = json!({
+        "input": "offers", "value": {"price": 10}, "limits": {"order": {"max": 1}},
+        "expires": "2100-01-01T00:00:00Z", "wins_max": 1,
+    });
+    let request = "PUT /v1/standing-bids/first?unmatched=true";
+    assert_eq!(agent.ask(request, &terms.to_string()).0, 200);
+    agent.until("/v1/rounds/1/bids", |it| it[0]["status"] == "saved");
+    drop(running);
+    exchange.pass("budget", 1..3);
+    exchange.nodes.clear();
+    fs::rename(exchange.record(0, 1), exchange.path("backup")).unwrap();
+    exchange.refound_without(1);
+    exchange.list(3);
+    exchange.offer(0, 3, 30);
+    exchange.close(3);
+
+    let running = agent.start();
+    let events = agent.until("/v1/events", |it| it[1].is_object());
+    assert_eq!(told(&events), ["round.lost 1", "award.made 3"]);
+    assert_eq!(agent.until("/v1/awards", |_| true)[0]["round"], 3);
+    agent.until("/v1/rounds/1/results", |it| it[0]["lost"] == true);
+    let stream = agent.events("/v1/results?from=0", "").take(3);
+    assert_eq!(
+        Vec::from_iter(stream.map(|it| it["lost"] == true)),
+        [false, true, false]
+    );
+    // It has won there, and its cap must hold.
+    agent.until("/v1/standing-bids", |it| it[0]["won"] == 2);
+    drop(running);
+    assert!(
+        exchange
+            .ok("bidder carrier-1 results")
+            .contains(r#""outcome":"lost""#)
+    );
+    let refusal = exchange.run("bidder carrier-1 --round 1 results").fails();
+    assert!(refusal.contains("may have had awards"), "{refusal}");
+
+    exchange.nodes.clear();
+    let running = agent.start();
+    let lost = json!([{"deployment": "budget", "round": 1, "stage": 0}]);
+    assert_eq!(agent.ask("GET /v1/status", "").1["lost_rounds"], lost);
+    drop(running);
+
+    fs::rename(exchange.path("backup"), exchange.record(0, 1)).unwrap();
+    exchange.start(ALL);
+    until(|| ALL.into_iter().all(|it| exchange.record(it, 1).exists()));
+    let _running = agent.start();
+    agent.until("/v1/status", |it| it["lost_rounds"] == json!([]));
+    assert_eq!(
+        told(&agent.until("/v1/events", |_| true))[2..],
+        ["award.made 1"]
+    );
+    agent.until("/v1/rounds/1/results", |it| it[0]["lost"] == false);
+}
+
+#[test]
+fn workers_get_ready_and_fill_their_cold_stores_beyond_a_lost_record() {
+    let mut exchange = Exchange::new();
+    exchange.pass("budget", 0..3);
+    exchange.nodes.clear();
+    exchange.refound_without(1);
+    until(|| exchange.run("status").output().unwrap().status.success());
+    exchange.pass("budget", 3..8);
+    until(|| !exchange.record(0, 2).exists());
+    exchange.nodes.clear();
+    exchange.start(ALL);
+    let refusal = exchange.run("bidder carrier-1 --round 1 results").fails();
+    assert!(refusal.contains("may have had awards"), "{refusal}");
+}
+
+/// The load is posted in round 0, and runs in round 1.
+fn assert_runs_no_more_without(round: u64, state: &str) {
+    let (mut exchange, agent) = with_a_shipper();
+    let add = |reference: u64| {
+        let load = json!([{"reference": reference, "parameters": {"miles": 5}, "inputs": {"terms": {"reserve": 900000, "max_transit": 48}}}]);
+        agent.ask("POST /v1/loads?last_round=19", &load.to_string())
+    };
+    let running = agent.start();
+    assert_eq!(add(1).0, 200);
+    await_saved(&agent, 1, 1);
+    drop(running);
+    exchange.pass("lane", 0..7);
+    exchange.refound_without(round);
+
+    let running = agent.start();
+    agent.until("/v1/loads/1", |it| it["unread_round"].as_u64() > Some(1));
+    await_states(&agent, &[state]);
+    drop(running);
+    agent.lose_folder();
+    let _running = agent.start();
+    agent.until("/v1/status", |it| it["has_all_awards"] == true);
+    let (status, problem) = add(1);
+    assert!(
+        problem.to_string().contains("may have been awarded"),
+        "{status} {problem}"
+    );
+    assert_eq!(add(2).0, 200);
+    await_saved(&agent, 8, 1);
+}
+
+#[test]
+fn a_load_whose_results_are_lost_runs_no_more() {
+    assert_runs_no_more_without(1, "unknown");
+}
+
+#[test]
+fn a_load_whose_posting_is_lost_runs_no_more() {
+    assert_runs_no_more_without(0, "held");
+}
