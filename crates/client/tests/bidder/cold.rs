@@ -224,9 +224,7 @@ fn a_known_loss_outlasts_a_restart() {
     });
 }
 
-/// Records are checked one at a time with a fixed pause, so the wait grows with their number.
 #[test]
-#[should_panic(expected = "a damaged record went unnoticed")]
 fn damage_to_one_of_a_hundred_records_is_noticed_within_five_minutes() {
     // The checks start at a random record.
     for seed in 1..=6 {

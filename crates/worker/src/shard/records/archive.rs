@@ -278,6 +278,10 @@ impl Archive {
         turn.lock_owned().await
     }
 
+    pub fn count_on_disk(&self) -> usize {
+        self.state.read(|state| state.stored.len())
+    }
+
     pub fn stored_in_turn(&self, rota: &mut Rota) -> Option<Window> {
         self.state.read(|state| rota.next(&state.stored))
     }

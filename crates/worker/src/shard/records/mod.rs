@@ -8,6 +8,7 @@ pub mod query_queue;
 pub mod record;
 pub mod record_reader;
 pub mod results;
+pub(super) mod scrub;
 pub mod state_sync;
 pub mod voucher_store;
 pub mod voucher_transfer;

@@ -15,7 +15,7 @@ use crate::{
     shard::{
         ShardServer,
         records::{
-            archive::{Announcement, Rota, record_journal},
+            archive::{Announcement, record_journal},
             page_index::{PageIndex, PageIndexes},
             query_queue::{Asker, Queued, WAITING_MAX},
             record::{self, EncodedRecord, Unreadable},
@@ -34,7 +34,6 @@ use bulkhead_protocol::{
     record::PIECE_BYTES,
     sheet::{CheckedSheet, Refusal, SheetId},
 };
-use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
@@ -44,8 +43,6 @@ const CACHE_TIME: Duration = Duration::from_secs(20);
 const WATCH_PLACE_MAX: usize = 8;
 /// A record of up to this size gets no index, and a longer result is not read beside another record.
 const SHORT_RECORD_BYTES: u64 = 2 * PAGE_BYTES;
-/// Between two records that are scrubbed.
-const SCRUB_PAUSE: Duration = Duration::from_secs(20);
 
 /// An operator that reads a carry or a stream, and its allowance for that.
 pub type CarryReader = (OperatorId, Arc<TokenBucket>);
@@ -234,15 +231,13 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
     let mut reader = Reader {
         cached: None,
         indexes: PageIndexes::default(),
-        rota: Rota::From(host.rng().random()),
         server: server.clone(),
     };
-    let mut next_scrub = host.now() + SCRUB_PAUSE;
+    let mut next_pruning = host.now() + CACHE_TIME;
     loop {
-        if host.now() >= next_scrub {
+        if host.now() >= next_pruning {
             reader.indexes.prune(server.archive.rewrites(), host.now());
-            reader.scrub().await?;
-            next_scrub = host.now() + SCRUB_PAUSE;
+            next_pruning = host.now() + CACHE_TIME;
         }
         let Some((window, query)) = host.timeout(CACHE_TIME, queries.next()).await else {
             reader.cached = None;
@@ -263,34 +258,9 @@ struct Reader {
     server: Arc<ShardServer>,
     cached: Option<Arc<LoadedRecord>>,
     indexes: PageIndexes,
-    /// For scrubbing. It starts anywhere, so that a worker which often restarts neglects no record.
-    rota: Rota,
 }
 
 impl Reader {
-    /// Checks the pages of the next stored record and of its voucher, and keeps none of them.
-    async fn scrub(&mut self) -> Result<(), Error> {
-        let server = &self.server;
-        let Some(window) = server.archive.stored_in_turn(&mut self.rota) else {
-            return Ok(());
-        };
-        server.vouchers.check(window).await?;
-        let shard = server.shard(window);
-        let name = record_journal(shard);
-        let mut has_pieces = false;
-        let _turn = server.archive.take_turn(window).await;
-        let host = &server.worker.host;
-        match host
-            .replay_finished_journal(&name, |_| has_pieces = true)
-            .await
-        {
-            Ok(()) if has_pieces => {}
-            Err(error) if !error.is_damage => return Err(error.into()),
-            _ => server.archive.lose(shard),
-        }
-        Ok(())
-    }
-
     async fn index(&mut self, loaded: Arc<LoadedRecord>, party: Party) {
         let host = &self.server.worker.host;
         let record_bytes = loaded.size_bytes() as u64;
