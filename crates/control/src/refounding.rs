@@ -171,12 +171,18 @@ pub async fn copy_results(
                 found = result_store::decode(&old.open_journal(&name).await?.1)?;
             } else if let Some(series) = &series {
                 found = match cold::download(series, volume).await {
-                    Ok(found) if found.iter().all(|it| it.is_certified(ledger.roster())) => found,
+                    Ok(found) if found.iter().all(|it| it.is_certified(ledger)) => found,
                     Ok(_) | Err(Failure::Lost) => Vec::new(),
                     Err(_) => return Err(Error::Config("the cold store does not answer")),
                 };
             }
             found.retain(|it| it.head.statement.window < first_void);
+            for published in &mut found {
+                let window = published.head.statement.window;
+                if ledger.is_cut(window) {
+                    *published = Published::cut(window);
+                }
+            }
             if found.is_empty() {
                 new.mark_journal(&result_store::gap_name(id)).await?;
                 continue;

@@ -10,8 +10,11 @@
 
 use crate::{Error, message::Published};
 use bulkhead_host::{Condition, Host, Journal};
-use bulkhead_primitives::{DeploymentId, Digest, Roster, codec, merkle};
-use bulkhead_protocol::results::{Head, Publication, ShardResult};
+use bulkhead_primitives::{Certificate, DeploymentId, Digest, Window, codec, merkle};
+use bulkhead_protocol::{
+    ledger::Ledger,
+    results::{Head, Publication, ShardResult},
+};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 
@@ -378,9 +381,26 @@ pub(crate) fn tree<'a>(shards: impl IntoIterator<Item = &'a ShardResult>) -> mer
 }
 
 impl Published {
-    pub(crate) fn is_certified(&self, roster: &Roster) -> bool {
+    /// What keeps the place of a window that is cut. Nobody signs it, and no worker or bidder gets it.
+    pub(crate) fn cut(window: Window) -> Self {
+        let head = Certificate {
+            statement: Head::superseded(window),
+            signatures: Vec::new(),
+        };
+        Self {
+            head,
+            shards: Vec::new(),
+        }
+    }
+
+    pub(crate) fn is_certified(&self, ledger: &Ledger) -> bool {
+        let window = self.head.statement.window;
+        // The lost machines may have certified a true head. Whoever took that would sign another chain.
+        if ledger.is_cut(window) {
+            return *self == Self::cut(window);
+        }
         // The signatures cover only the root, so the shards' results must be checked against it.
-        self.head.verify(roster) && tree(&self.shards).root() == self.head.statement.shards
+        self.head.verify(ledger.roster()) && tree(&self.shards).root() == self.head.statement.shards
     }
 
     /// Each shard's publication, by its index.

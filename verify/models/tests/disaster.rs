@@ -1,4 +1,4 @@
-//! Rules G5 to G9: one round among four operators, of whom two seem to have lost their disks.
+//! Rules G5 to G11: one round among four operators, of whom two seem to have lost their disks.
 //!
 //! Those two machines are only cut off, so they go on in the old cluster for ever, while their
 //! administrators sign and join on new disks. Of the two survivors, one may cheat: it takes part in
@@ -7,6 +7,8 @@
 //!
 //! A survivor may lose power at any step, and reports only what it had synced. Its shard may move to a
 //! spare at any step, which leaves the round's books or record in a folder that is no longer its home.
+//!
+//! The round may have an earlier stage, which is published and on every disk. The steps are then its last stage's.
 
 use stateright::{Checker, Model, Property};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,10 +32,13 @@ enum Safeguard {
     RenewsEarlyOutputKeys,
     SkipsSerials,
     BidderRemembers,
+    CutsAfterAStage,
+    LostIsNotUnsold,
 }
 
 struct Disaster {
     has_cheater: bool,
+    has_earlier_stage: bool,
     without: Option<Safeguard>,
 }
 
@@ -44,9 +49,11 @@ enum Cluster {
     Keeping,
     /// A successor that declares the round void, and takes new bids for it.
     Voiding,
+    /// A successor that keeps the earlier stage, and has no result for the last.
+    Cutting,
 }
 
-const PLANS: [Cluster; 2] = [Cluster::Keeping, Cluster::Voiding];
+const PLANS: [Cluster; 3] = [Cluster::Keeping, Cluster::Voiding, Cluster::Cutting];
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct Operator {
@@ -69,6 +76,8 @@ struct State {
     has_moved_circuits: bool,
     /// The clusters that the bidder has used, in order.
     bidder: Vec<Cluster>,
+    /// A load of the round has run again by itself.
+    has_reposted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,6 +91,7 @@ enum Step {
     /// The two who have no disk and the cheater sign anything, so signatures are left out.
     Finish(usize, Cluster),
     Welcome(Cluster),
+    Repost,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -119,8 +129,10 @@ impl Disaster {
         if self.has(Safeguard::TakesEnoughReports) {
             needed = REPORTS_MIN;
         }
-        if plan == Cluster::Voiding {
-            return self.count(state, |it| it.report == Some(false)) >= needed;
+        if plan != Cluster::Keeping {
+            let cuts = self.has_earlier_stage && self.has(Safeguard::CutsAfterAStage);
+            return cuts == (plan == Cluster::Cutting)
+                && self.count(state, |it| it.report == Some(false)) >= needed;
         }
         let is_shown = self.is_agreed(state) && self.count(state, |it| it.report == Some(true)) > 0;
         self.count(state, |it| it.report.is_some()) >= needed
@@ -155,7 +167,7 @@ impl Disaster {
                 uses.push((Mask::EarlyPad(seeds), (seeds, 0)));
                 uses.push((Mask::Gate { seeds, serial }, (seeds, serial)));
             }
-            for &cluster in &operator.joined {
+            for &cluster in operator.joined.iter().filter(|it| **it != Cluster::Cutting) {
                 let inputs = self.inputs(state, cluster);
                 let renewed_by = |safeguard| match cluster {
                     Cluster::Voiding if self.has(safeguard) => cluster,
@@ -182,7 +194,11 @@ impl Model for Disaster {
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
-        steps.extend([Step::MoveCircuits, Step::Welcome(Cluster::Old)]);
+        steps.extend([
+            Step::MoveCircuits,
+            Step::Repost,
+            Step::Welcome(Cluster::Old),
+        ]);
         steps.extend(PLANS.map(Step::Welcome));
         for operator in self.honest() {
             steps.extend([Step::VoteForClose(operator), Step::Compute(operator)]);
@@ -236,6 +252,8 @@ impl Model for Disaster {
                 me.joined.insert(plan);
                 me.is_fenced |= it < FIRST_LOST;
             }
+            Step::Repost if self.has(Safeguard::LostIsNotUnsold) => return None,
+            Step::Repost => next.has_reposted |= self.publishes(state, Cluster::Cutting),
             Step::Welcome(cluster) => {
                 let serves = |it: &Operator| match cluster {
                     Cluster::Old => !it.is_fenced,
@@ -267,7 +285,17 @@ impl Model for Disaster {
                     || model.inputs(state, Cluster::Keeping) == Cluster::Old
             }),
             Property::<Self>::always(ONE_SUCCESSOR, |model, state| {
-                !PLANS.iter().all(|it| model.publishes(state, *it))
+                PLANS
+                    .iter()
+                    .filter(|it| model.publishes(state, **it))
+                    .count()
+                    <= 1
+            }),
+            Property::<Self>::always(STAGE_STANDS, |model, state| {
+                !(model.has_earlier_stage && model.publishes(state, Cluster::Voiding))
+            }),
+            Property::<Self>::always(ONE_AWARD, |model, state| {
+                !(state.has_reposted && model.publishes(state, Cluster::Old))
             }),
             Property::<Self>::always(RESULTS_KEPT, |model, state| {
                 let both = [Cluster::Old, Cluster::Voiding];
@@ -280,8 +308,8 @@ impl Model for Disaster {
             Property::<Self>::sometimes("an agreed round is finished", |model, state| {
                 model.publishes(state, Cluster::Keeping) && !model.publishes(state, Cluster::Old)
             }),
-            Property::<Self>::sometimes("a void round is run again", |model, state| {
-                model.publishes(state, Cluster::Voiding)
+            Property::<Self>::sometimes("an open round is run again or cut", |model, state| {
+                model.publishes(state, Cluster::Voiding) || model.publishes(state, Cluster::Cutting)
             }),
         ]
     }
@@ -291,13 +319,18 @@ const MASKS: &str = "no mask covers two values";
 const ONE_RESULT: &str = "a round that is not declared void has one result";
 const ONE_SUCCESSOR: &str = "only one successor runs";
 const RESULTS_KEPT: &str = "honest survivors keep every result";
+const STAGE_STANDS: &str = "a published stage does not run again";
+const ONE_AWARD: &str = "no load with an award that stands runs again";
 const NO_RETURN: &str = "a bidder never returns to the predecessor";
 
 #[test]
 fn a_disaster_reuses_no_mask_and_declares_what_it_loses() {
-    for has_cheater in [false, true] {
+    for (has_cheater, has_earlier_stage) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
         let model = Disaster {
             has_cheater,
+            has_earlier_stage,
             without: None,
         };
         model.checker().spawn_bfs().join().assert_properties();
@@ -318,9 +351,12 @@ fn each_safeguard_is_needed() {
         (Safeguard::RenewsEarlyOutputKeys, false, MASKS),
         (Safeguard::SkipsSerials, true, MASKS),
         (Safeguard::BidderRemembers, false, NO_RETURN),
+        (Safeguard::CutsAfterAStage, false, STAGE_STANDS),
+        (Safeguard::LostIsNotUnsold, true, ONE_AWARD),
     ] {
         let model = Disaster {
             has_cheater,
+            has_earlier_stage: [STAGE_STANDS, ONE_AWARD].contains(&broken),
             without: Some(safeguard),
         };
         let checker = model.checker().spawn_bfs().join();

@@ -231,9 +231,7 @@ impl ControlNode {
                 .send(peer, &ControlMessage::Published(windows)),
             Asker::Worker(id, index) => {
                 // Our workers believe us, so whoever can write to the store must not speak for us.
-                let certified = windows
-                    .iter()
-                    .filter(|it| it.is_certified(self.ledger.roster()));
+                let certified = windows.iter().filter(|it| it.is_certified(&self.ledger));
                 for publication in certified.filter_map(|it| it.publications()(index)) {
                     let feed =
                         |to| (to == index).then(|| Feed::Published(publication.clone().into()));

@@ -304,6 +304,10 @@ impl ControlNode {
 
     /// Signs the next head if it can be made, and gives the window if a quorum has signed.
     fn certify(&mut self, id: DeploymentId) -> Option<Published> {
+        let (_, due) = self.due(id)?;
+        if self.ledger.is_cut(due) {
+            return Some(Published::cut(due));
+        }
         let window = self.sign_next_head(id)?;
         let series = self.series.get(&id)?;
         let votes = series.votes.get(&window)?;
@@ -520,13 +524,14 @@ impl ControlNode {
             let is_repair = series.result_store.wanted().any(|it| it == skipped);
             let is_shortcut = window <= deployment.first_to_remember()
                 && series.result_store.shortcut_to(skipped) == Some(skipped);
+            let shards = usize::from(deployment.sharding(window.round).count());
             if !(is_next || is_repair || is_shortcut)
-                || published.shards.len() != usize::from(deployment.sharding(window.round).count())
+                || (published.shards.len() != shards && !self.ledger.is_cut(window))
                 || series.forgers.contains(&from)
             {
                 continue;
             }
-            if !published.is_certified(self.ledger.roster()) {
+            if !published.is_certified(&self.ledger) {
                 tracing::warn!(path = "certificate-forged", %from, "a peer has passed on a false certificate");
                 series.forgers.insert(from);
                 continue;

@@ -1,6 +1,7 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
 mod circuits;
+mod cut_rounds;
 mod refounding;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};

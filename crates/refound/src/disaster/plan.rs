@@ -73,6 +73,9 @@ impl Plan {
         let mut remembered = old.clone();
         for salvage in &salvaged {
             remembered.forget_before(salvage.first_remembered);
+            if let Some(window) = salvage.first_cut {
+                remembered.cut_round_from(window);
+            }
         }
         let successor = remembered.successor(void_from, losses);
         let (genesis, image) =
@@ -203,6 +206,12 @@ fn describe(to: &mut fmt::Formatter, deployment: &Deployment, salvage: &Salvage)
     if salvage.first_unstored < first_void {
         let unfinished = rounds(salvage.first_unstored..first_void);
         writeln!(to, "  to be finished on the agreed bids: {unfinished}")?;
+    }
+    if let Some(Window { round, stage, .. }) = salvage.first_cut {
+        writeln!(
+            to,
+            "  CUT: round {round} ends before stage {stage}, whose bids do not count. Its earlier stages stand"
+        )?;
     }
     if !salvage.lost_rounds.is_empty() {
         writeln!(

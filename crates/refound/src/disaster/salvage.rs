@@ -7,7 +7,7 @@ use super::DisasterReport;
 use anyhow::{Result, ensure};
 use bulkhead_primitives::{SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
-    ledger::{Deployment, Ledger},
+    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS},
     posting::PostingFate,
 };
 use bulkhead_worker::refounding::Holdings;
@@ -38,21 +38,26 @@ pub(super) struct Salvage {
     /// The successor forgets the windows before this one, so that it waits for no lost round.
     #[serde(skip)]
     pub first_remembered: Window,
+    /// The stage with which the last kept round breaks off, if it does.
+    #[serde(skip)]
+    pub first_cut: Option<Window>,
 }
 
-/// Of all of a round's stages.
-fn shards_of(deployment: &Deployment, round: u64) -> impl Iterator<Item = Shard> {
-    (0..deployment.program.form.stages).flat_map(move |stage| {
-        let window = Window {
-            deployment: deployment.id,
-            round,
-            stage,
-        };
-        deployment.sharding(round).shards_of(window)
+fn windows_of(deployment: &Deployment, round: u64) -> impl Iterator<Item = Window> {
+    (0..deployment.program.form.stages).map(move |stage| Window {
+        deployment: deployment.id,
+        round,
+        stage,
     })
 }
 
 impl Survivors<'_> {
+    /// Of all of a round's stages, but for those that an earlier refounding has cut.
+    fn shards_of(&self, deployment: &Deployment, round: u64) -> impl Iterator<Item = Shard> {
+        let windows = windows_of(deployment, round).filter(|it| !self.ledger.is_cut(*it));
+        windows.flat_map(move |window| deployment.sharding(round).shards_of(window))
+    }
+
     pub fn have_seeds(&self, epoch: SeedEpoch) -> bool {
         let is_held = |it| self.reports.iter().any(|of| of.commitments.contains(it));
         let commitments = self.ledger.seed_commitments(epoch);
@@ -82,11 +87,13 @@ impl Survivors<'_> {
     }
 
     fn have_records(&self, deployment: &Deployment, round: u64) -> bool {
-        shards_of(deployment, round).all(|it| self.have_record(it))
+        self.shards_of(deployment, round)
+            .all(|it| self.have_record(it))
     }
 
     fn have_bids_and_seeds(&self, deployment: &Deployment, round: u64) -> bool {
-        shards_of(deployment, round).all(|it| self.have_agreed_set(it))
+        self.shards_of(deployment, round)
+            .all(|it| self.have_agreed_set(it))
             && self.have_seeds(deployment.epoch_of(round))
     }
 
@@ -118,19 +125,38 @@ impl Survivors<'_> {
         first
     }
 
+    /// For a round that cannot be kept whole. `None` if none of its stages can be kept by itself.
+    fn first_to_cut(&self, deployment: &Deployment, round: u64) -> Option<Window> {
+        let have_seeds = self.have_seeds(deployment.epoch_of(round));
+        let can_serve =
+            |shard| self.have_record(shard) || (have_seeds && self.have_agreed_set(shard));
+        let is_whole = |window: Window| {
+            window < deployment.first_open()
+                && deployment.sharding(round).shards_of(window).all(can_serve)
+        };
+        let first = windows_of(deployment, round).find(|it| !is_whole(*it))?;
+        (first.stage > 0 && self.ledger.may_cut_rounds_of(deployment)).then_some(first)
+    }
+
     pub fn salvage(&self, deployment: &Deployment) -> Result<Salvage> {
         let first_open = deployment.first_open();
         let first_remembered = self.first_to_remember(deployment);
-        // A round has one epoch, so it is kept only if all its stages are agreed.
+        // A round has one epoch, so it is kept whole only if all its stages are agreed.
         let agreed = 0..first_open.round;
         let mut lost_rounds =
             BTreeSet::from_iter(agreed.filter(|it| !self.have_records(deployment, *it)));
         let unstored = lost_rounds.split_off(&first_remembered);
-        let first_unstored = *unstored.first().unwrap_or(&first_open.round);
         let hopeless = unstored
             .iter()
             .find(|it| !self.have_bids_and_seeds(deployment, **it));
-        let first_void = *hopeless.unwrap_or(&first_open.round);
+        let first_broken = *hopeless.unwrap_or(&first_open.round);
+        let first_cut = self.first_to_cut(deployment, first_broken);
+        let first_void = first_broken + u64::from(first_cut.is_some());
+        // After a cut, the successor's image begins one round later.
+        let first_in_image = first_void.saturating_sub(REMEMBERED_ROUNDS);
+        lost_rounds.extend(unstored.range(..first_in_image));
+        let first_unstored = unstored.range(first_in_image..).next();
+        let first_unstored = first_unstored.map_or(first_open.round.max(first_void), |it| *it);
 
         for &round in unstored.range(..first_void).chain([&first_void]) {
             let will_run = round < deployment.first_future_round();
@@ -155,6 +181,7 @@ impl Survivors<'_> {
                 .filter(|it| matches!(it, PostingFate::Listed(_)))
                 .count(),
             lost_rounds,
+            first_cut,
             first_remembered: Window {
                 round: first_remembered,
                 ..Window::first(deployment.id)

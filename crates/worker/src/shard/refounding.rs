@@ -131,7 +131,9 @@ pub fn outlasts_disaster(journal: &str, ledger: &Ledger, is_true: impl Fn(Window
     let mut kinds = ["record", "voucher", "intake"].into_iter();
     let shard = kinds.find_map(|kind| shard_named(journal, kind));
     shard.is_some_and(|it| {
-        ledger.roster().lineage().genesis_of(it.window).is_some() && is_true(it.window)
+        ledger.roster().lineage().genesis_of(it.window).is_some()
+            && !ledger.is_cut(it.window)
+            && is_true(it.window)
     })
 }
 
