@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Write the file first, from the running cluster's log
     #[arg(long)]
     fetch: bool,
+    /// With --fetch, the folder that has the `.evidence` files of earlier refoundings
+    #[arg(long, value_name = "FOLDER", default_value = "refounding")]
+    exchange: PathBuf,
     /// Print one JSON object for each operator that cheated
     #[arg(long)]
     json: bool,
@@ -44,12 +47,16 @@ struct EvidenceFile {
     /// Those who are blamed on evidence in the log of a cluster before a refounding.
     #[serde(default)]
     blamed_earlier: BTreeSet<OperatorId>,
+    /// What `refound report` has saved of such logs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<Self>,
 }
 
 pub fn run(
     Arguments {
         file,
         fetch,
+        exchange,
         json,
         access,
     }: Arguments,
@@ -63,18 +70,42 @@ pub fn run(
             .context("the operators do not answer")??;
         let encoded = record.log.iter().flat_map(|blocks| blocks.entries());
         let entries = encoded.filter_map(|it| codec::decode(it).ok());
-        write(&file, record.genesis.clone(), &record.ledger()?, entries)?;
+        let ledger = record.ledger()?;
+        let mut contents = collect(record.genesis.clone(), &ledger, entries)?;
+        add_earlier(&mut contents, &exchange, &ledger, &access.cluster()?);
+        files::write(&file, serde_json::to_vec(&contents)?)?;
     }
     check(&file, &access.cluster()?, json)
 }
 
-/// Writes one sound piece against each key. A cheater can put unsound ones in the log.
-pub(super) fn write(
-    file: &Path,
+pub(super) fn write(file: &Path, genesis: SignedGenesis, ledger: &Ledger, log: Vec<Entry>) -> Result<()> {
+    files::write(file, serde_json::to_vec(&collect(genesis, ledger, log)?)?)
+}
+
+/// No node serves an ancestor's log. The files may come from other operators, so unsound ones are passed over.
+fn add_earlier(contents: &mut EvidenceFile, exchange: &Path, ledger: &Ledger, cluster: &Cluster) {
+    let found = std::fs::read_dir(exchange).into_iter().flatten().flatten();
+    for path in BTreeSet::from_iter(found.map(|it| it.path())) {
+        if path.extension().is_some_and(|it| it == "evidence")
+            && let Ok(earlier) = read(&path)
+            && ledger.roster().lineage().contains(&earlier.genesis.statement.id())
+            && verdicts(&earlier, cluster, false).is_ok()
+        {
+            let accused = BTreeSet::from_iter(earlier.evidence.iter().map(Evidence::accused));
+            if !accused.is_disjoint(&contents.blamed_earlier) {
+                contents.blamed_earlier = &contents.blamed_earlier - &accused;
+                contents.earlier.push(earlier);
+            }
+        }
+    }
+}
+
+/// Takes one sound piece against each key. A cheater can put unsound ones in the log.
+fn collect(
     genesis: SignedGenesis,
     ledger: &Ledger,
     log: impl IntoIterator<Item = Entry>,
-) -> Result<()> {
+) -> Result<EvidenceFile> {
     const IMPOSSIBLE: &str = "the log has an impossible change of a key";
     let rosters = ledger.roster_history().clone();
     // A successor's log begins under the keys with which its predecessor's ended.
@@ -103,23 +134,41 @@ pub(super) fn write(
             _ => {}
         }
     }
-    let contents = EvidenceFile {
+    Ok(EvidenceFile {
         rosters,
         genesis,
         evidence: evidence.into_values().collect(),
         blamed_earlier,
-    };
-    files::write(file, serde_json::to_vec(&contents)?)
+ earlier: Vec::new(),
+    })
+}
+
+fn read(file: &Path) -> Result<EvidenceFile> {
+    let parsed = serde_json::from_str(&files::read_text(file)?);
+    parsed.with_context(|| format!("{} is not a file of evidence", file.display()))
 }
 
 fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
-    let parsed = serde_json::from_str(&files::read_text(file)?);
-    let EvidenceFile {
-        genesis,
-        evidence,
-        rosters,
-        blamed_earlier,
-    } = parsed.with_context(|| format!("{} is not a file of evidence", file.display()))?;
+    let contents = read(file)?;
+    let mut lines = Vec::new();
+    for part in contents.earlier.iter().chain([&contents]) {
+        lines.extend(verdicts(part, cluster, json)?);
+    }
+    lines.iter().try_for_each(print_line_and_go_on)?;
+    if !contents.blamed_earlier.is_empty() {
+        // Anybody could have written those names, so they are not shown.
+        eprintln!(
+            "note: this file lacks the evidence from before a refounding. That is in the `.evidence` files which `bulkhead refound report` wrote. Name their folder with `--fetch --exchange`"
+        );
+    } else if lines.is_empty() && !json {
+        print_line("there is no evidence against anyone")?;
+    }
+    Ok(())
+}
+
+/// A line for each piece. It fails unless all hold.
+fn verdicts(file: &EvidenceFile, cluster: &Cluster, json: bool) -> Result<Vec<String>> {
+    let EvidenceFile { genesis, evidence, rosters, .. } = file;
     // The file brings its own genesis. Anyone can make one up, so it counts only if the operators
     // of our own cluster file have signed it.
     let roster = match genesis.statement.roster() {
@@ -129,7 +178,8 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
     let latest = rosters
         .verify(&roster)
         .context("the evidence is not about this cluster")?;
-    for piece in &evidence {
+    let mut lines = Vec::new();
+ for piece in evidence {
         let accused = piece.accused();
         let mut of_each_time =
             (0..=latest.serial()).filter_map(|it| rosters.roster_at(roster.clone(), it));
@@ -139,30 +189,20 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
         let shard = piece.shard();
         // It says nothing of whoever has that place now.
         if latest.has_retired(&key) || cluster.operators[accused.index()].former.contains(&key) {
-            print_line_and_go_on(if json {
+            lines.push(if json {
                 serde_json::json!({"retired_key": key, "shard": shard.to_string()}).to_string()
             } else {
                 format!("the retired key {key}, which {accused} had, cheated in shard {shard}")
-            })?;
+            });
             continue;
         }
         if json {
-            print_line_and_go_on(
-                serde_json::json!({"operator": accused, "shard": shard.to_string()}),
-            )?;
+            lines.push(
+                serde_json::json!({"operator": accused, "shard": shard.to_string()}).to_string());
         } else {
-            print_line_and_go_on(format!(
-                "{accused} cheated in shard {shard}, under its own signature"
-            ))?;
+            lines.push(format!(
+                "{accused} cheated in shard {shard}, under its own signature"));
         }
     }
-    if !blamed_earlier.is_empty() {
-        // Anybody could have written those names, so they are not shown.
-        eprintln!(
-            "note: this file lacks the evidence from before a refounding. That is in the `.evidence` files which `bulkhead refound report` wrote"
-        );
-    } else if evidence.is_empty() && !json {
-        print_line("there is no evidence against anyone")?;
-    }
-    Ok(())
+    Ok(lines)
 }
