@@ -1,11 +1,18 @@
-//! Reading the log from the disk of a node that is stopped.
+//! Reading the log from the disk of a node that is stopped, or has yet to start.
 
 use crate::{
-    Block, ColdLog, Error, Final, Position, archive::Archive, pending_blocks::PendingBlocks,
+    Block, ColdLog, Error, Final, Position, View,
+    archive::{self, Archive},
+    pending_blocks::PendingBlocks,
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::Roster;
 use std::sync::Arc;
+
+/// The disk has every final block after this view. Earlier ones are cold, or were skipped.
+pub async fn whole_after(host: &Host) -> Result<View, Error> {
+    Ok(archive::whole_after(&host.journals().await?))
+}
 
 /// The final blocks after `start`, and the later ones that this node may have voted to finalize.
 pub async fn read_log(

@@ -10,7 +10,10 @@ use crate::{
     vault::{self, Vault},
 };
 use bulkhead_cold_store::{Failure, Retention};
-use bulkhead_consensus::{Block, ColdLog, Final, Position, refounding::read_log};
+use bulkhead_consensus::{
+    Block, ColdLog, Final, Position,
+    refounding::{read_log, whole_after},
+};
 use bulkhead_host::{Condition, Host};
 use bulkhead_mpc_core::{Holders, Seed};
 use bulkhead_primitives::{Certificate, DeploymentId, SeedEpoch, Window, codec};
@@ -85,6 +88,12 @@ pub async fn read_log_end(
         Some(summary) => Position::of_snapshot(&summary.statement, &ledger),
         None => Position::genesis(ledger.roster()),
     };
+    // To open the log without its store would give the cold blocks up for good.
+    if cold.is_none() && start.view() < whole_after(host).await? {
+        return Err(Error::Config(
+            "the snapshot is damaged, and the log's first blocks are not on this disk. Name the cold store in operator.toml",
+        ));
+    }
     let (log, pending) = read_log(host, ledger.roster(), &start, cold.map(ColdLog::new)).await?;
     Ok(LogEnd {
         genesis,

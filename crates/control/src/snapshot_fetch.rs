@@ -4,10 +4,19 @@ use crate::{
     Error, NodeContext,
     endpoint::{Endpoint, Inbound},
     message::ControlMessage,
-    snapshot_store::{load_starting, store_snapshot},
+    snapshot_store::{Certified, load_starting, store_snapshot},
 };
-use bulkhead_primitives::{Instant, OperatorId};
-use bulkhead_protocol::snapshot::{Download, Image, Piece, SnapshotId};
+use bulkhead_consensus::{
+    ColdLog,
+    refounding::{read_whole_log, whole_after},
+};
+use bulkhead_primitives::{Certificate, Digest, Instant, OperatorId, Roster, Signed};
+use bulkhead_protocol::{
+    genesis::SignedGenesis,
+    roster::Directory,
+    snapshot::{Download, Image, Piece, SnapshotId, Summary},
+    timing,
+};
 use std::{collections::VecDeque, time::Duration};
 
 /// How long one peer has to itself. It doubles with each that fails, or on a slow link the repeats
@@ -98,5 +107,114 @@ pub(crate) async fn starting_image(
             return Ok(image);
         }
         fetch.ask_another_if_overdue(context, endpoint);
+    }
+}
+
+/// The snapshot from which the node starts. `None` if it can replay the whole log instead.
+///
+/// If its own is damaged, and the log's first blocks are not on the disk, this waits for the cold store or for
+/// a peer's snapshot, whichever can be had.
+pub(crate) async fn latest_snapshot(
+    genesis: &SignedGenesis,
+    context: &NodeContext,
+    endpoint: &mut Endpoint,
+) -> Result<Option<Certified>, Error> {
+    let host = &context.host;
+    let own = Certified::load(host).await?;
+    let view_min = whole_after(host).await?;
+    if own.is_some() || view_min == 0 {
+        return Ok(own);
+    }
+    let founders = genesis.statement.roster();
+    let roster = founders.and_then(|it| genesis.history.verify(&it));
+    let roster = roster.ok_or(Error::Damaged("genesis"))?;
+    let mut replacement = Replacement {
+        roster: roster.clone(),
+        directory: Directory::new(context.config.cluster.clone()),
+        view_min,
+        fetching: None,
+    };
+    loop {
+        if let Some(retention) = &context.config.retention {
+            let cold = ColdLog::new(&retention.of(roster.genesis(), context.me));
+            if read_whole_log(host, &roster, Some(cold), |_| {})
+                .await
+                .is_ok()
+            {
+                return Ok(None);
+            }
+        }
+        tracing::warn!(
+            "our snapshot is damaged and the old log is out of reach, so we ask the peers for theirs"
+        );
+        let fetching = replacement.fetch(context, endpoint);
+        if let Some(snapshot) = host.timeout(timing::STEP_TIMEOUT, fetching).await {
+            snapshot.save(host).await?;
+            return Ok(Some(snapshot));
+        }
+    }
+}
+
+/// The search for a snapshot by a node that has no ledger yet.
+struct Replacement {
+    roster: Roster,
+    directory: Directory,
+    /// The disk lacks some of the blocks after an earlier snapshot.
+    view_min: u64,
+    fetching: Option<(Certificate<Summary>, Fetch)>,
+}
+
+impl Replacement {
+    /// Cancelling this loses nothing.
+    async fn fetch(&mut self, context: &NodeContext, endpoint: &mut Endpoint) -> Certified {
+        // A peer answers the vote for an earlier snapshot with its latest. No checkpoint has this serial.
+        let outdated = Summary {
+            serial: 0,
+            view: 0,
+            block: Digest::ZERO,
+            image: SnapshotId {
+                digest: Digest::ZERO,
+                bytes: 0,
+            },
+        };
+        let vote = Signed::new(outdated, &self.roster, context.me, &context.key);
+        endpoint.broadcast(&ControlMessage::SnapshotVote(vote));
+        loop {
+            if let Some((_, fetch)) = &mut self.fetching {
+                fetch.ask_another_if_overdue(context, endpoint);
+            }
+            let inbound = context.host.timeout(PATIENCE_MIN, endpoint.next()).await;
+            let Some(Inbound::Peer(_, message)) = inbound else {
+                continue;
+            };
+            match *message {
+                ControlMessage::Roster(history) if self.directory.learn(&history) => {
+                    endpoint.follow(self.directory.cluster(), context.peers());
+                }
+                ControlMessage::Snapshot(summary) if self.wants(&summary) => {
+                    let fetch = Fetch::begin(summary.statement.image, context, endpoint);
+                    self.fetching = Some((summary, fetch));
+                }
+                ControlMessage::Piece(piece) => {
+                    if let Some((summary, fetch)) = &mut self.fetching
+                        && let Some(image) = fetch.take(piece, context, endpoint)
+                    {
+                        let summary = summary.clone();
+                        return Certified { summary, image };
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn wants(&self, summary: &Certificate<Summary>) -> bool {
+        let known = self.fetching.as_ref().map(|(it, _)| it.statement.serial);
+        if summary.statement.view < self.view_min || Some(summary.statement.serial) <= known {
+            return false;
+        }
+        // With fewer signatures, cheaters could give us a ledger of their own making.
+        let signers = Roster::new(*self.roster.genesis(), self.directory.cluster().keys());
+        signers.is_some_and(|it| summary.verify(&it))
     }
 }

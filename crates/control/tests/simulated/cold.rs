@@ -219,3 +219,29 @@ fn a_damaged_snapshot_costs_only_a_replay_out_of_the_store() {
         assert_has_the_whole_log(cluster, 3).await;
     });
 }
+
+#[test]
+fn a_node_with_a_damaged_snapshot_starts_while_its_cold_store_is_away() {
+    simulate(1, async |cluster| {
+        let stores = give_stores(cluster);
+        start(cluster, 1).await;
+        play(cluster, &ALL, 0..20).await;
+        cluster.pass(15).await;
+        assert!(!has_the_oldest(cluster, 3).await[0]);
+        cluster.control(3).crash();
+        let mut random = cluster.world.rng();
+        assert!(cluster.control(3).flip_a_bit("log-snapshot-", &mut random));
+        *stores[3].conduct.lock() = Conduct::Unreachable;
+        cluster.boot(3);
+        cluster.pass(120).await;
+        let phase = cluster.status(3).phase;
+        *stores[3].conduct.lock() = Conduct::Works;
+        cluster.boot(3);
+        cluster.ready(&ALL).await;
+        assert_eq!(
+            phase,
+            Phase::Ready,
+            "the node needs its cold store, although six peers are up"
+        );
+    });
+}

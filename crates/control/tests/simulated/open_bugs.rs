@@ -52,33 +52,6 @@ fn a_schedule_comes_into_force_although_three_operators_have_a_dead_worker() {
 }
 
 #[test]
-#[should_panic(expected = "the node needs its cold store, although six peers are up")]
-fn a_node_with_a_damaged_snapshot_starts_while_its_cold_store_is_away() {
-    simulate(1, async |cluster| {
-        let stores = give_stores(cluster);
-        start(cluster, 1).await;
-        play(cluster, &ALL, 0..20).await;
-        cluster.pass(15).await;
-        assert!(!has_the_oldest(cluster, 3).await[0]);
-        cluster.control(3).crash();
-        let mut random = cluster.world.rng();
-        assert!(cluster.control(3).flip_a_bit("log-snapshot-", &mut random));
-        *stores[3].conduct.lock() = Conduct::Unreachable;
-        cluster.boot(3);
-        cluster.pass(120).await;
-        let phase = cluster.status(3).phase;
-        *stores[3].conduct.lock() = Conduct::Works;
-        cluster.boot(3);
-        cluster.ready(&ALL).await;
-        assert_eq!(
-            phase,
-            Phase::Ready,
-            "the node needs its cold store, although six peers are up"
-        );
-    });
-}
-
-#[test]
 #[should_panic(expected = "one silent operator holds up the renewal")]
 fn six_operators_renew_the_seeds_within_five_minutes() {
     simulate(1, async |cluster| {

@@ -144,9 +144,27 @@ fn cold_stores_count_after_damaged_snapshots_and_in_a_successor_that_has_never_r
         bytes.reverse();
         fs::write(file, bytes).unwrap();
     }
+    assert_no_report_without_the_cold_log(&exchange);
     exchange.found_successor(3, once);
     let plan = exchange.refound(3, once);
     exchange.assert_all_kept(&plan, 8);
+}
+
+/// A short log would pass for a whole one, and could void published rounds.
+fn assert_no_report_without_the_cold_log(exchange: &Exchange) {
+    let refusal = exchange.at(0, "refound report").fails();
+    let report = format!("refound report {}", refusal.split('`').nth(1).unwrap());
+    let [store, away, file] = ["cold", "away", "operator.toml"].map(|it| exchange.path(&format!("operator-0/{it}")));
+    fs::rename(&store, &away).unwrap();
+    fs::create_dir(&store).unwrap();
+    exchange.at(0, &report).fails();
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(&away, &store).unwrap();
+
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(&file, text.rsplit_once("[cold_store]").unwrap().0).unwrap();
+    exchange.at(0, &report).fails();
+    fs::write(&file, text).unwrap();
 }
 
 #[test]
