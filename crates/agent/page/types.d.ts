@@ -73,6 +73,7 @@ export interface Status {
   bids_revision: number;
   latest_award: number;
   has_all_awards: boolean;
+  lost_rounds: { deployment: string; round: number; stage: number }[];
   latest_event: number;
   loads_revision: number;
   successor: string | null;

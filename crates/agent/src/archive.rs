@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::Result;
 use bulkhead_client::Focus;
-use bulkhead_primitives::{DeploymentId, Roster, Window};
+use bulkhead_primitives::{DeploymentId, Digest, Roster, Window};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -76,6 +76,20 @@ impl Archive {
         read(&self.results_file(window)).await
     }
 
+    /// Whether a cluster in which this window is void has left its results here.
+    pub async fn has_void_results(&self, window: Window) -> bool {
+        let name = self.results_name(window);
+        let later = self.roster.lineage().0.iter().skip(1);
+        for cluster in Vec::from_iter(later.map(|it| Some(&it.genesis)).chain([None])) {
+            let file = self.file_under(cluster, &name);
+            if cluster != self.roster.reopened_under(window) && platform::read(&file).await.is_ok()
+            {
+                return true;
+            }
+        }
+        false
+    }
+
     pub async fn keep_bids(&self, round: u64, bids: &impl Serialize) -> Result<()> {
         write(self.bids_file(round), serde_json::to_vec(bids)?).await
     }
@@ -117,9 +131,14 @@ impl Archive {
             round,
             ..Window::first(self.deployment)
         };
-        self.folder.join(match self.roster.reopened_under(window) {
+        self.file_under(self.roster.reopened_under(window), &name)
+    }
+
+    /// The first cluster is not named.
+    fn file_under(&self, cluster: Option<&Digest>, name: &str) -> PathBuf {
+        self.folder.join(match cluster {
             Some(genesis) => format!("{:.16}-{name}", genesis.to_string()),
-            None => name,
+            None => name.into(),
         })
     }
 
@@ -127,9 +146,12 @@ impl Archive {
         self.file_of(round, format!("postings-{round}.json"))
     }
 
-    fn results_file(&self, Window { round, stage, .. }: Window) -> PathBuf {
-        let prefix = self.results_prefix;
-        self.file_of(round, format!("{prefix}{round}-{stage}.json"))
+    fn results_name(&self, Window { round, stage, .. }: Window) -> String {
+        format!("{}{round}-{stage}.json", self.results_prefix)
+    }
+
+    fn results_file(&self, window: Window) -> PathBuf {
+        self.file_of(window.round, self.results_name(window))
     }
 
     fn bids_file(&self, round: u64) -> PathBuf {
@@ -181,7 +203,7 @@ async fn write(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::{Digest, SecretKey};
+    use bulkhead_primitives::SecretKey;
 
     fn roster() -> Roster {
         let key = |number| SecretKey::from_seed(&[number; 32]).public().clone();

@@ -3,7 +3,7 @@
 //! Each version of a rule counts its rounds from 0, and a refounding runs rounds again, so round and stage
 //! do not name a window. The first deployment and the first cluster are left out.
 
-use crate::bidder::Bidder;
+use crate::{bidder::Bidder, results::Results};
 use bulkhead_primitives::{DeploymentId, Window};
 
 impl Bidder {
@@ -37,11 +37,22 @@ impl Bidder {
         let mut clusters = ancestors.chain([roster.genesis()]);
         let place = match cluster {
             Some(name) => clusters.position(|it| format!("{:.16}", it.to_string()) == name)?,
+            None if self.had_bare_id(seen).await => {
+                clusters.position(|it| it == roster.genesis_of(seen))?
+            }
             None => 0,
         };
         let void_rounds = self.first_void_rounds().into_iter().skip(place);
         let reopened = void_rounds.map(|round| self.window(round, 0));
         reopened.chain([seen.next(self.stages())]).min()
+    }
+
+    /// Whether an id without a cluster can only mean this window's true results. The last release gave such ids in
+    /// every cluster, and only for results that it had archived.
+    async fn had_bare_id(&self, window: Window) -> bool {
+        let results = self.archive.results::<Results>(window).await;
+        results.is_some_and(|it| it.is_from_before_named_clusters())
+            && !self.archive.has_void_results(window).await
     }
 
     /// Whether an id without a deployment can only mean this one.

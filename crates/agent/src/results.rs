@@ -60,6 +60,11 @@ impl Results {
     pub fn is_lost(&self) -> bool {
         self.lost == Some(true)
     }
+
+    /// Whether a release has archived them whose ids for results named no cluster.
+    pub fn is_from_before_named_clusters(&self) -> bool {
+        self.lost.is_none()
+    }
 }
 
 /// Where an agent takes up the results.

@@ -3,6 +3,7 @@
 use crate::{
     bidder::{AgentContext, Bidder},
     caller::Caller,
+    losses::LostRound,
     tokens::Colleague,
 };
 use bulkhead_primitives::{Committee, Time, Window};
@@ -45,6 +46,8 @@ pub struct Status {
     latest_award: u64,
     /// False while the agent looks through rounds that it has missed, and until the operators have first answered.
     has_all_awards: bool,
+    /// What the operators have lost in a disaster before this folder read it. No list has those awards.
+    lost_rounds: Vec<LostRound>,
     /// The id of the latest event, or 0.
     latest_event: u64,
     /// The version of the rule under which the agent bids. Null until the operators have answered.
@@ -129,6 +132,7 @@ impl AgentContext {
             loads_revision: self.loads.revision(),
             latest_award: self.awards.latest(),
             has_all_awards: self.awards.versions.have_caught_up(),
+            lost_rounds: self.awards.progress.lost(),
             latest_event: self.events.latest(),
             deployment: bidder.map(|bidder| bidder.description.deployment.clone()),
             successor: bidder

@@ -4,6 +4,7 @@
 use super::StandingBid;
 use crate::{
     bidder::{Bidder, ListSource},
+    bids::Bid,
     results::{AuctionResult, Results},
 };
 use anyhow::Result;
@@ -33,7 +34,17 @@ impl StandingBid {
         };
         let won = stages[stage].auctions.iter().filter(is_won);
         let within = won.filter(|it| self.terms.covers(interface, &it.parameters));
-        let wins = within.count() as u32;
+        self.add_round(within.count() as u32);
+    }
+
+    /// For a round whose results are lost. Any of the party's bids there may have won.
+    fn count_as_won(&mut self, bids: &[Bid]) {
+        let own = bids.iter().filter(|it| it.input == self.terms.input && it.may_count());
+        let auctions = BTreeSet::from_iter(own.map(|it| it.auction));
+        self.add_round(auctions.len() as u32);
+    }
+
+    fn add_round(&mut self, wins: u32) {
         if wins > 0 {
             self.won = self.won.saturating_add(wins);
             self.won_by_round.push((self.uncounted_round, wins));
@@ -89,17 +100,22 @@ impl Bidder {
             for stage in 0..self.stages() {
                 stages.push(self.results(self.window(round, stage)).await?);
             }
-            let mut bid_in = BTreeSet::new();
-            if counts_bids && stages.iter().any(|it| !it.auctions.is_empty()) {
-                let Ok(bids) = self.bids(round, ListSource::Operators).await else {
+            let is_lost = stages.iter().any(Results::is_lost);
+            let mut bids = Vec::new();
+            if is_lost || (counts_bids && stages.iter().any(|it| !it.auctions.is_empty())) {
+                let Ok(listed) = self.bids(round, ListSource::Operators).await else {
                     return Ok(false);
                 };
-                bid_in.extend(bids.iter().filter(|it| it.may_count()).map(|it| it.auction));
+                bids = listed;
             }
+            let counting = bids.iter().filter(|it| it.may_count());
+            let bid_in = BTreeSet::from_iter(counting.map(|it| it.auction));
             let all = self.standing.lock().await;
             let mut next = all.clone();
             for standing in next.iter_mut().filter(|it| it.uncounted_round == round) {
+if is_lost { standing.count_as_won(&bids); } else {
                 standing.count(&stages, &bid_in, self.interface(), &self.description.party);
+}
             }
             self.standing.replace(all, next).await?;
         }

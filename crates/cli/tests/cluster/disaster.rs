@@ -3,12 +3,14 @@
 
 mod accounts;
 mod audits;
+mod cut_rounds;
 mod lost_rounds;
 mod lost_successors;
 mod open_rounds;
 mod postings;
 mod survivors;
 mod telling;
+mod void_news;
 
 use crate::{
     Expect, Running, Turn,
@@ -180,6 +182,17 @@ impl Exchange {
         copy.arg("-a")
             .args([self.path(from), self.path(to)])
             .succeeds();
+    }
+
+    /// Does something that operators 0 to 2 then leave out of their reports. No node runs afterwards.
+    fn hide(&mut self, deed: impl FnOnce(&Self)) {
+        let folders = [0, 1, 2].map(|it| (format!("operator-{it}"), format!("early-{it}")));
+        self.nodes.clear();
+        folders.iter().for_each(|(own, copy)| self.copy(own, copy));
+        self.start(ALL);
+        deed(self);
+        self.nodes.clear();
+        folders.iter().for_each(|(own, copy)| self.copy(copy, own));
     }
 
     /// Kills every node, empties the disks of the operators from `first_lost` on, and takes the runbook's
@@ -596,8 +609,10 @@ fn an_offer_whose_round_is_void_is_ended_before_that_round_makes_another() {
             assert_eq!(events(agent, story.len()), story.join(", "));
         }
     };
-    make_offer(&exchange);
-    assert_told(&["offered 0"]);
+    exchange.hide(|exchange| {
+        make_offer(exchange);
+        assert_told(&["offered 0"]);
+    });
 
     assert!(exchange.refound(3, once).contains("VOID: round 0 and"));
     assert_told(&["offered 0", "voided 0"]);

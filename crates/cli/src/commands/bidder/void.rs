@@ -1,8 +1,12 @@
-//! Telling a party what a refounding has declared void.
+//! Telling a party what a refounding has declared void, or has lost.
 
 use super::Bidder;
+use crate::print_line;
 use anyhow::Result;
-use bulkhead_protocol::ledger::OPEN_ROUNDS;
+use bulkhead_client::Error;
+use bulkhead_primitives::Window;
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, results::Head};
+use serde_json::json;
 use std::io::Write;
 
 /// On standard error, since standard output is for JSON.
@@ -22,6 +26,19 @@ impl Bidder {
             ));
         }
         Ok(())
+    }
+
+    /// Gives the head by which the window is marked as read.
+    pub(super) fn show_loss(&self, window: Window) -> Result<Head> {
+        warn(Error::Lost(window).to_string());
+        // A script would take silence to mean that nothing was awarded.
+        let mut line = json!({"round": window.round, "auction": null, "outcome": "lost"});
+        let stages = &self.interface().stages;
+        if stages.len() > 1 {
+            line["stage"] = stages[usize::from(window.stage)].as_str().into();
+        }
+        print_line(line)?;
+        Ok(Head::superseded(window))
     }
 
     pub(super) async fn tell_of_void_sheets(&self, round: u64) -> Result<()> {

@@ -20,12 +20,25 @@ fn a_saved_bid_of_an_open_round_counts_after_a_refounding() {
 }
 
 #[test]
-#[should_panic(expected = "a published stage has a second result")]
 fn the_published_stage_of_an_open_round_stands_after_a_refounding() {
+    assert_the_published_stage_stands("");
+}
+
+#[test]
+#[should_panic(expected = "a published stage has a second result")]
+fn the_published_stage_of_a_rule_with_state_stands_too() {
+    assert_the_published_stage_stands(
+        "state per (); state unused: u8 {read: nobody, trust: all} = 0;",
+    );
+}
+
+fn assert_the_published_stage_stands(declarations: &str) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    let mut deploy = exchange.run("admin deploy --name rule");
-    deploy.arg(example("best_and_final")).succeeds();
+    let source = fs::read_to_string(example("best_and_final")).unwrap();
+    let source = source.replace("stage opening;", &format!("{declarations} stage opening;"));
+    fs::write(exchange.path("rule.bh"), source).unwrap();
+    exchange.ok("admin deploy --name rule rule.bh");
     let key = exchange.ok("bidder carrier init --cluster cluster.toml --deployment rule");
     exchange.copy("carrier", "unused");
     exchange.ok(&format!("admin admit rule carrier-0={}", key.trim()));
@@ -34,8 +47,10 @@ fn the_published_stage_of_an_open_round_stands_after_a_refounding() {
     exchange.ok(r#"bidder carrier --round 0 bid openings 0 {"price":500}"#);
     let agent = Agent::at(exchange.path("carrier"));
     let close_and_read = |exchange: &Exchange| {
-        exchange.ok("admin close rule --round 0 --stage 0");
         let _agent = agent.start();
+        if agent.until("/v1/status", |it| it["window"].is_object())["window"]["round"] == 0 {
+            exchange.ok("admin close rule --round 0 --stage 0");
+        }
         let stages = agent.until("/v1/rounds/0/results", |it| it[0].is_object());
         stages[0]["auctions"][0]["public"].clone()
     };

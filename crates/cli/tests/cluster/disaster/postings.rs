@@ -9,7 +9,7 @@ use crate::{
 };
 use serde_json::json;
 
-fn with_a_shipper() -> (Exchange, Agent) {
+pub(super) fn with_a_shipper() -> (Exchange, Agent) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
     exchange.run("admin deploy").arg(example("lane")).succeeds();
@@ -78,7 +78,6 @@ fn a_void_posting_is_not_called_saved_and_can_be_posted_again() {
 }
 
 #[test]
-#[should_panic(expected = "a lost record stops postings")]
 fn a_new_folder_can_post_although_an_old_record_is_lost() {
     let (mut exchange, agent) = with_a_shipper();
     for round in 0..7 {

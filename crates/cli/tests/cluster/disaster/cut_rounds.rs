@@ -1,0 +1,128 @@
+//! A disaster between a round's offers and their confirmation.
+
+use super::{ALL, Exchange, once};
+use crate::{
+    Expect, Running,
+    agent::Agent,
+    confirming::{load, offer},
+    example,
+    loads::{await_saved, await_states},
+    processes::until,
+};
+use serde_json::{Value as Json, json};
+use std::fs;
+
+struct Parties {
+    shipper: Agent,
+    carrier: Agent,
+    _running: [Running; 2],
+}
+
+impl Parties {
+    /// The load has been added in the round before.
+    fn make_offer(&self, exchange: &Exchange, round: u64) {
+        await_saved(&self.shipper, round, 1);
+        exchange.ok("admin close board");
+        exchange.ok("admin close board");
+        let auctions = format!("/v1/rounds/{round}/auctions");
+        self.carrier.until(&auctions, |it| it[0].is_object());
+        let request = format!("PUT /v1/rounds/{round}/bids/offers/0/0");
+        assert_eq!(self.carrier.ask(&request, &offer(500).to_string()).0, 200);
+        exchange.ok("admin close board");
+        self.carrier
+            .until(&format!("/v1/rounds/{round}/results"), |it| {
+                it[0].is_object()
+            });
+    }
+
+    fn confirm(&self, exchange: &Exchange, round: u64) {
+        let request = format!("POST /v1/rounds/{round}/confirm");
+        assert_eq!(self.carrier.ask(&request, "[0]").0, 200);
+        exchange.ok("admin close board");
+        self.carrier
+            .until("/v1/awards", |it| it[0]["round"] == round);
+    }
+
+    fn add(&self, reference: u32, options: &str) -> (u16, Json) {
+        let request = format!("POST /v1/loads?last_round=19{options}");
+        self.shipper
+            .ask(&request, &json!([load(reference)]).to_string())
+    }
+
+    fn assert_told(&self, story: &[&str]) {
+        let events = self
+            .carrier
+            .until("/v1/events", |it| it[story.len() - 1].is_object());
+        let kinds = events.as_array().unwrap().iter().map(|it| &it["type"]);
+        assert_eq!(Vec::from_iter(kinds), story);
+    }
+}
+
+fn with_an_offer() -> (Exchange, Parties) {
+    let mut exchange = Exchange::configured();
+    exchange.start(ALL);
+    let mut deploy = exchange.run("admin deploy --name board --shards 2");
+    deploy.arg(example("freight_confirmed")).succeeds();
+    let [shipper, carrier] = ["shipper-0", "carrier-0"].map(|party| {
+        let init = format!("bidder {party} init --cluster cluster.toml --deployment board");
+        let key = exchange.ok(&init);
+        exchange.ok(&format!("admin admit board {party}={}", key.trim()));
+        Agent::at(exchange.path(party))
+    });
+    // So round 1 is the last of a shard.
+    exchange.ok("admin shards board 1");
+    let parties = Parties {
+        _running: [shipper.start(), carrier.start()],
+        shipper,
+        carrier,
+    };
+    assert_eq!(parties.add(1, "").0, 200);
+    parties.make_offer(&exchange, 1);
+    (exchange, parties)
+}
+
+#[test]
+fn the_offers_stand_and_the_exchange_goes_on_with_the_next_round() {
+    let (mut exchange, parties) = with_an_offer();
+    let plan = exchange.refound(3, once);
+    assert!(plan.contains("CUT: round 1 ends before stage 1"), "{plan}");
+    parties.assert_told(&["award.offered", "round.lost", "award.unknown"]);
+    await_states(&parties.shipper, &["unknown"]);
+    let (status, problem) = parties.add(1, "&reaward=true");
+    assert_eq!(status, 200, "{problem}");
+    parties.make_offer(&exchange, 3);
+    parties.confirm(&exchange, 3);
+    await_states(&parties.shipper, &["awarded"]);
+
+    // Neither a new disk, nor a cold store, nor the next refounding waits for the stage that is cut.
+    exchange.nodes.remove(&5);
+    fs::remove_dir_all(exchange.path("operator-5/control")).unwrap();
+    exchange.at(5, "folder --replaces 1").succeeds();
+    exchange.start(5..6);
+    (0..8).for_each(|_| drop(exchange.ok("admin close board")));
+    until(|| {
+        !exchange
+            .path("operator-0/worker-0/journal-record-d0-r2-s0-0")
+            .exists()
+    });
+    let plan = exchange.refound(3, once);
+    assert!(!plan.contains("LOST") && !plan.contains("CUT"), "{plan}");
+    drop(parties);
+    exchange.ok("bidder carrier-0 --round 3 prove award 0");
+}
+
+#[test]
+fn an_award_that_the_survivors_hide_stays_the_only_one() {
+    let (mut exchange, parties) = with_an_offer();
+    exchange.hide(|exchange| parties.confirm(exchange, 1));
+    assert!(exchange.found_successor(3, once).contains("CUT: round 1"));
+    let plan = exchange.refound(3, once);
+    assert!(plan.contains("VOID: round 2 and"), "{plan}");
+    parties
+        .shipper
+        .until("/v1/status", |it| it["refoundings"] == 2);
+    assert_eq!(parties.add(2, "").0, 200);
+    parties.make_offer(&exchange, 3);
+    parties.confirm(&exchange, 3);
+    parties.assert_told(&["award.offered", "award.made", "award.offered", "award.made"]);
+}
