@@ -105,24 +105,48 @@ impl JournalNames {
     }
 
     pub async fn rounds(&self) -> Result<BTreeSet<u64>, DiskError> {
+        self.rounds_where(|name, round| name == self.name(round))
+            .await
+    }
+
+    /// Those that have a journal in a cluster in which they are void.
+    pub async fn void_rounds(&self) -> Result<BTreeSet<u64>, DiskError> {
+        self.rounds_where(|name, round| self.void_names(round).iter().any(|(_, it)| it == name))
+            .await
+    }
+
+    async fn rounds_where(
+        &self,
+        is_named: impl Fn(&str, u64) -> bool,
+    ) -> Result<BTreeSet<u64>, DiskError> {
         let names = self.host.journals().await?;
         let round_of = |name: &String| {
             let round = name.rsplit_once("-r")?.1.parse().ok()?;
-            (*name == self.name(round)).then_some(round)
+            is_named(name, round).then_some(round)
         };
         Ok(names.iter().filter_map(round_of).collect())
     }
 
-    /// The records of a round's journals in the clusters in which it is void.
-    pub async fn read_void(&self, round: u64) -> Result<Vec<JournalRecord>, DiskError> {
+    fn void_names(&self, round: u64) -> Vec<(Digest, String)> {
         let later = self.roster.lineage().0.iter().skip(1).map(|it| &it.genesis);
+        let clusters = [self.roster.origin()].into_iter().chain(later);
+        let names = clusters.map(|cluster| (*cluster, self.name_in(cluster, round)));
+        names
+            .filter(|(_, name)| *name != self.name(round))
+            .collect()
+    }
+
+    /// The records of a round's journals in the clusters in which it is void, each with its cluster.
+    pub async fn read_void(&self, round: u64) -> Result<Vec<(Digest, JournalRecord)>, DiskError> {
         let mut records = Vec::new();
-        for cluster in Vec::from_iter([self.roster.origin()].into_iter().chain(later)) {
-            let name = self.name_in(cluster, round);
-            if name != self.name(round) && self.host.check_journal(&name).await? == Condition::Whole
-            {
+        for (cluster, name) in self.void_names(round) {
+            if self.host.check_journal(&name).await? == Condition::Whole {
                 let (_, encoded) = self.host.open_journal(&name).await?;
-                records.extend(encoded.iter().filter_map(|it| codec::decode(it).ok()));
+                records.extend(
+                    encoded
+                        .iter()
+                        .filter_map(|it| Some((cluster, codec::decode(it).ok()?))),
+                );
             }
         }
         Ok(records)

@@ -8,10 +8,10 @@
 //! t + 1. So until a quorum has been heard, the disk has only which key said what, and a key's word
 //! lapses with the key.
 
-use crate::{Client, Error, SheetWithValues, bidding::JournalRecord, roster::KnownOperators};
+use crate::{Client, Error, Fate, SheetWithValues, bidding::JournalRecord, roster::KnownOperators};
 use bulkhead_host::{Condition, DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, Lineage, OperatorId, PublicKey};
-use bulkhead_protocol::genesis::Genesis;
+use bulkhead_protocol::{genesis::Genesis, posting::Posting};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -197,12 +197,43 @@ impl Client {
     /// count, even if they were saved, and [`Self::sheets`] leaves them out.
     pub async fn void_sheets(&self, round: u64) -> Result<Vec<Arc<SheetWithValues>>, Error> {
         let mut sheets = Vec::new();
-        for record in self.0.journal_names.read_void(round).await? {
+        for (_, record) in self.0.journal_names.read_void(round).await? {
             if let JournalRecord::Sheet(sheet) = record {
                 sheets.push(sheet);
             }
         }
         Ok(sheets)
+    }
+
+    /// The rounds that have [void sheets](Self::void_sheets), and perhaps some others.
+    pub async fn void_rounds(&self) -> Result<BTreeSet<u64>, Error> {
+        Ok(self.0.journal_names.void_rounds().await?)
+    }
+
+    /// The postings that stood in those sheets, or were on their way. They go by the cluster that was given up,
+    /// and by reference.
+    pub async fn void_postings(
+        &self,
+        sent_in: u64,
+    ) -> Result<BTreeMap<(Digest, u64), Posting>, Error> {
+        let mut sheets = BTreeMap::new();
+        for (cluster, record) in self.0.journal_names.read_void(sent_in).await? {
+            match record {
+                JournalRecord::Sheet(own) => _ = sheets.insert(own.id, (cluster, own)),
+                JournalRecord::Fate(id, Fate::Refused(_)) => _ = sheets.remove(&id),
+                _ => {}
+            }
+        }
+        let mut all = Vec::new();
+        for (cluster, own) in sheets.into_values() {
+            let postings = own.sheet.header.postings.iter();
+            all.extend(postings.map(|it| ((cluster, it.reference), it.clone())));
+        }
+        all.sort_by_key(|(_, posting)| posting.version);
+        let mut latest = BTreeMap::new();
+        latest.extend(all);
+        latest.retain(|_, posting: &mut Posting| posting.parameters.is_some());
+        Ok(latest)
     }
 }
 

@@ -39,7 +39,9 @@ impl StandingBid {
 
     /// For a round whose results are lost. Any of the party's bids there may have won.
     fn count_as_won(&mut self, bids: &[Bid]) {
-        let own = bids.iter().filter(|it| it.input == self.terms.input && it.may_count());
+        let own = bids
+            .iter()
+            .filter(|it| it.input == self.terms.input && it.may_count());
         let auctions = BTreeSet::from_iter(own.map(|it| it.auction));
         self.add_round(auctions.len() as u32);
     }
@@ -113,9 +115,11 @@ impl Bidder {
             let all = self.standing.lock().await;
             let mut next = all.clone();
             for standing in next.iter_mut().filter(|it| it.uncounted_round == round) {
-if is_lost { standing.count_as_won(&bids); } else {
-                standing.count(&stages, &bid_in, self.interface(), &self.description.party);
-}
+                if is_lost {
+                    standing.count_as_won(&bids);
+                } else {
+                    standing.count(&stages, &bid_in, self.interface(), &self.description.party);
+                }
             }
             self.standing.replace(all, next).await?;
         }

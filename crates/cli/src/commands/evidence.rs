@@ -78,7 +78,12 @@ pub fn run(
     check(&file, &access.cluster()?, json)
 }
 
-pub(super) fn write(file: &Path, genesis: SignedGenesis, ledger: &Ledger, log: Vec<Entry>) -> Result<()> {
+pub(super) fn write(
+    file: &Path,
+    genesis: SignedGenesis,
+    ledger: &Ledger,
+    log: Vec<Entry>,
+) -> Result<()> {
     files::write(file, serde_json::to_vec(&collect(genesis, ledger, log)?)?)
 }
 
@@ -88,7 +93,10 @@ fn add_earlier(contents: &mut EvidenceFile, exchange: &Path, ledger: &Ledger, cl
     for path in BTreeSet::from_iter(found.map(|it| it.path())) {
         if path.extension().is_some_and(|it| it == "evidence")
             && let Ok(earlier) = read(&path)
-            && ledger.roster().lineage().contains(&earlier.genesis.statement.id())
+            && ledger
+                .roster()
+                .lineage()
+                .contains(&earlier.genesis.statement.id())
             && verdicts(&earlier, cluster, false).is_ok()
         {
             let accused = BTreeSet::from_iter(earlier.evidence.iter().map(Evidence::accused));
@@ -139,7 +147,7 @@ fn collect(
         genesis,
         evidence: evidence.into_values().collect(),
         blamed_earlier,
- earlier: Vec::new(),
+        earlier: Vec::new(),
     })
 }
 
@@ -168,7 +176,12 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
 
 /// A line for each piece. It fails unless all hold.
 fn verdicts(file: &EvidenceFile, cluster: &Cluster, json: bool) -> Result<Vec<String>> {
-    let EvidenceFile { genesis, evidence, rosters, .. } = file;
+    let EvidenceFile {
+        genesis,
+        evidence,
+        rosters,
+        ..
+    } = file;
     // The file brings its own genesis. Anyone can make one up, so it counts only if the operators
     // of our own cluster file have signed it.
     let roster = match genesis.statement.roster() {
@@ -179,7 +192,7 @@ fn verdicts(file: &EvidenceFile, cluster: &Cluster, json: bool) -> Result<Vec<St
         .verify(&roster)
         .context("the evidence is not about this cluster")?;
     let mut lines = Vec::new();
- for piece in evidence {
+    for piece in evidence {
         let accused = piece.accused();
         let mut of_each_time =
             (0..=latest.serial()).filter_map(|it| rosters.roster_at(roster.clone(), it));
@@ -198,10 +211,12 @@ fn verdicts(file: &EvidenceFile, cluster: &Cluster, json: bool) -> Result<Vec<St
         }
         if json {
             lines.push(
-                serde_json::json!({"operator": accused, "shard": shard.to_string()}).to_string());
+                serde_json::json!({"operator": accused, "shard": shard.to_string()}).to_string(),
+            );
         } else {
             lines.push(format!(
-                "{accused} cheated in shard {shard}, under its own signature"));
+                "{accused} cheated in shard {shard}, under its own signature"
+            ));
         }
     }
     Ok(lines)

@@ -356,7 +356,6 @@ fn awards_of_the_old_releases_last_seeds_can_be_proved() {
 }
 
 #[test]
-#[should_panic(expected = "no proof of format 11")]
 fn bids_that_the_old_release_saved_can_be_proved() {
     prove_in_old_rounds("bids");
 }

@@ -8,7 +8,7 @@ use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     page::{self, PIECE_BYTES_MAX, PieceName},
-    receipt::Receipt,
+    receipt::{Basis, Receipt},
     results::ProvedResults,
     sheet::Sheet,
     timing,
@@ -47,7 +47,7 @@ impl Client {
     pub async fn prove_bids(&self, round: u64, auction: AuctionId) -> Result<Proof, Error> {
         let records = self.0.journal.reread(round).await.ok_or(Error::Stopped)?;
         let mut sheets = Vec::new();
-        let mut refusal = Error::NoSavedBid(auction);
+        let mut carried = Vec::new();
         for record in &records {
             if let JournalRecord::Sheet(filled) = record
                 && filled
@@ -64,12 +64,12 @@ impl Client {
                 if let Some(receipts) = self.receipts_for(&filled.sheet, &records) {
                     sheets.push((filled.sheet.clone(), receipts));
                 } else if filled.sheet.header.carried.is_some() && records.iter().any(says_saved) {
-                    refusal = Error::NoReceipts(auction);
+                    carried.push(filled.sheet.clone());
                 }
             }
         }
-        if sheets.is_empty() {
-            return Err(refusal);
+        if sheets.is_empty() && carried.is_empty() {
+            return Err(Error::NoSavedBid(auction));
         }
 
         let first_stage = Window {
@@ -93,6 +93,16 @@ impl Client {
             .timeout(timing::STEP_TIMEOUT, fetch)
             .await
             .flatten();
+        // Such a sheet names the rule by its old hash, so only a voucher can say which that is.
+        if result.is_some() {
+            for sheet in carried {
+                let receipts = self.receipts_from_record(&sheet).await;
+                sheets.push((sheet, receipts));
+            }
+        }
+        if sheets.is_empty() {
+            return Err(Error::NoReceipts(auction));
+        }
         Ok(self.proof_of(Claim::Bids {
             auction,
             sheets,
@@ -143,6 +153,37 @@ impl Client {
             }
         }
         None
+    }
+
+    /// The receipts of format 11 were for another genesis. Operators give new ones for any sheet that is in a record.
+    async fn receipts_from_record(&self, sheet: &Sheet) -> Vec<Receipt> {
+        let id = sheet.id_in(self.roster());
+        let shard = sheet.header.shard;
+        let is_answer = move |reply: &Reply| {
+            let Reply::Receipt(receipt) = reply else {
+                return false;
+            };
+            let promise = &receipt.promise.statement;
+            promise.shard == shard
+                && promise.basis == Basis::AgreedSet
+                && receipt.sheets.iter().any(|(_, it)| *it == id)
+        };
+        let mut inquiry = self
+            .0
+            .rpc
+            .ask_all(&Request::Submit(vec![sheet.clone()]), is_answer);
+        let mut receipts = Vec::new();
+        while receipts.len() < self.committee().quorum() {
+            let (operator, reply) = inquiry.next().await;
+            inquiry.excuse(operator);
+            if let Reply::Receipt(receipt) = &*reply
+                && receipt.promise.signer == operator
+                && receipt.verify(self.roster())
+            {
+                receipts.push(Receipt::clone(receipt));
+            }
+        }
+        receipts
     }
 
     fn proof_of(&self, claim: Claim) -> Proof {

@@ -248,11 +248,16 @@ impl Proof {
         let window = first.header.shard.window;
         let is_of_round =
             |other: Window| other.deployment == window.deployment && other.round == window.round;
+        let view = result
+            .map(|it| it.verify(roster, &self.subject))
+            .transpose()?;
         // The proof's maker chose its code, so that is not loaded until receipts vouch for its hash.
         let mut signers_of_each = Vec::new();
         for (sheet, receipts) in sheets {
             signers_of_each.push(saved_by(roster, sheet, receipts).ok_or(Unproven::Receipts)?);
-            if sheet.header.program != self.subject.program.hash {
+            // A sheet of format 11 has the rule's old hash. The round's voucher has the present one.
+            let is_vouched_for = sheet.header.carried.is_some() && view.is_some();
+            if sheet.header.program != self.subject.program.hash && !is_vouched_for {
                 return Err(Unproven::Rule);
             }
         }
@@ -282,8 +287,7 @@ impl Proof {
         proves["bids"] = bids.into();
         proves["limits"] = LIMITS_OF_BIDS.into();
 
-        if let Some(result) = result {
-            let view = result.verify(roster, &self.subject)?;
+        if let Some((result, view)) = result.zip(view) {
             if view.auction != auction || !is_of_round(result.head.statement.window) {
                 return Err(Unproven::Result);
             }

@@ -109,6 +109,19 @@ fn gap_name(to: View) -> String {
     format!("{GAP_PREFIX}{to:020}")
 }
 
+/// The disk, which has journals of these names, has every final block after this view.
+pub(crate) fn whole_after(names: &[String]) -> View {
+    let floors = names.iter().filter_map(|it| Some(Floor::parse(it)?.view));
+    floors
+        .chain(names.iter().filter_map(|it| gap_end(it)))
+        .max()
+        .unwrap_or(0)
+}
+
+fn gap_end(name: &str) -> Option<View> {
+    name.strip_prefix(GAP_PREFIX)?.parse().ok()
+}
+
 impl Archive {
     /// Hands `replay` the lots after `start`. An archive that ends before `start` skips to it.
     pub async fn open(
@@ -138,9 +151,8 @@ impl Archive {
                 .await?;
         }
         let last = files.resume_before(View::MAX, roster).await?;
-        let gap_end = |name: &String| name.strip_prefix(GAP_PREFIX)?.parse().ok();
         let mut gaps = BTreeMap::new();
-        let gap_ends: BTreeSet<View> = names.iter().filter_map(gap_end).collect();
+        let gap_ends: BTreeSet<View> = names.iter().filter_map(|it| gap_end(it)).collect();
         // The latest first, since taking up a gap removes the volumes that were never begun.
         for to in gap_ends.into_iter().rev() {
             if !files.volumes.contains(&to) {

@@ -1,17 +1,14 @@
 //! Open bugs of control nodes. Each test asks for what should happen, and is expected to fail.
 
 use crate::{
-    checkpoints::{play, start},
     cluster::{ALL, Cluster},
-    cold::{give_stores, has_the_oldest},
     simulate,
     time::motions,
 };
-use bulkhead_cold_store::fixtures::Conduct;
 use bulkhead_deployment::time::Windows;
 use bulkhead_primitives::DeploymentId;
 use bulkhead_protocol::{
-    admin::{Phase, Reply, Request},
+    admin::{Reply, Request},
     fixtures::{self, bidder_key, party},
     limits::Quota,
     motion::{Bidder, Change, Motion, Schedule},

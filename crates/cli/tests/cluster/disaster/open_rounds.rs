@@ -1,7 +1,7 @@
 //! What a refounding gives up of the rounds that were open, and what it would risk by keeping them.
 
 use super::{ALL, Exchange, once};
-use crate::{Expect, agent::Agent, example};
+use crate::{agent::Agent, example};
 use serde_json::json;
 use std::fs;
 

@@ -154,7 +154,8 @@ fn cold_stores_count_after_damaged_snapshots_and_in_a_successor_that_has_never_r
 fn assert_no_report_without_the_cold_log(exchange: &Exchange) {
     let refusal = exchange.at(0, "refound report").fails();
     let report = format!("refound report {}", refusal.split('`').nth(1).unwrap());
-    let [store, away, file] = ["cold", "away", "operator.toml"].map(|it| exchange.path(&format!("operator-0/{it}")));
+    let [store, away, file] =
+        ["cold", "away", "operator.toml"].map(|it| exchange.path(&format!("operator-0/{it}")));
     fs::rename(&store, &away).unwrap();
     fs::create_dir(&store).unwrap();
     exchange.at(0, &report).fails();
