@@ -1,4 +1,4 @@
-//! Going on after more disks are lost than the protocol bears: rules G5 to G9.
+//! Going on after more disks are lost than the protocol bears: rules G5 to G11.
 //!
 //! The old log is never resumed, since a forgotten vote could agree on a window twice. The survivors
 //! show what they have, and a quorum of administrators founds a successor on it. That has the old

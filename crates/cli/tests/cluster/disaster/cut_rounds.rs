@@ -9,7 +9,7 @@ use crate::{
     loads::{await_saved, await_states},
     processes::until,
 };
-use serde_json::{Value as Json, json};
+use serde_json::json;
 use std::fs;
 
 struct Parties {
@@ -43,10 +43,10 @@ impl Parties {
             .until("/v1/awards", |it| it[0]["round"] == round);
     }
 
-    fn add(&self, reference: u32, options: &str) -> (u16, Json) {
-        let request = format!("POST /v1/loads?last_round=19{options}");
-        self.shipper
-            .ask(&request, &json!([load(reference)]).to_string())
+    fn add(&self, reference: u32) {
+        let loads = json!([load(reference)]).to_string();
+        let (status, problem) = self.shipper.ask("POST /v1/loads?last_round=19", &loads);
+        assert_eq!(status, 200, "{problem}");
     }
 
     fn assert_told(&self, story: &[&str]) {
@@ -76,7 +76,7 @@ fn with_an_offer() -> (Exchange, Parties) {
         shipper,
         carrier,
     };
-    assert_eq!(parties.add(1, "").0, 200);
+    parties.add(1);
     parties.make_offer(&exchange, 1);
     (exchange, parties)
 }
@@ -88,11 +88,10 @@ fn the_offers_stand_and_the_exchange_goes_on_with_the_next_round() {
     assert!(plan.contains("CUT: round 1 ends before stage 1"), "{plan}");
     parties.assert_told(&["award.offered", "round.lost", "award.unknown"]);
     await_states(&parties.shipper, &["unknown"]);
-    let (status, problem) = parties.add(1, "&reaward=true");
-    assert_eq!(status, 200, "{problem}");
+    parties.add(2);
     parties.make_offer(&exchange, 3);
     parties.confirm(&exchange, 3);
-    await_states(&parties.shipper, &["awarded"]);
+    await_states(&parties.shipper, &["unknown", "awarded"]);
 
     // Neither a new disk, nor a cold store, nor the next refounding waits for the stage that is cut.
     exchange.nodes.remove(&5);
@@ -121,7 +120,7 @@ fn an_award_that_the_survivors_hide_stays_the_only_one() {
     parties
         .shipper
         .until("/v1/status", |it| it["refoundings"] == 2);
-    assert_eq!(parties.add(2, "").0, 200);
+    parties.add(2);
     parties.make_offer(&exchange, 3);
     parties.confirm(&exchange, 3);
     parties.assert_told(&["award.offered", "award.made", "award.offered", "award.made"]);

@@ -11,11 +11,10 @@ use crate::{
 use serde_json::{Value as Json, json};
 use std::{fs, ops::Range, path::PathBuf};
 
-const RECORD: &str = "worker-0/journal-record-d0";
-
 impl Exchange {
-    fn record(&self, operator: u8, round: u64) -> PathBuf {
-        self.path(&format!("operator-{operator}/{RECORD}-r{round}-s0-0"))
+    fn records(&self, operator: u8, round: u64) -> [PathBuf; 2] {
+        let name = format!("operator-{operator}/worker-0/journal-record-d0-r{round}-s0");
+        [0, 1].map(|shard| self.path(&format!("{name}-{shard}")))
     }
 
     fn pass(&self, rule: &str, rounds: Range<u64>) {
@@ -33,7 +32,9 @@ impl Exchange {
     fn refound_without(&mut self, round: u64) {
         self.nodes.clear();
         for operator in ALL {
-            fs::remove_dir_all(self.record(operator, round)).ok();
+            for record in self.records(operator, round) {
+                fs::remove_dir_all(record).ok();
+            }
             for file in files_in(&self.path(&format!("operator-{operator}/cold"))) {
                 if file.to_string_lossy().contains(&format!("/r{round:012}-")) {
                     fs::remove_file(file).unwrap();
@@ -67,7 +68,12 @@ fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() 
     drop(running);
     exchange.pass("budget", 1..3);
     exchange.nodes.clear();
-    fs::rename(exchange.record(0, 1), exchange.path("backup")).unwrap();
+    let backups = exchange
+        .records(0, 1)
+        .map(|it| (exchange.path("").join(it.file_name().unwrap()), it));
+    for (backup, record) in &backups {
+        fs::rename(record, backup).unwrap();
+    }
     exchange.refound_without(1);
     exchange.list(3);
     exchange.offer(0, 3, 30);
@@ -100,9 +106,13 @@ fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() 
     assert_eq!(agent.ask("GET /v1/status", "").1["lost_rounds"], lost);
     drop(running);
 
-    fs::rename(exchange.path("backup"), exchange.record(0, 1)).unwrap();
+    for (backup, record) in &backups {
+        fs::rename(backup, record).unwrap();
+    }
     exchange.start(ALL);
-    until(|| ALL.into_iter().all(|it| exchange.record(it, 1).exists()));
+    for record in ALL.flat_map(|it| exchange.records(it, 1)) {
+        until(|| record.exists());
+    }
     let _running = agent.start();
     agent.until("/v1/status", |it| it["lost_rounds"] == json!([]));
     assert_eq!(
@@ -115,12 +125,13 @@ fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() 
 #[test]
 fn workers_get_ready_and_fill_their_cold_stores_beyond_a_lost_record() {
     let mut exchange = Exchange::new();
+    exchange.list(1);
+    exchange.offer(0, 1, 10);
     exchange.pass("budget", 0..3);
-    exchange.nodes.clear();
     exchange.refound_without(1);
     until(|| exchange.run("status").output().unwrap().status.success());
     exchange.pass("budget", 3..8);
-    until(|| !exchange.record(0, 2).exists());
+    until(|| !exchange.records(0, 2)[0].exists());
     exchange.nodes.clear();
     exchange.start(ALL);
     let refusal = exchange.run("bidder carrier-1 --round 1 results").fails();
