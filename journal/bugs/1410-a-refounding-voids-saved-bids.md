@@ -1,11 +1,26 @@
-# A refounding voids the open rounds' saved bids (open)
+# A refounding voids the open rounds' saved bids (partly open)
 
 **Found by** a reading of the limits against the promises.
 
-**How it shows.** After three or four lost disks, the bids and postings of the open rounds are void, although some survivor has each saved sheet. So are the published stages of a round whose last stage was not agreed,
-and those get a second result. Bidders are told, and must bid again.
+**How it shows.** After three or four lost disks, the bids and postings of the open rounds are void, although some survivor has each saved sheet. Bidders are told, and must bid again.
+The published stages of a round whose last stage was not agreed were void too, and got a second result.
 
-## The attempt
+## Published stages: mended, for rules without state
+Rule G11 keeps such a round, and *cuts* its later stages. The ledger notes each for good, control nodes keep its place in the chain of heads, and workers call it [lost](1721-a-lost-record-stops-postings.md). No type changes its bytes.
+
+| design | why, or why not |
+| --- | --- |
+| Open only the later stage anew | It takes a genesis and an epoch for each window, where both go by rounds, and so a new format |
+| Run the later stage with no bids | Cheating survivors and the lost machines may have run it unseen, under the same pads. The model finds a mask on two values |
+| Publish it as empty, and compute nothing | In that case two heads hold under one genesis. A carrier has an award that its shipper sees dropped |
+| Sign nothing for it | Chosen. A hidden result stays the only one, and nobody takes the stage for one without awards |
+
+**Cost.** The round's loads become `unknown`, where they were `held`, and run again only under new references. Standing bids count their bids there as won. An agent of 8ac24a05 waits at the stage that is cut until it is upgraded.
+
+**Still open.** Before protocol 13 the round is void, since operators of both releases must make the same plan. So it is under a rule with state. There the next round would have to start from a carry in the middle of a round, which has aborts and
+the variables of groups in it. That takes new circuits, and a hidden last stage would then stand although the state lacks it. No example has both stages and state.
+
+## Saved bids and postings: the attempt
 Commit 3300220a leaves the open rounds open, under their old genesis and seeds, with the survivors' books. That takes nine lines, since recovery after a power cut does the rest. On real processes:
 
 | test | as released | the attempt |
@@ -29,9 +44,11 @@ and a load is awarded twice without its shipper's doing. `verify/models/tests/op
 | The client signs its old values again by itself | It does not know whether the round was cleared while it was away, or what its party has withdrawn from another folder |
 | Keep the bids if five operators report | Two cheaters could then hide nothing. But with five disks there is no need to refound |
 
-The arguments do not cover published stages, whose bids are agreed. To keep those and open only the later stage anew takes a genesis and an epoch for each window, where both now go by rounds.
-That changes the bytes of the genesis and of listings, and so the format. We did not build it.
+**A second reading** found that the argument holds. It shows that no plan is right both with honest survivors and with a cheating one, and not that honest ones' bids cannot be kept. So this is a choice, of a declared loss over a silent wrong winner.
+
+It covers postings. One in a window that is not agreed can be withdrawn just as a bid can. One in an agreed window is final, but its terms, their withdrawal and its auction's clearing are all in an open round.
+With its terms, it could be awarded after it was cancelled, or a second time. Without them, it is not what its shipper posted.
 
 Five that sign a result can hide it in the same way, so nothing mends the voiding of results by a cheating survivor either.
 
-**Tests.** `disaster::open_rounds` in the command's cluster tests. The two that show the bug are expected to fail.
+**Tests.** `disaster::open_rounds` and `disaster::cut_rounds` in the command's cluster tests, and two safeguards in the model `disaster.rs`. The two tests that show what is open are expected to fail.

@@ -11,12 +11,15 @@ Three reports must call an epoch erased, so two cheaters cannot deny the proofs.
 
 The first try took only the cluster's latest epoch, which needs no report. It proved none of the sample cluster's awards, since that had renewed its seeds just before it stopped.
 
+The old receipts sign another genesis, and we first thought that they took a verifier of their own. But an operator gives a new receipt for any sheet in a record, so `prove bids` sends the old sheet again.
+The sheet names the rule by its old hash, so the proof must have the round's voucher too.
+
 **Cost.** The first new voucher waits for those of the old rounds. A report of format 11 has one more field, so all operators must refound with one release.
 
 **Still open.**
 
-- An award whose seeds are erased can get no voucher, since no operator can derive its pad any more. That is what erasing is for.
+- A round whose seeds are erased can get no voucher, and so no proofs, since no operator can derive its pad any more. That is what erasing is for.
 - A cluster that 8ac24a05 has carried over keeps the first round that its ledger names.
-- Old receipts are in the bidder's `format-11` folder, but sign another genesis, shard and program, in the old encoding. To accept them takes a second kind of proof and a verifier for format 11, which we did not build.
+- A bid of a round that was open can be proved only once that round has results.
 
-**Tests.** `awards_of_the_old_releases_last_seeds_can_be_proved`, and `bids_that_the_old_release_saved_can_be_proved`, which is expected to fail.
+**Tests.** `awards_of_the_old_releases_last_seeds_can_be_proved`, and `bids_that_the_old_release_saved_can_be_proved`.
