@@ -20,7 +20,10 @@ impl Client {
         let mut signed = Vec::new();
         let shard = self.intake_shard(sent_in);
         let reading = self.0.own_sheets.in_record(shard);
-        for own in self.0.own_sheets.unless_lost(shard, reading).await? {
+        let Some(sheets) = self.0.own_sheets.unless_lost(shard, reading).await else {
+            return self.reopened_without_postings(round).then(Vec::new);
+        };
+        for own in sheets {
             let postings = own.sheet.header.postings.iter();
             signed.extend(postings.map(|posting| (self.party(), posting.clone())));
         }

@@ -16,6 +16,8 @@ pub struct NodeFolders<'a> {
     pub control: DataFolder<'a>,
     /// By address.
     pub workers: BTreeMap<String, DataFolder<'a>>,
+    /// How many of them are to have no shard.
+    spares: usize,
 }
 
 /// Whether the operator's control node is in format 11, or is on its way from there.
@@ -40,6 +42,7 @@ impl<'a> NodeFolders<'a> {
         Self {
             runtime,
             owner: owner.clone(),
+            spares: operator.policy.spares,
             control: folder(&operator.control.folder),
             workers: workers
                 .map(|it| (it.address.clone(), folder(&it.folder)))
@@ -52,9 +55,12 @@ impl<'a> NodeFolders<'a> {
         [&self.control].into_iter().chain(self.workers.values())
     }
 
-    /// Each shard stays with its former worker, if that is still configured.
+    /// Each shard stays with its former worker, if that is still configured. The others leave the spares free.
     pub fn homes(&self, ledger: &Ledger, former: &Homes) -> Result<Homes> {
-        let mut others = self.workers.keys().cycle();
+        let mut others = Vec::from_iter(self.workers.keys());
+        others.sort_by_key(|worker| !former.values().any(|home| home == *worker));
+        others.truncate(others.len().saturating_sub(self.spares).max(1));
+        let mut others = others.into_iter().cycle();
         let mut homes = Homes::new();
         for deployment in ledger.deployments() {
             for index in 0..deployment.most_shards() {

@@ -10,7 +10,7 @@
 //!
 //! The round may have an earlier stage, which is published and on every disk. The steps are then its last stage's.
 
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 use std::collections::{BTreeMap, BTreeSet};
 
 const OPERATORS: usize = 4;
@@ -359,7 +359,8 @@ fn each_safeguard_is_needed() {
             has_earlier_stage: [STAGE_STANDS, ONE_AWARD].contains(&broken),
             without: Some(safeguard),
         };
-        let checker = model.checker().spawn_bfs().join();
+        let until_broken = HasDiscoveries::AnyOf([broken].into());
+        let checker = model.checker().finish_when(until_broken).spawn_bfs().join();
         checker.assert_any_discovery(broken);
     }
 }

@@ -3,7 +3,7 @@
 //! The old log is never resumed, since a forgotten vote could agree on a window twice. The survivors
 //! show what they have, and a quorum of administrators founds a successor on it. That has the old
 //! ledger, whole. Each deployment's rounds are *kept* up to some round and *void* from it on. The
-//! last kept round may be *cut* short, after the stages that are whole.
+//! last kept windows are *cut* if they cannot be finished.
 //!
 //! Nothing of a kept round is written or signed again, so the work does not grow with the cluster's
 //! age. A void round opens again under new seeds. So no mask is used twice, even if the "lost" machines

@@ -74,7 +74,13 @@ impl Plan {
         for salvage in &salvaged {
             remembered.forget_before(salvage.first_remembered);
             if let Some(window) = salvage.first_cut {
-                remembered.cut_round_from(window);
+                remembered.cut(
+                    window..Window {
+                        round: salvage.first_void,
+                        stage: 0,
+                        ..window
+                    },
+                );
             }
         }
         let successor = remembered.successor(void_from, losses);
@@ -202,15 +208,19 @@ fn describe(to: &mut fmt::Formatter, deployment: &Deployment, salvage: &Salvage)
         parties.len(),
         parties.revoked().len()
     )?;
-    writeln!(to, "  kept: {}", rounds(0..first_void))?;
-    if salvage.first_unstored < first_void {
-        let unfinished = rounds(salvage.first_unstored..first_void);
+    let with_results = salvage
+        .first_cut
+        .map_or(first_void, |it| it.round + u64::from(it.stage > 0));
+    writeln!(to, "  kept: {}", rounds(0..with_results))?;
+    if salvage.first_unstored < with_results {
+        let unfinished = rounds(salvage.first_unstored..with_results);
         writeln!(to, "  to be finished on the agreed bids: {unfinished}")?;
     }
     if let Some(Window { round, stage, .. }) = salvage.first_cut {
         writeln!(
             to,
-            "  CUT: round {round} ends before stage {stage}, whose bids do not count. Its earlier stages stand"
+            "  CUT: {} from stage {stage} on, never to run again. Any result that a bidder has read stands",
+            rounds(round..first_void)
         )?;
     }
     if !salvage.lost_rounds.is_empty() {

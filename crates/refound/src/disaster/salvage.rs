@@ -38,7 +38,7 @@ pub(super) struct Salvage {
     /// The successor forgets the windows before this one, so that it waits for no lost round.
     #[serde(skip)]
     pub first_remembered: Window,
-    /// The stage with which the last kept round breaks off, if it does.
+    /// The windows from this one up to the void rounds are cut.
     #[serde(skip)]
     pub first_cut: Option<Window>,
 }
@@ -111,9 +111,21 @@ impl Survivors<'_> {
     /// cannot be finished, the successor forgets it, and it is lost rather than void.
     fn first_to_remember(&self, deployment: &Deployment) -> u64 {
         let agreed = deployment.first_remembered().round..deployment.first_open().round;
-        let last_stored = agreed
-            .clone()
-            .rfind(|it| self.have_records(deployment, *it));
+        let last_stored = if self.ledger.may_cut_rounds_of(deployment) {
+            let is_stored = |window: &Window| {
+                let mut shards = deployment.sharding(window.round).shards_of(*window);
+                *window < deployment.first_open() && shards.all(|it| self.have_record(it))
+            };
+            deployment
+                .windows()
+                .filter(is_stored)
+                .last()
+                .map(|it| it.round)
+        } else {
+            agreed
+                .clone()
+                .rfind(|it| self.have_records(deployment, *it))
+        };
         let mut first = agreed.start;
         for round in agreed.start..last_stored.unwrap_or(agreed.start) {
             let can_finish = self.have_bids_and_seeds(deployment, round)
@@ -125,7 +137,7 @@ impl Survivors<'_> {
         first
     }
 
-    /// For a round that cannot be kept whole. `None` if none of its stages can be kept by itself.
+    /// For a round that cannot be kept whole. `None` if it has to be void, or no stage of it is agreed.
     fn first_to_cut(&self, deployment: &Deployment, round: u64) -> Option<Window> {
         let have_seeds = self.have_seeds(deployment.epoch_of(round));
         let can_serve =
@@ -135,7 +147,8 @@ impl Survivors<'_> {
                 && deployment.sharding(round).shards_of(window).all(can_serve)
         };
         let first = windows_of(deployment, round).find(|it| !is_whole(*it))?;
-        (first.stage > 0 && self.ledger.may_cut_rounds_of(deployment)).then_some(first)
+        let has_begun = Window { stage: 0, ..first } < deployment.first_open();
+        (has_begun && self.ledger.may_cut_rounds_of(deployment)).then_some(first)
     }
 
     pub fn salvage(&self, deployment: &Deployment) -> Result<Salvage> {
@@ -151,7 +164,10 @@ impl Survivors<'_> {
             .find(|it| !self.have_bids_and_seeds(deployment, **it));
         let first_broken = *hopeless.unwrap_or(&first_open.round);
         let first_cut = self.first_to_cut(deployment, first_broken);
-        let first_void = first_broken + u64::from(first_cut.is_some());
+        let first_void = match first_cut {
+            Some(_) => first_open.round + u64::from(first_open.stage > 0),
+            None => first_broken,
+        };
         // After a cut, the successor's image begins one round later.
         let first_in_image = first_void.saturating_sub(REMEMBERED_ROUNDS);
         lost_rounds.extend(unstored.range(..first_in_image));

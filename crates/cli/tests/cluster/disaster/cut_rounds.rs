@@ -85,7 +85,7 @@ fn with_an_offer() -> (Exchange, Parties) {
 fn the_offers_stand_and_the_exchange_goes_on_with_the_next_round() {
     let (mut exchange, parties) = with_an_offer();
     let plan = exchange.refound(3, once);
-    assert!(plan.contains("CUT: round 1 ends before stage 1"), "{plan}");
+    assert!(plan.contains("CUT: round 1 from stage 1 on"), "{plan}");
     parties.assert_told(&["award.offered", "round.lost", "award.unknown"]);
     await_states(&parties.shipper, &["unknown"]);
     parties.add(2);

@@ -84,6 +84,29 @@ fn rounds_are_kept_if_the_shards_move_to_spares_while_the_survivors_stop() {
 }
 
 #[test]
+fn an_operator_with_new_disks_keeps_its_spare() {
+    let mut exchange = Exchange::with_spares();
+    let plan = exchange.found_successor(4, once);
+    for disk in ["control", "worker-0", "worker-1"] {
+        let disk = exchange.path(&format!("operator-0/{disk}"));
+        fs::remove_dir_all(&disk).unwrap();
+        fs::create_dir(disk).unwrap();
+    }
+    let hash = plan.split_whitespace().last().unwrap();
+    once(&mut exchange.at(0, &format!("refound finish {hash}")));
+    let load = |worker| {
+        SHARDS
+            .filter(|it| {
+                exchange
+                    .journal(0, worker, &format!("mark-d0-{it}"))
+                    .exists()
+            })
+            .count()
+    };
+    assert_eq!([0, 1].map(load), [2, 0]);
+}
+
+#[test]
 fn records_vouchers_and_books_are_gathered_from_every_folder_although_each_step_is_killed() {
     let mut exchange = Exchange::with_spares();
     exchange.trade(0..3);

@@ -3,10 +3,14 @@
 //! To open such a round again would give those stages a second result. To run only the rest of it would
 //! take its old genesis and seeds, under which the lost machines may have run that rest already. So its later
 //! stages are *cut*: they count as over, and the successor signs and computes nothing for them.
+//!
+//! So are all the stages of an agreed round that the survivors can neither serve nor finish, since bidders
+//! may have read its results.
 
 use super::{Deployment, OPEN_ROUNDS};
 use crate::{ledger::Ledger, release::ProtocolVersion};
 use bulkhead_primitives::{Digest, Window};
+use std::ops::Range;
 
 const CUTS_SINCE: ProtocolVersion = 13;
 
@@ -16,21 +20,23 @@ impl Ledger {
         self.protocol() >= CUTS_SINCE && deployment.program.form.state_key.is_none()
     }
 
-    /// Cuts this window and the rest of its round. Only [`Self::successor`] may follow, which must void
+    /// Cuts these windows, which end with a round. Only [`Self::successor`] may follow, which must void
     /// the next round.
-    pub fn cut_round_from(&mut self, first: Window) {
-        let deployment = &mut self.state.deployments[first.deployment as usize];
-        deployment.cut_round_from(first);
-        for stage in first.stage..deployment.program.form.stages {
-            let fact = self.fact_of_cut(Window { stage, ..first });
+    pub fn cut(&mut self, windows: Range<Window>) {
+        let deployment = &mut self.state.deployments[windows.start.deployment as usize];
+        deployment.cut(&windows);
+        let stages = deployment.program.form.stages;
+        let mut window = windows.start;
+        while window < windows.end {
+            let fact = self.fact_of_cut(window);
             self.state.enacted.note(fact);
+            window = window.next(stages);
         }
     }
 
     /// The ledger never forgets this.
     pub fn is_cut(&self, window: Window) -> bool {
-        window.stage > 0
-            && self.roster.lineage().genesis_of(window).is_some()
+        self.roster.lineage().genesis_of(window).is_some()
             && self.state.enacted.contains(&self.fact_of_cut(window))
     }
 
@@ -41,24 +47,24 @@ impl Ledger {
 }
 
 impl Deployment {
-    fn cut_round_from(&mut self, first: Window) {
-        self.first_open = Window {
-            round: first.round + 1,
-            stage: 0,
-            ..first
-        };
+    fn cut(&mut self, windows: &Range<Window>) {
+        let first = windows.start;
+        self.first_open = windows.end;
         if !self.retired {
             self.first_future_round = self.first_open.round + OPEN_ROUNDS;
         }
         self.seals.retain(|shard, _| shard.window < first);
         self.party_seals.retain(|shard, _| shard.window < first);
         // Later rounds would wait for the last voucher of each shard that ends here.
-        let last = Window {
-            stage: self.program.form.stages - 1,
-            ..first
-        };
-        for index in self.sharding(first.round + 1).count()..self.sharding(first.round).count() {
-            self.vouched.insert(index, last);
+        for round in first.round..windows.end.round {
+            let last = Window {
+                round,
+                stage: self.program.form.stages - 1,
+                ..first
+            };
+            for index in self.sharding(round + 1).count()..self.sharding(round).count() {
+                self.vouched.insert(index, last);
+            }
         }
     }
 }

@@ -61,8 +61,7 @@ impl Exchange {
     }
 }
 
-#[test]
-fn a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds() {
+fn with_a_survivor_that_missed_the_seeds_of_round_2() -> Exchange {
     let mut exchange = Exchange::of_gifts();
     exchange.ok("keygen --out new.key");
     exchange.ok("roster sign 2 --root root-2.key --key new.key --out rotation.json");
@@ -81,6 +80,32 @@ fn a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds() 
     for round in 0..3 {
         exchange.give(round, 10 + round as u32);
     }
+    exchange
+}
+
+#[test]
+fn a_published_round_that_nobody_can_finish_does_not_run_again() {
+    let mut exchange = with_a_survivor_that_missed_the_seeds_of_round_2();
+    exchange.nodes.clear();
+    for operator in 0..2 {
+        let record = format!("operator-{operator}/worker-0/journal-record-d0-r2-s0-0");
+        fs::remove_dir_all(exchange.path(&record)).unwrap();
+    }
+    let plan = exchange.refound(3, once);
+    assert!(
+        plan.contains("CUT: round 2 from stage 0") && plan.contains("VOID: round 3 and"),
+        "{plan}"
+    );
+    let refusal = exchange.run("bidder member-0 --round 2 results").fails();
+    assert!(refusal.contains("may have had awards"), "{refusal}");
+    exchange.admit_member(1);
+    exchange.give(3, 13);
+    exchange.assert_given(3, 13);
+}
+
+#[test]
+fn a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds() {
+    let mut exchange = with_a_survivor_that_missed_the_seeds_of_round_2();
     let plan = exchange.refound(3, once);
     assert!(
         plan.contains("kept: rounds 0 to 2") && plan.contains("LOST: a seed"),
