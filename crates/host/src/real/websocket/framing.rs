@@ -263,6 +263,33 @@ mod tests {
     }
 
     #[test]
+    fn damaged_frames_cause_no_panic_and_are_read_alike_however_they_are_split() {
+        use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+        let long = [header(0x82, 300), vec![7; 300]].concat();
+        let longest = b"\x82\xff\x7f\xff\xff\xff\xff\xff\xff\xff\0\0\0\0";
+        let in_parts = b"\x02\x81\0\0\0\0a\x80\x81\0\0\0\0b";
+        let frames = [HELLO, PING, &long, longest, in_parts, b"\x88\x80\0\0\0\0"];
+        let mut random = crate::Rng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let mut stream = HELLO.to_vec();
+            for _ in 0..4 {
+                stream.extend(*frames.choose(&mut random).unwrap());
+            }
+            for _ in 0..random.random_range(1..4) {
+                let place = random.random_range(HELLO.len()..stream.len());
+                stream[place] = random.random();
+            }
+            let whole = hear_at_once(&stream, stream.len());
+            assert!(whole.payload.starts_with(b"Hello") && whole.payload.len() < stream.len());
+            assert_eq!(
+                hear_at_once(&stream, random.random_range(1..20)),
+                whole,
+                "{stream:?}"
+            );
+        }
+    }
+
+    #[test]
     fn a_frame_that_no_page_sends_ends_the_connection_after_what_came_before() {
         let frames: [(&str, &[u8]); 4] = [
             ("text", b"\x81\x81\0\0\0\0x"),
