@@ -16,6 +16,7 @@ mod disk_room;
 pub mod files;
 pub mod home;
 mod links;
+mod memory_room;
 mod network;
 mod node;
 mod playground;

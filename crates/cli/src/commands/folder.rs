@@ -1,4 +1,4 @@
-use crate::{disk_room, files};
+use crate::{disk_room, files, memory_room};
 use anyhow::{Context, Result};
 use bulkhead_folder::{Error, Record};
 use bulkhead_host::{Host, Runtime, Threads};
@@ -52,6 +52,7 @@ pub fn run(
     let host = runtime.host(&process.folder);
     if index.is_some() && matches!(runtime.block_on(bulkhead_folder::read(&host)), Ok(None)) {
         disk_room::check_for_a_new_folder(&operator, &process.folder)?;
+        memory_room::check(&operator)?;
     }
     let seat = index.map(|_| worker_seat(&process.address));
     let outcome = runtime.block_on(admit(&host, replaces, seat))?;
