@@ -6,7 +6,7 @@
 use super::{StandingBid, placing::Signed};
 use crate::{
     bidder::{Bidder, TIMEOUT},
-    bids::{Author, Bid},
+    bids::Bid,
     confirming::{CONFIRM, Confirming, OFFERED},
     problem::Problem,
     results::AuctionResult,
@@ -79,7 +79,7 @@ pub(super) fn choose(
             value.is_some_and(|value| bid.has_counted_as(&value))
         };
         match answers.get(&offer.auction) {
-            Some(answer) if answer.is_saved_as(&false.into()) => continue,
+            Some(answer) if answer.is_saved_as(&false.into()) || !answer.may_count() => continue,
             Some(_) => {}
             None => {
                 let own = bids.get(&offer.auction);
@@ -156,7 +156,7 @@ impl Bidder {
         let offers = BTreeMap::from_iter(offers.iter().map(|it| (it.auction, it)));
         let mut guesses = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for bid in self.bids_in_folder(round).await? {
-            if bid.author == Author::OtherFolder
+            if bid.author.is_other_folder()
                 && bid.competes(interface)
                 && let Some(offer) = offers.get(&bid.auction)
                 && let Some(value) = value_for(&live, interface, offer, &bid.input)

@@ -7,7 +7,7 @@
 //! A folder can be lost, so the sheets' salt also has a [`NameMark`]. By that, any other folder of the party knows
 //! them once it has taken them back.
 
-use crate::sheet::{Origin, Subject};
+use crate::sheet::{Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{Digest, SecretKey, Window};
 use bulkhead_protocol::{posting::Posting, sheet::SheetId};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,11 @@ impl NameMark {
         Self(Digest::of("mark of a name", &(key.expose_seed(), naming)))
     }
 
+    /// That of all the sheets which the party's standing bids have signed, on any folder.
+    pub fn of_standing_bids(key: &SecretKey) -> Self {
+        Self(Digest::of("mark of standing bids", &key.expose_seed()))
+    }
+
     pub fn put_on(self, mut salt: [u8; 16]) -> [u8; 16] {
         let (random, tag) = salt.split_at_mut(8);
         tag.copy_from_slice(&Digest::of("marked salt", &(self.0, &*random)).0[..8]);
@@ -72,6 +77,24 @@ impl NameMark {
 
     pub fn is_on(self, salt: [u8; 16]) -> bool {
         self.put_on(salt) == salt
+    }
+
+    /// Which of these sheets carry a request with this mark, if they carry all its subjects.
+    pub fn find<'a>(
+        self,
+        sheets: impl Iterator<Item = &'a Arc<SheetWithValues>>,
+        subjects: impl Iterator<Item = Subject>,
+    ) -> Option<OrdersBySheet> {
+        let mut sheet_of = BTreeMap::new();
+        for sheet in sheets.filter(|it| self.is_on(it.sheet.header.salt)) {
+            sheet_of.extend(sheet.versions().map(|(subject, _)| (subject, sheet.id)));
+        }
+        let mut orders_by_sheet = OrdersBySheet::new();
+        for (order, subject) in subjects.enumerate() {
+            let orders = orders_by_sheet.entry(*sheet_of.get(&subject)?);
+            orders.or_default().push(order);
+        }
+        (!orders_by_sheet.is_empty()).then_some(orders_by_sheet)
     }
 }
 
