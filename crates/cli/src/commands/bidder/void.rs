@@ -2,7 +2,7 @@
 
 use super::Bidder;
 use crate::print_line;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bulkhead_client::Error;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{ledger::OPEN_ROUNDS, results::Head};
@@ -39,6 +39,17 @@ impl Bidder {
         }
         print_line(line)?;
         Ok(Head::superseded(window))
+    }
+
+    pub(super) async fn accept(&self, hash: &str) -> Result<()> {
+        let program = self.client.program();
+        ensure!(
+            program.hash.to_string() == hash,
+            "nothing was accepted: the hash of `{}` is {}",
+            program.name,
+            program.hash
+        );
+        Ok(self.client.accept_rule().await?)
     }
 
     pub(super) async fn tell_of_void_sheets(&self, round: u64) -> Result<()> {
