@@ -440,8 +440,7 @@ impl Driver {
                 self.empty_seals = Some([first, moves]);
             }
             Effect::PartySeal(seal) => {
-                self.has_empty_list |=
-                    matches!(&*seal, Entry::PartySeal(it) if it.statement.sheets.is_empty());
+                self.has_empty_list |= matches!(&*seal, bulkhead_protocol::ledger::Entry::PartySeal(it) if it.statement.sheets.is_empty());
             }
             Effect::ToPeer(_, IntakeMessage::Report(report)) => {
                 let has_sheet = report.my_sheets > 0;
