@@ -4,7 +4,9 @@
 
 **Cause.** What a process has drawn counts whether or not it arrived, since a cheater could hold it.
 
-**Mend.** None has been tried yet.
+**Mend.** None is possible while a round's budget is bounded and saved bids must stand. To a new process, a sheet that was lost with its disk looks just like one that two cheaters hold and will bring out at the close.
+If it signed those rows anew, each lost disk could add a quota to the agreed set, and the party would [overdraw](1412-overdrawing.md) and lose its saved bids.
+The agreed set does not show which sheets were saved, so the others cannot be dropped instead. A budget of three quotas would only move the limit by one lost quota, at a third of the capacity.
 
 **Test.** `bids_that_were_lost_with_a_disk_take_nothing_from_a_strict_quota`, in `client`, is expected to fail.
 After two quotas were signed and lost with their disks, the operators show no sheet, and one bid is refused. Crashes and colliding uploads have no such test.
