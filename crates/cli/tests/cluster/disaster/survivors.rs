@@ -84,6 +84,29 @@ fn rounds_are_kept_if_the_shards_move_to_spares_while_the_survivors_stop() {
 }
 
 #[test]
+fn an_operator_with_new_disks_keeps_its_spare() {
+    let mut exchange = Exchange::with_spares();
+    let plan = exchange.found_successor(4, once);
+    for disk in ["control", "worker-0", "worker-1"] {
+        let disk = exchange.path(&format!("operator-0/{disk}"));
+        fs::remove_dir_all(&disk).unwrap();
+        fs::create_dir(disk).unwrap();
+    }
+    let hash = plan.split_whitespace().last().unwrap();
+    once(&mut exchange.at(0, &format!("refound finish {hash}")));
+    let load = |worker| {
+        SHARDS
+            .filter(|it| {
+                exchange
+                    .journal(0, worker, &format!("mark-d0-{it}"))
+                    .exists()
+            })
+            .count()
+    };
+    assert_eq!([0, 1].map(load), [2, 0]);
+}
+
+#[test]
 fn records_vouchers_and_books_are_gathered_from_every_folder_although_each_step_is_killed() {
     let mut exchange = Exchange::with_spares();
     exchange.trade(0..3);
@@ -144,9 +167,28 @@ fn cold_stores_count_after_damaged_snapshots_and_in_a_successor_that_has_never_r
         bytes.reverse();
         fs::write(file, bytes).unwrap();
     }
+    assert_no_report_without_the_cold_log(&exchange);
     exchange.found_successor(3, once);
     let plan = exchange.refound(3, once);
     exchange.assert_all_kept(&plan, 8);
+}
+
+/// A short log would pass for a whole one, and could void published rounds.
+fn assert_no_report_without_the_cold_log(exchange: &Exchange) {
+    let refusal = exchange.at(0, "refound report").fails();
+    let report = format!("refound report {}", refusal.split('`').nth(1).unwrap());
+    let [store, away, file] =
+        ["cold", "away", "operator.toml"].map(|it| exchange.path(&format!("operator-0/{it}")));
+    fs::rename(&store, &away).unwrap();
+    fs::create_dir(&store).unwrap();
+    exchange.at(0, &report).fails();
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(&away, &store).unwrap();
+
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(&file, text.rsplit_once("[cold_store]").unwrap().0).unwrap();
+    exchange.at(0, &report).fails();
+    fs::write(&file, text).unwrap();
 }
 
 #[test]
