@@ -11,8 +11,6 @@ use bulkhead_protocol::bidder::Welcome;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-const PREFIX: &str = "rule-";
-
 /// The last one in a name's journal holds.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Note {
@@ -42,13 +40,17 @@ async fn read(host: &Host, journal: &str) -> Result<Vec<Note>, DiskError> {
 }
 
 /// Whether the folder has used a deployment that is lost, and does not know under which name.
-async fn has_lost_unnoted_rule(host: &Host, names: &JournalNames) -> Result<bool, DiskError> {
+async fn has_lost_unnoted_rule(
+    host: &Host,
+    names: &JournalNames,
+    prefix: &str,
+) -> Result<bool, DiskError> {
     let mut unnoted = names.keys_of_lost_deployments().await?;
     if unnoted.is_empty() {
         return Ok(false);
     }
     for journal in host.journals().await? {
-        if journal.starts_with(PREFIX) {
+        if journal.starts_with(prefix) {
             for note in read(host, &journal).await? {
                 unnoted.remove(&note.keys_journal);
             }
@@ -68,7 +70,9 @@ impl KnownRule {
     ) -> Result<Self, DiskError> {
         let name = (roster.origin(), &welcome.program.name);
         let name = Digest::of("name of a deployment", &name).to_string();
-        let journal = format!("{PREFIX}{name:.32}");
+        // Several parties may share a disk.
+        let prefix = format!("rule-p{}-", welcome.party.to_word());
+        let journal = format!("{prefix}{name:.32}");
         let mut notes = read(host, &journal).await?;
         let note = |hash| Note {
             hash,
@@ -85,7 +89,7 @@ impl KnownRule {
         let is_deployed_since =
             ancestors.any(|it| it.void_from.len() <= welcome.deployment as usize);
         let is_first_use = notes.is_empty() && !has_pad_keys;
-        if is_first_use && is_deployed_since && has_lost_unnoted_rule(host, names).await? {
+        if is_first_use && is_deployed_since && has_lost_unnoted_rule(host, names, &prefix).await? {
             known.append(&note(None)).await?;
             notes.push(note(None));
         }
