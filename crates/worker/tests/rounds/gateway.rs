@@ -166,6 +166,16 @@ impl<'a> Caller<'a> {
         Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))
     }
 
+    /// As [`Self::sheet`], but with a value.
+    fn bid(&self, auction: u32, version: u64) -> Sheet {
+        let mut header = self.sheet(auction, version).header;
+        let input = &self.site.program.form.inputs[usize::from(header.bids[0].input)];
+        header.bids[0].withdrawn = false;
+        header.clear = vec![0; input.plaintext_bytes].into();
+        let sealed = vec![0; input.ciphertext_bytes].into();
+        Sheet::sign(header, sealed, &self.genesis, &bidder_key(self.party))
+    }
+
     pub async fn submit(&mut self, sheet: Sheet) -> Result<Basis, Refusal> {
         match self.ask(Request::Submit(vec![sheet])).await {
             Some(Reply::Receipt(receipt)) => Ok(receipt.promise.statement.basis),
@@ -216,14 +226,17 @@ fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
                 caller.submit(caller.sheet(unlisted, 1)).await,
                 Err(Refusal::UnknownAuction(unlisted))
             );
-            // These are withdrawals, which have room for as many sheets again as the quota of three.
-            for version in 1..=6 {
-                assert!(caller.submit(caller.sheet(auction, version)).await.is_ok());
+            for version in 1..=3 {
+                assert!(caller.submit(caller.bid(auction, version)).await.is_ok());
             }
             assert_eq!(
-                caller.submit(caller.sheet(auction, 7)).await,
-                Err(Refusal::OverSheetQuota(6))
+                caller.submit(caller.bid(auction, 4)).await,
+                Err(Refusal::OverSheetQuota(3))
             );
+            // These are withdrawals, which have as many sheets again, and then spare ones.
+            for version in 5..=8 {
+                assert!(caller.submit(caller.sheet(auction, version)).await.is_ok());
+            }
         }
     });
 }

@@ -361,5 +361,6 @@ fn a_false_record_is_never_adopted_and_a_damaged_one_is_fetched_again() {
             );
         }
     });
-    assert!(findings.count("record-refused") > 0 && findings.count("record-damaged") == 1);
+    assert!(findings.count("record-refused") > 0);
+    assert_eq!(findings.count("record-damaged"), 1);
 }
