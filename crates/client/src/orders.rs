@@ -322,7 +322,14 @@ impl Client {
         content: Content,
     ) -> Result<Returned, Error> {
         let submission = self.submission(window, naming, content);
-        self.0.driver.call(Call::Submit(Arc::new(submission))).await
+        let mut returned = self
+            .0
+            .driver
+            .call(Call::Submit(Arc::new(submission)))
+            .await?;
+        self.look_for_rivals(window.round, &mut returned.tickets)
+            .await?;
+        Ok(returned)
     }
 
     fn submission(&self, window: Window, naming: Option<Naming>, content: Content) -> Submission {

@@ -1,13 +1,15 @@
 //! The tickets of a named request, for one who repeats it: rule V7 of `docs/protocol/inputs.md`.
 
 use crate::{
-    Client, Error, Order, Post, Ticket, Verdict,
-    bidding::{Input, JournalRecord, NameMark, NamedRequest, Naming, RequestName},
+    Client, Error, Fate, Order, Origin, Post, Ticket, Verdict,
+    bidding::{
+        Input, JournalRecord, NameMark, NamedRequest, Naming, RequestName, is_outranked_unawares,
+    },
     orders, posting,
     sheet::Subject,
 };
 use bulkhead_primitives::Window;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::oneshot;
 
 impl Client {
@@ -135,6 +137,56 @@ impl Client {
             }
         }
         tickets.extend(self.0.driver.tickets_again(unsettled).await?);
+        self.look_for_rivals(round, &mut tickets).await?;
         Ok(tickets)
+    }
+
+    /// The ticket will say contested in the place of saved.
+    fn contest(&self, ticket: &mut Ticket) {
+        let (waiter, verdict) = oneshot::channel();
+        let by_receipts = std::mem::replace(&mut ticket.verdict, verdict);
+        let passing_on = async move {
+            if let Ok(mut verdict) = by_receipts.await {
+                if verdict.fate == Fate::Saved {
+                    verdict.fate = Fate::Contested;
+                }
+                waiter.send(verdict).ok();
+            }
+        };
+        self.0.host.spawn(passing_on).detach();
+    }
+
+    /// Receipts do not show whether another folder's sheet was contested, so its repeat must not go by those alone.
+    pub(crate) async fn look_for_rivals(
+        &self,
+        round: u64,
+        tickets: &mut [Ticket],
+    ) -> Result<(), Error> {
+        if !tickets.iter().any(|it| it.is_repeat) {
+            return Ok(());
+        }
+        let sheets = self.sheets(round).await?;
+        for ticket in tickets {
+            let mut taken_back = sheets
+                .iter()
+                .filter(|it| it.sheet.origin == Origin::TakenBack);
+            let Some(first) = taken_back.find(|it| it.sheet.id == ticket.sheet) else {
+                continue;
+            };
+            let mut all =
+                BTreeMap::from_iter(first.sheet.versions().map(|(it, _)| (it, Vec::new())));
+            let counting = sheets
+                .iter()
+                .filter(|it| !matches!(it.fate, Some(Fate::Refused(_))));
+            for (subject, version) in counting.flat_map(|it| it.sheet.versions()) {
+                all.entry(subject).and_modify(|it| it.push(version));
+            }
+            all.values_mut().for_each(|it| it.sort_unstable());
+            let mut rows = first.sheet.versions();
+            if rows.any(|(it, version)| is_outranked_unawares(version, &all[&it])) {
+                self.contest(ticket);
+            }
+        }
+        Ok(())
     }
 }

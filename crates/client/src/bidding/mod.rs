@@ -13,7 +13,7 @@
 //! | `recovery`, `register`, `names` | what the party has signed before |
 //! | `submission`, `signing` | the sheets |
 //! | `outgoing` | when a sheet is journaled, and first sent |
-//! | `rivals` | whether another process of the party may outrank it |
+//! | `rivals`, `precedence` | whether another process of the party may outrank it |
 //! | `fates`, `resends`, `receipt_room` | what the operators' answers come to, and when to ask again |
 
 mod attempt;
@@ -23,6 +23,7 @@ mod fates;
 mod machine;
 mod names;
 mod outgoing;
+mod precedence;
 mod ranges;
 mod receipt_room;
 mod records;
@@ -43,6 +44,7 @@ pub(crate) use fates::Status;
 pub(crate) use machine::{Bidding, Input};
 pub use names::RequestName;
 pub(crate) use names::{NameMark, NamedRequest, Naming, OrdersBySheet, SentTerms};
+pub(crate) use precedence::is_outranked_unawares;
 pub(crate) use records::{JournalRecord, drop_torn_requests};
 pub(crate) use register::running_window;
 pub(crate) use signing::{

@@ -8,7 +8,13 @@ use bulkhead_protocol::{bidder::Reply, limits::Quota, posting::PostingFate, shee
 use bulkhead_simulator::LinkConditions;
 use futures::future::join_all;
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 /// Each sheet's fate, and whether it is an earlier request's.
 async fn send_named(client: &Client, name: &str, orders: Vec<Order>) -> Vec<(Fate, bool)> {
@@ -339,6 +345,51 @@ fn a_repeat_after_a_lost_disk_undoes_no_later_amendment() {
         let other = send_named(&carrier, "second", vec![offer(0, 400)]).await;
         assert_eq!(other, [(Fate::Saved, false)]);
         assert_eq!(sheets_at_operators(&exchange, CARRIER).await, 3);
+    });
+}
+
+async fn on_a_new_folder(exchange: &Exchange, machine: &str) -> Client {
+    let host = exchange.world.machine(machine).boot();
+    Client::start(host, exchange.config(CARRIER)).await.unwrap()
+}
+
+#[test]
+fn a_request_that_was_contested_is_so_on_every_folder() {
+    // In auction 0 the rival knows of an earlier bid under the same range.
+    for auction in [0, 1] {
+        test(async move |exchange| {
+            let is_deaf = Arc::new(AtomicBool::new(false));
+            let deafness = is_deaf.clone();
+            let lie: Lie = Arc::new(move |_, reply| {
+                Some(reply)
+                    .filter(|it| !matches!(it, Reply::Reserved(_)) || !deafness.load(Relaxed))
+            });
+            let first = exchange.client_hearing(CARRIER, lie).await;
+            assert_eq!(send(&first, offer(0, 500)).await, Fate::Saved);
+            is_deaf.store(true, Relaxed);
+            let rival = on_a_new_folder(&exchange, "rival").await;
+            assert_eq!(send(&rival, offer(auction, 400)).await, Fate::Saved);
+            let third = on_a_new_folder(&exchange, "third").await;
+            for (client, is_repeat) in [(&first, false), (&third, true), (&third, true)] {
+                let fates = send_named(client, "back", vec![withdrawal(auction)]).await;
+                assert_eq!(fates, [(Fate::Contested, is_repeat)]);
+            }
+        });
+    }
+}
+
+#[test]
+fn one_that_later_processes_have_amended_was_saved() {
+    test(async |exchange| {
+        let first = exchange.client(CARRIER).await;
+        send_named(&first, "first", vec![offer(0, 400)]).await;
+        for machine in ["second", "third"] {
+            let later = on_a_new_folder(&exchange, machine).await;
+            assert_eq!(send(&later, offer(0, 300)).await, Fate::Saved);
+        }
+        let last = on_a_new_folder(&exchange, "last").await;
+        let repeat = send_named(&last, "first", vec![offer(0, 400)]).await;
+        assert_eq!(repeat, [(Fate::Saved, true)]);
     });
 }
 

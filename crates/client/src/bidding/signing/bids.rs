@@ -84,14 +84,14 @@ fn add_row<'a>(
         .bids((bid.auction, bid.input, bid.slot));
     if draft.needs_version {
         // A value that has not changed gets a new version too, or everybody would see that.
-        let mut highest = 0;
-        for (signed, index) in earlier {
-            highest = highest.max(signed.sheet.header.bids[*index].version);
-        }
+        let signed = earlier
+            .iter()
+            .map(|(it, index)| it.sheet.header.bids[*index].version);
+        let mut highest = signed.clone().max().unwrap_or(0);
         for other in neighbours.iter() {
             highest = highest.max(other.bid.version);
         }
-        let Some(version) = signer.version_after(highest) else {
+        let Some(version) = signer.version_after(highest, signed) else {
             return Err(Rejection::of([order], "this slot has run out of versions"));
         };
         bid.version = version;

@@ -47,7 +47,8 @@ pub(in crate::bidding) fn give_versions(
             });
         let mut version = post.version;
         if version.is_none() {
-            version = signer.version_after(*highest);
+            let signed = signer.register.of(window).postings(post.reference).iter();
+            version = signer.version_after(*highest, signed.map(|(it, _)| it.version));
             origin = chosen;
         }
         let Some(version) = version else {

@@ -4,6 +4,7 @@ use crate::{
     bidding::{
         context::Identity,
         names::{NameMark, OrdersBySheet},
+        precedence,
         register::Register,
     },
     sheet::{Origin, SheetWithValues},
@@ -58,9 +59,15 @@ pub(in crate::bidding) struct Signer<'a> {
 
 impl Signer<'_> {
     /// The next version of a slot or a posting that has had this one. The highest version counts, and a
-    /// second row under a used one would be equivocation.
-    pub(super) fn version_after(&mut self, highest: u64) -> Option<u64> {
-        let highest = highest.max(self.floor);
+    /// second row under a used one would be equivocation. `signed` are the versions in known sheets.
+    pub(super) fn version_after(
+        &mut self,
+        mut highest: u64,
+        signed: impl Iterator<Item = u64> + Clone,
+    ) -> Option<u64> {
+        if highest <= self.floor {
+            highest = self.floor.checked_add(precedence::skipped(signed))?;
+        }
         match (highest - self.floor).cmp(&versions::RANGE) {
             Ordering::Less => highest.checked_add(1),
             // What follows is the range of the next process.
