@@ -1,7 +1,7 @@
 // A shipper's loads on the page, from the form and from a file to their end.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { cpSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { askAgent, handsOn, openPage, run, start, until, visitAgain } from "./visit.js";
@@ -84,5 +84,34 @@ test("a shipper whose agent has missed a listing for good finds its loads held, 
     await page.close();
   } finally {
     await agent.stop();
+  }
+});
+
+test("another device does not call a load cancelled while its auction is open", async (context) => {
+  const { browser, mistakes, folder, close } = await visitAgain(context, "--auctions", "5");
+  const homes = ["first", "second"].map((it) => join(folder, it));
+  const cluster = ["--cluster", join(folder, "cluster.toml")];
+  const { stdout: key } = await run(["bidder", homes[0], "init", ...cluster, "--deployment", "freight"]);
+  await run(["admin", ...cluster, "admit", "freight", `shipper-900=${key.trim()}`]);
+  cpSync(homes[0], homes[1], { recursive: true });
+  const agents = await Promise.all(homes.map((it) => start(["agent", it])));
+  try {
+    const ask = (...words) => askAgent(homes[0], ...words);
+    const parameters = { origin: "Gary", destination: "Laredo", distance: 430, pickup: "2099-03-02", equipment: "Van", weight: 9 };
+    const inputs = { terms: { reserve: 1, max_transit: 24 } };
+    await ask("loads?last_round=99", "POST", [{ reference: 7, parameters, inputs }]);
+    await until("it is posted", async () => (await ask("rounds/2/postings"))[0]?.status === "saved");
+    await close();
+    await until("it is open", async () => (await ask("loads/7")).state === "open");
+    await ask("loads/cancel", "POST", [7]);
+    await until("it is withdrawn", async () => (await ask("rounds/3/postings"))[0]?.status === "saved");
+    const { page, see, tab } = handsOn(await openPage(browser, agents[1].address, mistakes));
+    await tab("My postings");
+    await see("#posting .fate", "To be cancelled, unless it is awarded first");
+    await close();
+    await see("#posting .fate", /^Cancelled/);
+    await page.close();
+  } finally {
+    await Promise.all(agents.map((it) => it.stop()));
   }
 });

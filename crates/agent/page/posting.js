@@ -7,7 +7,7 @@ import { announceSetbacks } from "./failures.js";
 import { inWords } from "./fields.js";
 import { SpanFields, TO_BE_CANCELLED, cancelLoad, isLive } from "./loads.js";
 import { doubtsOfRows } from "./outliers.js";
-import { Listing, brief, cellsOf, columnsOf, count, fill, make, nameOf, receipts, sentence, show, withUnits } from "./parts.js";
+import { Listing, brief, cellsOf, columnsOf, count, fill, make, nameOf, receipts, required, sentence, show, withUnits } from "./parts.js";
 import { PostingForm } from "./posting-form.js";
 import { ask } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
@@ -254,14 +254,33 @@ export class Posting {
     return this.#program.confirming_stage !== null && !isCleared && "offered" in outputs;
   }
 
+  /**
+   * What earlier auctions have made of a reference, unless all have ended without an award.
+   * @param {Row} posting
+   * @returns {api.Load["state"] | undefined}
+   */
+  #stateBefore({ reference, round }) {
+    const parties = this.#program.outputs.filter((it) => it.public && required(it.schema).format === "party");
+    const winner = parties.length === 1 ? parties[0].name : "winner";
+    const earlier = this.#rows().filter((it) => it.reference === reference && it.round < round);
+    if (earlier.some((it) => it.outputs[winner])) return "awarded";
+    if (earlier.some((it) => it.outcome?.fate === "unknown")) return "unknown";
+    /** @param {Row} row */
+    const mayRun = (row) => (row.outcome ? row.outcome.fate === "listed" : !row.withdrawn && row.status !== "refused");
+    return earlier.some((it) => mayRun(it) && !it.isCleared) ? "open" : undefined;
+  }
+
   /** @param {Row} posting */
   #fate(posting) {
     const { outcome, outputs, guilty, status, reason, earlier, withdrawn, load, round } = posting;
     if (guilty) return make("div.bad", `Aborted: ${guilty} is to blame.`);
-    // An auction of the round before may still award the load.
-    if (withdrawn && load && outcome?.fate !== "listed") {
-      if (isLive(load)) return make("div.wait", TO_BE_CANCELLED);
-      if (mayBeAwarded(load)) return make("div.bad", "Too late to cancel: look among your awards");
+    if (withdrawn && status === "saved" && reason) return make("div", sentence(reason));
+    // An auction of an earlier round may still award the load, which may be another folder's.
+    const state = withdrawn && outcome?.fate !== "listed" && (load ?? this.#stateBefore(posting));
+    if (state) {
+      if (isLive(state)) return make("div.wait", TO_BE_CANCELLED);
+      if (mayBeAwarded(state)) return make("div.bad", "Too late to cancel: look among your awards");
+      if (state === "expired") return make("div", "Expired");
     }
     if (outcome && outcome.fate !== "listed") return make("div", FATES[outcome.fate] ?? `Not listed: ${outcome.fate}`);
     const unsaved = status !== "saved" && [

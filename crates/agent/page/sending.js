@@ -16,7 +16,7 @@ const WRONG_VALUE = 422;
  */
 const QUESTIONS = {
   repost: ["You have posted this before. Post it again?", "Post again"],
-  reaward: ["This has been awarded already. Let it be awarded a second time?", "Post it for a second award"],
+  reaward: ["This has been awarded already, or may yet be. Let it be awarded a second time?", "Post it for a second award"],
   revive: ["You have cancelled this. Bring it back?", "Bring it back"],
   replace: ["Replace what you have posted?", "Replace"],
 };

@@ -124,7 +124,9 @@ impl Versions {
             return None;
         }
         let next = &mut version.rows[version.open + 1];
-        if folder.needs_transfer || (*next == Row::Transfer && self.has(Safeguard::NothingReplacesIt)) {
+        if folder.needs_transfer
+            || (*next == Row::Transfer && self.has(Safeguard::NothingReplacesIt))
+        {
             return None;
         }
         if folder.is_cancelling {
@@ -142,7 +144,9 @@ impl Versions {
             folder.end = Some(End::Awarded);
             return;
         }
-        if listings[old.published..].contains(&Row::Posting) && self.has(Safeguard::AwaitsOldResults) {
+        if listings[old.published..].contains(&Row::Posting)
+            && self.has(Safeguard::AwaitsOldResults)
+        {
             return;
         }
         let is_cancelled = listings.contains(&Row::Withdrawal);

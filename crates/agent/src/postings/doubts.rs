@@ -79,6 +79,7 @@ pub(super) fn find(
     let known = by_reference(known);
     let shape = interface.posted_shape();
     let yesterday = yesterday(now);
+    let has_awards = !history::awarding_outputs(interface).is_empty();
     let mut slips = Vec::new();
     for read in rows {
         let reference = read.reference;
@@ -93,7 +94,7 @@ pub(super) fn find(
         let Some(parameters) = &read.parameters else {
             // It would be saved, while the auction that it was meant for runs.
             if posted.is_none()
-                && let Some(other) = uses.iter().rfind(|it| it.fate != Fate::Cancelled)
+                && let Some(other) = uses.iter().rfind(|it| it.fate.was_posted())
             {
                 let place = other.place();
                 let reason = format!(
@@ -110,11 +111,12 @@ pub(super) fn find(
             let reason = format!("is posted for round {round} already, with other values");
             raise(Doubt::Replace, format!("reference {reference} {reason}"));
         } else {
-            for (doubt, other) in doubts_of(uses) {
+            for (doubt, other) in doubts_of(uses, has_awards) {
                 raise(doubt, format!("reference {reference} {other}"));
             }
         }
-        if posted.is_some_and(|it| it.content.withdrawn) && !confirmed.is_single {
+        if posted.is_some_and(|it| it.is_trace() || (it.content.withdrawn && !confirmed.is_single))
+        {
             let reason = format!("reference {reference} was cancelled for round {round}");
             raise(Doubt::Revive, reason);
         }
@@ -135,18 +137,31 @@ pub(super) fn find(
 
 /// What speaks against posting a reference with this past, the gravest first. Each doubt has its own answer, so
 /// that whoever posts unsold loads again does not also post one that has a carrier.
-pub(super) fn doubts_of(uses: &[Use]) -> Vec<(Doubt, &Use)> {
+pub(super) fn doubts_of(uses: &[Use], has_awards: bool) -> Vec<(Doubt, &Use)> {
     let mut doubts = Vec::new();
-    if let Some(award) = uses.iter().find(|it| it.fate.may_be_award()) {
+    let has_left = |it: &Use| it.fate == Fate::Transferred && it.other_version.is_none();
+    if let Some(award) = uses
+        .iter()
+        .find(|it| it.fate.may_be_award() || has_left(it))
+    {
         doubts.push((Doubt::Reaward, award));
     }
     if let Some(running) = uses.iter().rfind(|it| it.fate == Fate::Running) {
         doubts.push((Doubt::Repost, running));
+        // Whoever sends a file of unsold loads twice has said `repost` of the auction that has failed, and not of this one.
+        if doubts.len() == 1 && uses.iter().any(|it| it.fate == Fate::Unsold) && has_awards {
+            doubts.push((Doubt::Reaward, running));
+        }
     }
-    match uses.last() {
-        Some(last) if last.fate == Fate::Cancelled => doubts.push((Doubt::Revive, last)),
-        Some(last) if doubts.is_empty() => doubts.push((Doubt::Repost, last)),
-        _ => {}
+    // Nothing says which of two versions' rounds came first.
+    let versions = uses.chunk_by(|one, other| one.other_version == other.other_version);
+    let mut lasts = versions.filter_map(<[_]>::last);
+    if let Some(cancellation) = lasts.rfind(|it| it.fate == Fate::Cancelled) {
+        doubts.push((Doubt::Revive, cancellation));
+    }
+    if doubts.is_empty() {
+        let unsold = uses.iter().rfind(|it| it.fate == Fate::Unsold);
+        doubts.extend(unsold.map(|it| (Doubt::Repost, it)));
     }
     doubts
 }

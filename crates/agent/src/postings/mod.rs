@@ -27,9 +27,12 @@ use crate::{
     bidder::Bidder,
     bids::{BidStatus, canonical, judge},
 };
-use bulkhead_client::{Client, OwnPosting};
+use bulkhead_client::{Client, OwnPosting, Post};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::posting::{self, Posted, PostingFate};
+use bulkhead_protocol::{
+    posting::{self, Posted, PostingFate},
+    versions,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::{collections::BTreeMap, convert::Infallible};
@@ -46,7 +49,7 @@ pub struct Posting {
     status: BidStatus,
     /// From how many operators there is a receipt, up to the number that saves it.
     receipts: usize,
-    /// What the operators hold against it.
+    /// What the operators hold against it. For a saved withdrawal: why it is no cancellation.
     reason: Option<String>,
     /// While it is neither saved nor contested: the last version that is. That one stands, unless this one or an
     /// undecided one counts.
@@ -128,6 +131,14 @@ impl Posting {
         may_count || others.any(|it| !it.content.withdrawn)
     }
 
+    /// Whether it looks like the withdrawal that a load leaves if it expires without running.
+    fn is_trace(&self) -> bool {
+        let PostingContent {
+            withdrawn, version, ..
+        } = self.content;
+        withdrawn && version <= versions::RANGE && self.cancelled.is_none()
+    }
+
     /// For a round whose outcomes the operators have forgotten. To have none would say that it never ran.
     fn note_forgotten(&mut self) {
         if self.may_run() {
@@ -156,6 +167,7 @@ impl Bidder {
             biased;
             never = self.recall_references() => match never {},
             Err(error) = Box::pin(self.announce_dropped_postings()) => Err(error),
+            outcome = Box::pin(self.transfer_loads()) => outcome,
             outcome = Box::pin(self.run_loads()) => outcome,
         }
     }
@@ -306,12 +318,23 @@ pub fn describe(
         posting.outcome = Some(outcome);
     }
     let mut postings = Vec::from_iter(postings.into_values());
+    for posting in &mut postings {
+        if posting.content.version == Post::TRANSFER_VERSION && posting.status == BidStatus::Saved {
+            posting.reason = Some("it is a load under a later version of the rule".into());
+        }
+    }
     dropped::mark(client, round, &mut postings);
     postings
 }
 
+/// Two folders may both have signed it, which lists no auction either.
+fn is_transfer(posted: &Posted) -> bool {
+    posted.version == Post::TRANSFER_VERSION && !matches!(posted.fate, PostingFate::Listed(_))
+}
+
 fn outcome(posted: &Posted) -> Outcome {
     let (fate, auction, taken_by) = match posted.fate {
+        _ if is_transfer(posted) => (OutcomeKind::Withdrawn, None, None),
         PostingFate::Listed(auction) => (OutcomeKind::Listed, Some(auction), None),
         PostingFate::Withdrawn => (OutcomeKind::Withdrawn, None, None),
         PostingFate::Equivocated => (OutcomeKind::Equivocated, None, None),

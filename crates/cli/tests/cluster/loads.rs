@@ -3,6 +3,7 @@
 mod changes;
 mod contests;
 mod references;
+mod versions;
 
 use crate::{
     Expect, Running, Turn,

@@ -7,10 +7,10 @@ mod store;
 
 pub use store::{History, UNSOLD_ROUNDS_MAX};
 
-use super::describe;
-use crate::{bidder::ListSource, standing::winning_output};
+use super::{describe, is_transfer};
+use crate::{bidder::ListSource, bids::BidStatus, standing::winning_output};
 use anyhow::Result;
-use bulkhead_client::{Client, Posted, PostingFate, account::is_something};
+use bulkhead_client::{Client, Post, Posted, PostingFate, account::is_something};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::ledger::{OPEN_ROUNDS, REMEMBERED_ROUNDS};
@@ -33,6 +33,8 @@ pub enum Fate {
     Awarded,
     /// It was posted, and its auction cannot be told from another.
     Unknown,
+    /// It has become a load under a later version of the rule.
+    Transferred,
 }
 
 #[derive(Clone)]
@@ -63,6 +65,10 @@ pub(crate) trait Source: Sync {
 }
 
 impl Fate {
+    pub fn was_posted(self) -> bool {
+        !matches!(self, Self::Cancelled | Self::Transferred)
+    }
+
     pub fn may_be_award(self) -> bool {
         matches!(self, Self::Awarded | Self::Unknown)
     }
@@ -88,6 +94,10 @@ impl fmt::Display for Use {
             ),
             Fate::Unsold => write!(out, "was posted for {place} too, and was not awarded"),
             Fate::Cancelled => write!(out, "was cancelled for {place}"),
+            Fate::Transferred => write!(
+                out,
+                "is a load under a later version of the rule, and may be awarded there"
+            ),
             Fate::Awarded => write!(out, "was awarded in {place}"),
             Fate::Unknown => write!(out, "may have been awarded in {place}"),
         }
@@ -214,6 +224,7 @@ async fn open_round(source: &impl Source, round: u64) -> Result<Vec<(u64, Fate)>
 
 fn fates_of(postings: &[Posted], of_auction: impl Fn(AuctionId) -> Fate) -> Vec<(u64, Fate)> {
     let fate_of = |posted: &Posted| match posted.fate {
+        _ if is_transfer(posted) => Some((posted.reference, Fate::Transferred)),
         PostingFate::Listed(auction) => Some((posted.reference, of_auction(auction))),
         PostingFate::Withdrawn => Some((posted.reference, Fate::Cancelled)),
         _ => None,
@@ -234,6 +245,11 @@ async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Vec<(u64
     for posting in describe(client, round, &own, &[]) {
         if posting.may_run() {
             fates.push((posting.reference, if_posted));
+        } else if posting.content.version == Post::TRANSFER_VERSION {
+            // One that is not saved may miss the listing, and then stops nobody.
+            if posting.status == BidStatus::Saved {
+                fates.push((posting.reference, Fate::Transferred));
+            }
         } else if posting.content.withdrawn {
             fates.push((posting.reference, Fate::Cancelled));
         }
@@ -242,7 +258,7 @@ async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Vec<(u64
 }
 
 /// The rule's winner. If it has none, any output that a load could name in `won_by`.
-fn awarding_outputs(interface: &Interface) -> Vec<String> {
+pub(super) fn awarding_outputs(interface: &Interface) -> Vec<String> {
     if let Ok(Some(winner)) = winning_output(interface, None) {
         return vec![winner];
     }

@@ -27,7 +27,7 @@ struct Summary {
     unread_round: u64,
     /// How many refoundings there had been when they were read.
     refoundings: usize,
-    /// By reference: its first award, or else the last that became of it, with the round.
+    /// By reference: its first award, or else its transfer, or else the last that became of it, with the round.
     fates: BTreeMap<u64, (u64, Fate)>,
 }
 
@@ -60,7 +60,8 @@ impl Summary {
         self.unread_round = later.unread_round;
         for (reference, new) in later.fates {
             let old = self.fates.entry(reference).or_insert(new);
-            if !old.1.may_be_award() {
+            let stays_transferred = old.1 == Fate::Transferred && !new.1.may_be_award();
+            if !old.1.may_be_award() && !stays_transferred {
                 *old = new;
             }
         }

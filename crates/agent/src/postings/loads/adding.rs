@@ -4,6 +4,7 @@ use super::{
     Entry, Load,
     life::{Life, Timing},
     span::Span,
+    transfer::Transfer,
 };
 use crate::{
     bidder::Bidder,
@@ -17,7 +18,11 @@ use crate::{
     standing::winning_output,
 };
 use serde::Deserialize;
-use std::{borrow::Cow, collections::BTreeSet, fmt::Display};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+};
 use utoipa::IntoParams;
 
 /// With those that have ended and are still remembered. All are in memory.
@@ -105,7 +110,7 @@ impl Bidder {
             let old = store.contents.entries.get(&row.reference)?;
             let is_same = row.parameters.as_ref() == Some(&old.load.parameters)
                 && row.inputs == old.inputs
-                && (&span, &won_by, &market) == (&old.load.span, &old.won_by, &old.market);
+                && (&span, &won_by, &market) == (&old.load.span, &old.won_by, old.first_market());
             let state = old.load.life.state;
             if is_same {
                 None
@@ -145,6 +150,16 @@ impl Bidder {
             .extend(options.unusual.then_some(Doubt::Unusual));
         self.check_unused(next_round, &rows, &confirmed).await?;
 
+        let mut earlier_rounds = BTreeMap::new();
+        for version in self.versions_around().await.0 {
+            let open = version.calendar().open;
+            earlier_rounds.insert(open.deployment, first_round_from(open));
+        }
+        let transfer = if earlier_rounds.is_empty() {
+            Transfer::Done
+        } else {
+            Transfer::NotYetNeeded
+        };
         let expiry_mark = span.expiry_mark(&self.loads.mark_key);
         let entry_of = |row: ReadPosting| Entry {
             load: Load {
@@ -159,6 +174,9 @@ impl Bidder {
             expiry_mark,
             market: market.clone(),
             added_for_round: next_round,
+            earlier_rounds: Some(earlier_rounds.clone()),
+            transfer,
+            added_in: None,
         };
         let adding = self.loads.change(|contents, change| {
             // Once its span is over, a repeat of its request cannot bring it back.
@@ -197,7 +215,7 @@ impl Bidder {
         let signed: BTreeSet<_> = signed.iter().map(|it| it.reference).collect();
         refuse_rows(rows, |row| {
             let uses = uses.get(&row.reference).map_or(&[][..], Vec::as_slice);
-            let flaw = match doubts::doubts_of(uses).first() {
+            let flaw = match doubts::doubts_of(uses, true).first() {
                 Some((_, it)) if it.fate == Fate::Running => format!("{it}; wait for that result"),
                 Some((_, it)) if it.fate != Fate::Unsold => it.to_string(),
                 _ if signed.contains(&row.reference) => {

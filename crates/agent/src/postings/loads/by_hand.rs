@@ -1,6 +1,6 @@
 //! Where loads meet what the party posts and bids by hand.
 
-use super::{Loads, adding::refuse_rows};
+use super::{Loads, adding::refuse_rows, life::Timing};
 use crate::{
     bidder::Bidder,
     orders::Rows,
@@ -37,9 +37,11 @@ impl Bidder {
     ) -> Result<(), Problem> {
         let name = &self.interface().inputs[usize::from(input)].name;
         let market = self.market();
+        // It waits for this round's result, and so misses the next.
+        let timing_of = self.timing_of(round.saturating_add(2));
         let would_undo = |entry: &super::Entry| {
             let life = entry.load.life;
-            let is_last = entry.load.span.last_round.is_some_and(|last| last <= round);
+            let is_last = timing_of(&entry.load.span) == Timing::Late;
             let runs_again = life.state.is_live() && !life.cancel_requested && !is_last;
             runs_again && entry.market == market && entry.inputs.contains_key(name)
         };

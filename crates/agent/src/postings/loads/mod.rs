@@ -1,7 +1,8 @@
 //! Loads: postings that the agent repeats under one reference until they are awarded, expire or are cancelled.
 //!
 //! [`life`] says why none is awarded twice, or after its end. [`reading`] gives each life the operators'
-//! word, [`signing`] signs what it asks for, and [`store`] keeps them all.
+//! word, [`signing`] signs what it asks for, and [`store`] keeps them all. [`transfer`] keeps each to one
+//! version of the rule.
 
 mod adding;
 mod by_hand;
@@ -14,6 +15,8 @@ mod span;
 mod store;
 #[cfg(test)]
 mod tests;
+mod traces;
+mod transfer;
 
 pub use life::LoadState;
 pub use routes::routes;
@@ -24,12 +27,14 @@ use crate::{
     events::{Event, News},
 };
 use anyhow::Result;
+use bulkhead_primitives::DeploymentId;
 use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use life::Life;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use span::Span;
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use transfer::Transfer;
 use utoipa::ToSchema;
 
 /// How long a sheet may take to be saved, and the pause after a failure.
@@ -60,9 +65,32 @@ struct Entry {
     /// The first round that took postings when it was added.
     #[serde(default)]
     added_for_round: u64,
+    /// The same, in each earlier version of the rule. `None` if an earlier release has added it.
+    earlier_rounds: Option<BTreeMap<DeploymentId, u64>>,
+    #[serde(default)]
+    transfer: Transfer,
+    /// Its first market, once another folder has taken it out of that. This one then posts it no more.
+    added_in: Option<String>,
+}
+
+/// Each version of the rule has both, and each may be held up.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Signing,
+    Transferring,
 }
 
 impl Entry {
+    /// Whether it takes in its version's listings and results.
+    fn is_reading(&self) -> bool {
+        let stands_still = matches!(self.transfer, Transfer::Needed | Transfer::Outgoing);
+        self.load.life.state.is_live() && !stands_still
+    }
+
+    fn first_market(&self) -> &String {
+        self.added_in.as_ref().unwrap_or(&self.market)
+    }
+
     /// The first round since its last result in which it could have run.
     fn due_round(&self) -> u64 {
         match self.load.life.run {
@@ -124,12 +152,41 @@ impl Bidder {
     pub(crate) async fn cancel_all_loads(&self) -> Result<()> {
         let market = self.market();
         let cancelling = self.loads.change(|contents, change| {
-            for entry in contents.of_market(&market) {
+            let entries = contents.entries.values();
+            for entry in entries.filter(|it| *it.first_market() == market) {
                 change.edit(entry, Life::cancel);
             }
             Ok(())
         });
         cancelling.await
+    }
+
+    /// The last round that can list anything of the party's, once there is one.
+    async fn last_listed_round(&self) -> Option<u64> {
+        let market = self.market();
+        let mut revoked_after = self.loads.revoked_after.lock().get(&market).copied();
+        // A revoked party can sign no withdrawal. What it has signed in the open rounds may still be listed.
+        if revoked_after.is_none() && self.client.is_revoked() {
+            let round = self.client.calendar().await.open.round + OPEN_ROUNDS;
+            revoked_after = Some(
+                *self
+                    .loads
+                    .revoked_after
+                    .lock()
+                    .entry(market)
+                    .or_insert(round),
+            );
+        }
+        self.last_round().into_iter().chain(revoked_after).min()
+    }
+
+    fn note_hindrance(&self, task: Task, hindrance: Option<String>) {
+        let key = (self.client.welcome().deployment, task);
+        let mut hindrances = self.loads.hindrances.lock();
+        match hindrance {
+            Some(hindrance) => hindrances.insert(key, hindrance),
+            None => hindrances.remove(&key),
+        };
     }
 
     /// Takes the loads through one round after another. Ends only if the disk fails, or results cannot be read.
@@ -138,24 +195,21 @@ impl Bidder {
         let mut awaited = self.awaited.subscribe();
         let mut changes = self.loads.subscribe();
         let mut last_seen: Option<(reading::OwnListing, signing::Signing)> = None;
-        let mut revoked_after = None;
         loop {
             changes.mark_unchanged();
             let Some(round) = self.loads.first_unread_round(&market).await? else {
-                self.loads.hindrance.lock().take();
+                self.note_hindrance(Task::Signing, None);
                 changes.changed().await?;
                 continue;
             };
             let (listing, signing) = match &mut last_seen {
                 Some(seen) if seen.0.round == round => seen,
-                other => other.insert((self.own_listing(round).await, Default::default())),
+                other => other.insert((self.own_listing(round).await?, Default::default())),
             };
-            // A revoked party can sign no withdrawal. What it has signed in the open rounds may still be listed.
-            if revoked_after.is_none() && self.client.is_revoked() {
-                revoked_after = Some(self.client.calendar().await.open.round + OPEN_ROUNDS);
-            }
             let calendar = self.calendar();
-            let last_round = calendar.last_round.into_iter().chain(revoked_after).min();
+            let last_round = self.last_listed_round().await;
+            self.halt_for_transfers(listing, last_round).await?;
+            self.leave_traces(listing, last_round).await;
             if round < awaited.borrow_and_update().round {
                 self.read_for_loads(listing, last_round).await?;
                 continue;

@@ -5,10 +5,11 @@ use super::{
     life::{Finding, Life, Listed, Step},
     signing::Steps,
     store::Contents,
+    transfer::Transfer,
 };
-use crate::{bidder::Bidder, results::AuctionResult};
+use crate::{bidder::Bidder, postings::is_transfer, results::AuctionResult};
 use anyhow::Result;
-use bulkhead_client::account::is_something;
+use bulkhead_client::{Post, account::is_something};
 use bulkhead_protocol::posting::PostingFate;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,8 @@ pub(super) struct OwnListing {
     pub round: u64,
     /// By reference. `None` if it cannot be made again.
     fates: Option<BTreeMap<u64, PostingFate>>,
+    /// The references that have gone to a later version of the rule.
+    transfers: BTreeSet<u64>,
 }
 
 impl OwnListing {
@@ -40,6 +43,32 @@ impl OwnListing {
         }
     }
 
+    pub fn expires_unrun(&self, entry: &Entry, last_round: Option<u64>) -> bool {
+        let is_unrun =
+            entry.load.life.run.is_none() && self.under(entry.load.reference) == Listed::Nothing;
+        self.is_next_for(entry) && is_unrun && self.is_last_for(entry, last_round)
+    }
+
+    fn is_next_for(&self, entry: &Entry) -> bool {
+        entry.is_reading() && entry.load.life.is_at(self.round)
+    }
+
+    /// What must be done before a load takes this listing in.
+    fn transfer_for(&self, entry: &Entry, last_round: Option<u64>) -> Option<Transfer> {
+        let reference = entry.load.reference;
+        if self.transfers.contains(&reference) {
+            return Some(Transfer::Outgoing);
+        }
+        // It must not end here while an earlier version can still award it.
+        let has_news =
+            self.under(reference) != Listed::Nothing || self.is_last_for(entry, last_round);
+        (has_news && entry.transfer != Transfer::Done).then_some(Transfer::Needed)
+    }
+
+    fn is_taken_in_by(&self, entry: &Entry, last_round: Option<u64>) -> bool {
+        self.is_next_for(entry) && self.transfer_for(entry, last_round).is_none()
+    }
+
     /// `last_round` is the last that can list anything of the party's.
     fn is_last_for(&self, entry: &Entry, last_round: Option<u64>) -> bool {
         let mut last_rounds = entry.load.span.last_round.into_iter().chain(last_round);
@@ -57,18 +86,34 @@ fn given_outputs(result: &AuctionResult) -> impl Iterator<Item = &String> {
 
 impl Bidder {
     /// Waits until it is final.
-    pub(super) async fn own_listing(&self, round: u64) -> OwnListing {
+    pub(super) async fn own_listing(&self, round: u64) -> Result<OwnListing> {
         let mut postings = self.client.postings(round).await;
         if self.calendar().retired_before(round).is_some() {
             postings = Some(Vec::new());
         }
+        let mut transfers = BTreeSet::new();
+        if let Some(postings) = &postings {
+            let listed = postings.iter().filter(|it| is_transfer(it));
+            transfers.extend(listed.map(|it| it.reference));
+        } else {
+            // To follow a load is safe even if its transfer has not counted.
+            self.client.catch_up(round.saturating_sub(1)).await?;
+            let signed = self.client.own_postings(round).await?.into_iter();
+            let signed = signed.filter(|it| it.latest.version == Post::TRANSFER_VERSION);
+            transfers.extend(signed.map(|it| it.latest.reference));
+        }
         let fates = postings.map(|all| all.iter().map(|it| (it.reference, it.fate)).collect());
-        OwnListing { round, fates }
+        Ok(OwnListing {
+            round,
+            fates,
+            transfers,
+        })
     }
 
     /// It must be done before any load is added or posted.
     pub(crate) async fn void_for_loads(&self) -> Result<()> {
         let market = self.market();
+        self.loads.revoked_after.lock().remove(&market);
         let ancestors = self.client.roster().lineage().0.clone();
         let deployment = self.client.welcome().deployment;
         let rounds = Vec::from_iter(ancestors.iter().map(|it| it.first_void_round(deployment)));
@@ -76,13 +121,39 @@ impl Bidder {
             let new = rounds.iter().skip(contents.refoundings_of(&market).len());
             if let Some(&round) = new.min() {
                 for entry in contents.of_market(&market) {
-                    change.edit(entry, |life| life.void_from(round));
+                    let life = change.edit(entry, |life| life.void_from(round));
+                    // Its transfer may be void too.
+                    if life.state.is_live() && entry.transfer == Transfer::Done {
+                        change.revise(entry, |entry| {
+                            entry.load.life = life;
+                            entry.transfer = Transfer::Needed;
+                        });
+                    }
                 }
                 change.refoundings.insert(market.clone(), rounds);
             }
             Ok(())
         });
         voiding.await
+    }
+
+    pub(super) async fn halt_for_transfers(
+        &self,
+        listing: &OwnListing,
+        last_round: Option<u64>,
+    ) -> Result<()> {
+        let market = self.market();
+        let halting = self.loads.change(|contents, change| {
+            for entry in contents.of_market(&market) {
+                if listing.is_next_for(entry)
+                    && let Some(transfer) = listing.transfer_for(entry, last_round)
+                {
+                    change.revise(entry, |entry| entry.transfer = transfer);
+                }
+            }
+            Ok(())
+        });
+        halting.await
     }
 
     /// For a round that has no results yet. Gives what the loads want in the next listing.
@@ -99,7 +170,7 @@ impl Bidder {
             let mut steps = Steps::default();
             for entry in contents.of_market(&market) {
                 let load = &entry.load;
-                if !load.life.is_at(round) {
+                if !listing.is_taken_in_by(entry, last_round) {
                     continue;
                 }
                 let is_last = listing.is_last_for(entry, last_round);
@@ -112,6 +183,16 @@ impl Bidder {
                 match life.step(round, timing_of(&load.span)) {
                     // This round's result ends it.
                     _ if is_last => {}
+                    Some(_) if entry.transfer != Transfer::Done => change.revise(entry, |entry| {
+                        entry.load.life = life;
+                        entry.transfer = Transfer::Needed;
+                    }),
+                    Some(Step::Posting) if entry.added_in.is_some() => {
+                        steps.hindrance = Some(format!(
+                            "load {} is posted only by the folder that has taken it to {}",
+                            load.reference, load.deployment
+                        ));
+                    }
                     Some(Step::Posting) => steps.postings.push(load.reference),
                     Some(Step::Withdrawal) => steps.withdrawals.extend([load.reference]),
                     Some(Step::Expiry) => steps.withdrawals.extend(entry.expiry_mark),
@@ -195,7 +276,9 @@ impl Bidder {
         let amended = self.inputs_given_by_hand(listing).await?;
         let reading = self.loads.change(|contents, change| {
             let due = contents.of_market(&market);
-            let due: Vec<_> = due.filter(|it| it.load.life.is_at(round)).collect();
+            let due: Vec<_> = due
+                .filter(|it| listing.is_taken_in_by(it, last_round))
+                .collect();
             // Without the listing, only its parameters say whose an award may be.
             let mut unclaimed = BTreeSet::new();
             if listing.fates.is_none() {

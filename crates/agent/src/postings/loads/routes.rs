@@ -133,7 +133,13 @@ async fn list_loads(State(context): Shared, Query(search): Query<LoadSearch>) ->
     Json(LoadList {
         loads: search.run(&store.contents, PAGE_LOADS),
         counts,
-        hindrance: context.loads.hindrance.lock().clone(),
+        hindrance: context
+            .loads
+            .hindrances
+            .lock()
+            .values()
+            .next_back()
+            .cloned(),
     })
 }
 

@@ -3,7 +3,7 @@
 //! Whatever is lost or refused, the next listing shows it. Two folders with the same loads sign at the same
 //! moment, and contest each other's sheets. Each then reads what the other has signed, and signs what is left.
 
-use super::TRY_AGAIN;
+use super::{TRY_AGAIN, Task};
 use crate::{
     bidder::{Bidder, TIMEOUT},
     postings::{check, history::Fate},
@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulkhead_client::{CONTESTED, Error, Fate as SheetFate, Post, Shortage, Ticket};
 use bulkhead_language::table;
 use bulkhead_primitives::Window;
-use bulkhead_protocol::sheet::Refusal;
+use bulkhead_protocol::{sheet::Refusal, versions};
 use futures::future::try_join_all;
 use rand::RngExt;
 use std::{
@@ -43,13 +43,17 @@ pub(super) struct Signing {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Row {
+pub(super) enum Row {
     Posting,
     Withdrawal,
+    /// A withdrawal that nothing replaces.
+    Transfer,
+    /// A withdrawal that replaces nothing which an agent has posted.
+    Trace,
 }
 
 /// The last that the party has signed under one reference.
-struct Signed {
+pub(super) struct Signed {
     row: Row,
     fate: Option<SheetFate>,
 }
@@ -75,7 +79,8 @@ impl Bidder {
         let foreseen = steps.hindrance.take();
         let failure = self.sign_steps(window, steps, signing).await.err();
         let hindrance = failure.as_ref().map(|it| format!("{it:#}"));
-        *self.loads.hindrance.lock() = hindrance.or(signing.refusal.clone()).or(foreseen);
+        let hindrance = hindrance.or(signing.refusal.clone()).or(foreseen);
+        self.note_hindrance(Task::Signing, hindrance);
         let failure = failure.filter(|it| !is_refusal(it))?;
         if is_contest(&failure) {
             let pauses = Duration::ZERO..CONTEST_PAUSE_MAX;
@@ -159,7 +164,7 @@ impl Bidder {
 
     /// The last that the party has signed in this round under each reference. With that, what the operators hold
     /// against one of those postings or its inputs, since any more would fare no better.
-    async fn signed_postings(
+    pub(super) async fn signed_postings(
         &self,
         round: u64,
     ) -> Result<(BTreeMap<u64, Signed>, Option<Refusal>)> {
@@ -201,11 +206,16 @@ impl Bidder {
 
     /// The client signs all of a request or none, and nobody can tell how much the operators will lend. So
     /// requests double until one is not saved. If it was not even signed, they then halve.
-    async fn sign_rows(&self, window: Window, row: Row, references: Vec<u64>) -> Result<()> {
+    pub(super) async fn sign_rows(
+        &self,
+        window: Window,
+        row: Row,
+        references: Vec<u64>,
+    ) -> Result<()> {
         let mut rest = &references[..];
         let mut size = match row {
             Row::Posting => self.first_request_size(window, rest.len()).await?,
-            Row::Withdrawal => 1,
+            Row::Withdrawal | Row::Transfer | Row::Trace => 1,
         };
         let mut is_growing = true;
         while !rest.is_empty() {
@@ -222,6 +232,8 @@ impl Bidder {
             let posts = match row {
                 Row::Posting => self.posts_of(some).await?,
                 Row::Withdrawal => some.iter().copied().map(Post::withdrawal).collect(),
+                Row::Transfer => some.iter().copied().map(Post::transfer).collect(),
+                Row::Trace => some.iter().map(|it| self.trace_of(*it)).collect(),
             };
             match self.save_posts(window, posts).await {
                 Ok(()) => rest = later,
@@ -235,6 +247,14 @@ impl Bidder {
             };
         }
         Ok(())
+    }
+
+    /// Its version is below every range, and random, since two folders may both sign one.
+    fn trace_of(&self, reference: u64) -> Post {
+        Post {
+            version: Some(self.host.rng().random_range(1..=versions::RANGE)),
+            ..Post::withdrawal(reference)
+        }
     }
 
     /// Without those that the owner has cancelled meanwhile.
@@ -258,7 +278,9 @@ impl Bidder {
         }
         let preparing = self.prepare_to_sign(window).await;
         preparing.map_err(Problem::into_error)?;
-        let posting = self.host.timeout(TIMEOUT, self.client.post(window, posts));
+        let posting = self
+            .host
+            .timeout(TIMEOUT, self.client.post(window, posts));
         let tickets = posting
             .await
             .context("the operators have not saved their inputs")??;

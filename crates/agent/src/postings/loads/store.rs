@@ -3,10 +3,10 @@
 //! A change is on disk before its events are added. Those of the last change are added again before the
 //! next, so a crash in between neither loses nor repeats one.
 
-use super::{Entry, life::Life, span::MarkKey};
+use super::{Entry, Task, life::Life, span::MarkKey};
 use crate::{changes::ChangeFile, events::Events, platform};
 use anyhow::Result;
-use bulkhead_primitives::SecretKey;
+use bulkhead_primitives::{DeploymentId, SecretKey};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap, path::Path, sync::Arc};
 use tokio::sync::{Mutex, MutexGuard, RwLock, watch};
@@ -25,6 +25,9 @@ pub(super) struct Change<'a> {
     pub dropped: Vec<u64>,
     pub added: Vec<Cow<'a, Entry>>,
     lives: Vec<(u64, Life)>,
+    /// Each replaces the entry with its reference.
+    #[serde(default)]
+    revised: Vec<Entry>,
     pub refoundings: BTreeMap<String, Vec<u64>>,
 }
 
@@ -54,7 +57,9 @@ pub struct Loads {
     /// Shared while a posting is signed by hand. Loads are added alone, so that no reference gets both uses.
     pub(in crate::postings) claiming: RwLock<()>,
     /// Why some that are due have not been posted or withdrawn.
-    pub(super) hindrance: parking_lot::Mutex<Option<String>>,
+    pub(super) hindrances: parking_lot::Mutex<BTreeMap<(DeploymentId, Task), String>>,
+    /// By market: the last round that can list what the party signed before it was revoked.
+    pub(super) revoked_after: parking_lot::Mutex<BTreeMap<String, u64>>,
 }
 
 impl Change<'_> {
@@ -68,8 +73,16 @@ impl Change<'_> {
         life
     }
 
+    /// For more than its life. It overrides any [`Self::edit`] of the same load.
+    pub fn revise(&mut self, entry: &Entry, edit: impl FnOnce(&mut Entry)) {
+        let mut entry = entry.clone();
+        edit(&mut entry);
+        self.revised.push(entry);
+    }
+
     fn rows(&self) -> usize {
-        self.dropped.len() + self.added.len() + self.lives.len() + self.refoundings.len()
+        let edited = self.lives.len() + self.revised.len();
+        self.dropped.len() + self.added.len() + edited + self.refoundings.len()
     }
 }
 
@@ -98,6 +111,13 @@ impl Contents {
             if let Some(entry) = self.entries.get_mut(&reference) {
                 moved.extend((entry.load.life.state != life.state).then_some(reference));
                 entry.load.life = life;
+            }
+        }
+        for entry in change.revised {
+            let reference = entry.load.reference;
+            let state = entry.load.life.state;
+            if let Some(old) = self.entries.insert(reference, entry) {
+                moved.extend((old.load.life.state != state).then_some(reference));
             }
         }
         self.unannounced = change.name.map(|name| (name, moved));
@@ -154,7 +174,8 @@ impl Loads {
             changed: watch::Sender::new(0),
             mark_key: MarkKey::of(first_key),
             claiming: RwLock::default(),
-            hindrance: Default::default(),
+            hindrances: Default::default(),
+            revoked_after: Default::default(),
         })
     }
 
@@ -188,13 +209,15 @@ impl Loads {
         Ok(outcome)
     }
 
-    /// `None` if no load of this market is live. It also adds the events that a crash has left out.
+    /// `None` if no load of this market is reading. It also adds the events that a crash has left out.
     pub(super) async fn first_unread_round(&self, market: &str) -> Result<Option<u64>> {
         let mut store = self.lock().await;
         store.announce().await?;
-        let lives = store.contents.of_market(market).map(|it| it.load.life);
-        let live = lives.filter(|it| it.state.is_live());
-        Ok(live.map(|it| it.unread_round).min())
+        let reading = store
+            .contents
+            .of_market(market)
+            .filter(|it| it.is_reading());
+        Ok(reading.map(|it| it.load.life.unread_round).min())
     }
 }
 
@@ -215,7 +238,7 @@ mod tests {
     fn entry(reference: u64) -> Cow<'static, Entry> {
         let load = json!({"reference": reference, "deployment": "lane", "parameters": {}, "span": {},
             "state": "waiting", "cancel_requested": false, "unread_round": 0});
-        let entry = json!({"load": load, "inputs": {}, "won_by": "winner", "market": "m"});
+        let entry = json!({"load": load, "inputs": {}, "won_by": "winner", "market": "m", "transfer": "done"});
         serde_json::from_value(entry).unwrap()
     }
 

@@ -3,7 +3,11 @@
 use super::{Market, await_saved};
 use crate::{Expect, Turn, bulkhead};
 use serde_json::{Value as Json, json};
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, UNIX_EPOCH},
+};
 
 #[test]
 fn accepting_a_successor_takes_the_next_rounds_postings_back() {
@@ -208,4 +212,51 @@ fn a_poster_is_told_that_a_retirement_has_dropped_its_posting() {
     drop(running);
     let printed = bulkhead("bidder {} --round 2 postings", &[&shipper.home]).succeeds();
     assert_eq!(brief(&printed.parse().unwrap()), brief(&listed[0]));
+}
+
+#[test]
+fn terms_can_be_amended_in_the_last_round_before_a_load_expires() {
+    const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+    let _turn = Turn::take();
+    let market = Market::open();
+    let now = jiff::Timestamp::UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap();
+    let first_close = (now + DAY).as_second();
+    let schedule = format!(
+        "schedule lane --period {} --first-close {first_close}",
+        DAY.as_secs()
+    );
+    market.admin(&schedule).succeeds();
+    let _running = market.shipper.start();
+    // Round 1 is due to close in two days, and round 3 in four.
+    for (reference, days) in [(1, 3), (2, 5)] {
+        let span = format!("expires={}", now + DAY * days);
+        assert_eq!(market.add(reference, &span).0, 200);
+    }
+    market.list(1, &[1, 2]);
+    market.await_states(&["open"; 2]);
+    let amend = |auction| {
+        let request = format!("PUT /v1/rounds/1/bids/terms/{auction}/0");
+        market
+            .shipper
+            .ask(&request, r#"{"reserve":400,"max_transit":48}"#)
+            .0
+    };
+    assert_eq!([0, 1].map(amend), [200, 422]);
+}
+
+#[test]
+#[should_panic(expected = "a retirement has dropped a saved posting")]
+fn a_posting_that_is_saved_two_rounds_ahead_outlasts_a_retirement() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let shipper = &market.shipper;
+    let _running = shipper.start();
+    let body = r#"{"parameters": {"miles": 5}}"#;
+    assert_eq!(shipper.ask("PUT /v1/rounds/2/postings/17", body).0, 200);
+    market.admin("retire lane").succeeds();
+    let status = shipper.until("/v1/status", |it| it["last_round"].is_u64());
+    assert_eq!(
+        status["last_round"], 2,
+        "a retirement has dropped a saved posting"
+    );
 }

@@ -192,7 +192,6 @@ fn a_file_does_not_bring_back_what_was_cancelled_in_its_round() {
 }
 
 #[test]
-#[should_panic(expected = "an expired load's reference was posted unasked")]
 fn another_folder_knows_of_a_load_that_expired_without_ever_running() {
     let _turn = Turn::take();
     let market = Market::open();
@@ -211,7 +210,6 @@ fn another_folder_knows_of_a_load_that_expired_without_ever_running() {
 }
 
 #[test]
-#[should_panic(expected = "a cancelled load is posted")]
 fn a_load_that_is_cancelled_under_one_version_does_not_run_under_another() {
     let _turn = Turn::take();
     let market = Market::open();
@@ -242,4 +240,23 @@ fn a_load_that_is_cancelled_under_one_version_does_not_run_under_another() {
         .shipper
         .until("/v1/rounds/2/postings", |all| has(all, 2));
     assert!(!has(&posted, 1), "a cancelled load is posted");
+}
+
+#[test]
+fn a_file_of_unsold_loads_that_is_sent_twice_across_a_close_runs_once() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    market.end_three_loads();
+    market.shipper.lose_folder();
+    let _running = market.shipper.start();
+    assert_eq!(post(&market.shipper, 3, "3?repost=true")[0], 200);
+    market.clear(2..3);
+    assert_eq!(
+        post(&market.shipper, 4, "3?repost=true"),
+        json!([409, ["reaward"]])
+    );
+    assert_eq!(
+        post(&market.shipper, 4, "3?repost=true&reaward=true")[0],
+        200
+    );
 }
