@@ -4,8 +4,8 @@
 //! close it would post each load again, and one load could then go to two carriers.
 
 use super::{
-    Posting,
-    history::{self, Fate, Use, Uses},
+    Posting, first_round_from,
+    history::{self, Fate, Source, Use, Uses},
     sending::ReadPosting,
 };
 use crate::{
@@ -193,9 +193,14 @@ impl Bidder {
             return Ok(());
         }
         let known = self.current_postings(round).await?;
-        let uses = self
-            .uses_of(round, &to_look_up(rows, &known, confirmed))
-            .await?;
+        // Another folder may have posted it for the round before, and this one can wait for an outage to end.
+        let source = if round > first_round_from(self.calendar().open) {
+            ListSource::Operators
+        } else {
+            self.source_for_open_rounds()
+        };
+        let references = to_look_up(rows, &known, confirmed);
+        let uses = self.uses_of(round, &references, source).await?;
         let now = self.client.exchange_time();
         refuse(find(
             round,
@@ -229,12 +234,12 @@ impl Bidder {
         &self,
         round: u64,
         references: &BTreeSet<u64>,
+        source: ListSource,
     ) -> Result<Uses, Problem> {
         let mut uses = Uses::new();
         if references.is_empty() {
             return Ok(uses);
         }
-        let source = self.source_for_open_rounds();
         let looking = async {
             let mut others = self.awards.versions.all().await;
             others.retain(|it| it.description.deployment != self.description.deployment);
@@ -250,6 +255,18 @@ impl Bidder {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
         })??;
         Ok(uses)
+    }
+
+    /// Reads each listing as it becomes final, so that an outage does not hide it.
+    pub(super) async fn recall_listings(&self) -> Infallible {
+        let mut calendar = self.calendar();
+        while self.may_post() {
+            for round in calendar.open.round..first_round_from(calendar.open) {
+                self.listed(round).await;
+            }
+            calendar = self.client.calendar_after(&calendar).await;
+        }
+        std::future::pending().await
     }
 
     /// Reads each round as it ends, so that no posting has to wait for that.

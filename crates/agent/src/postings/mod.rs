@@ -165,6 +165,7 @@ impl Bidder {
     pub(crate) async fn follow_postings(&self) -> anyhow::Result<Infallible> {
         tokio::select! {
             biased;
+            never = Box::pin(self.recall_listings()) => match never {},
             never = self.recall_references() => match never {},
             Err(error) = Box::pin(self.announce_dropped_postings()) => Err(error),
             outcome = Box::pin(self.transfer_loads()) => outcome,

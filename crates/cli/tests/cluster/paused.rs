@@ -22,7 +22,7 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     path::Path,
-    process::Stdio,
+    process::{Command, Stdio},
     time::Duration,
 };
 use tempfile::TempDir;
@@ -248,4 +248,34 @@ fn a_worker_is_not_called_drained_by_a_control_node_that_has_yet_to_hear_of_its_
         assert!(!drain.0.wait().unwrap().success(), "it may be stopped");
         false
     });
+}
+
+#[test]
+fn an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let dir = dir.path();
+    let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
+    let [first, second] = ["shipper-0", "copy"].map(|it| Agent::at(dir.join("bidders").join(it)));
+    Command::new("cp")
+        .arg("-a")
+        .args([&first.home, &second.home])
+        .succeeds();
+    let _running = [first.start(), second.start()];
+    let post = |agent: &Agent, round: u64, reference_and_query: &str| {
+        let request = format!("PUT /v1/rounds/{round}/postings/{reference_and_query}");
+        agent.ask(&request, r#"{"parameters": {"miles": 5}}"#).0
+    };
+    // Either may still be reserving its versions.
+    assert!((0..9).any(|_| post(&second, 2, "1") == 200));
+    assert!((0..9).any(|_| post(&first, 1, "7") == 200));
+
+    let paused = pause_three_workers(dir, 0);
+    second.until("/v1/status", |status| status["cluster"] != "connected");
+    let in_outage = post(&second, 2, "7?dry_run=true");
+    for worker in paused {
+        kill_process(worker, Signal::CONT).unwrap();
+    }
+    assert!([409, 503].contains(&in_outage), "{in_outage}");
+    second.until("/v1/status", |status| status["cluster"] == "connected");
+    assert_eq!(post(&second, 2, "7"), 409);
 }

@@ -119,7 +119,7 @@ pub(crate) async fn read_until(source: &impl Source, end: u64) -> Result<()> {
 /// Adds every use of these references under one version of the rule. `round_in_hand` is set for the version
 /// that is being posted to, and that round is left out.
 ///
-/// With [`ListSource::Unchecked`], the rounds that still take bids go by what this folder has.
+/// With [`ListSource::Unchecked`], the rounds that still take postings go by what this folder has.
 pub(crate) async fn look_up(
     source: &impl Source,
     references: &BTreeSet<u64>,
@@ -158,10 +158,8 @@ pub(crate) async fn look_up(
         }
         let fates = match open_rounds {
             _ if round < open.round => closed_round(source, round, is_wanted).await?,
+            _ if client.posting_window(round) < Some(open) => open_round(source, round).await?,
             ListSource::Unchecked => signed(client, round, Fate::Running).await?,
-            ListSource::Operators if client.posting_window(round) < Some(open) => {
-                open_round(source, round).await?
-            }
             ListSource::Operators => {
                 client.catch_up(round - 1).await?;
                 signed(client, round, Fate::Running).await?

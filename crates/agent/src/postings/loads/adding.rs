@@ -210,7 +210,8 @@ impl Bidder {
     ) -> Result<(), Problem> {
         self.client.flush().await.map_err(anyhow::Error::from)?;
         let references = rows.iter().map(|row| row.reference).collect();
-        let uses = self.uses_of(next_round, &references).await?;
+        let source = self.source_for_open_rounds();
+        let uses = self.uses_of(next_round, &references, source).await?;
         let signed = self.current_postings(next_round).await?;
         let signed: BTreeSet<_> = signed.iter().map(|it| it.reference).collect();
         refuse_rows(rows, |row| {

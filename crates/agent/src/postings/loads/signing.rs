@@ -5,7 +5,7 @@
 
 use super::{TRY_AGAIN, Task};
 use crate::{
-    bidder::{Bidder, TIMEOUT},
+    bidder::{Bidder, ListSource, TIMEOUT},
     postings::{check, history::Fate},
     problem::Problem,
 };
@@ -145,7 +145,7 @@ impl Bidder {
     async fn drop_rivalled(&self, round: u64, references: &mut Vec<u64>) -> Result<Option<String>> {
         let wanted = references.iter().copied().collect();
         let uses = self
-            .uses_of(round, &wanted)
+            .uses_of(round, &wanted, ListSource::Operators)
             .await
             .map_err(Problem::into_error)?;
         let mut reason = None;
@@ -278,9 +278,7 @@ impl Bidder {
         }
         let preparing = self.prepare_to_sign(window).await;
         preparing.map_err(Problem::into_error)?;
-        let posting = self
-            .host
-            .timeout(TIMEOUT, self.client.post(window, posts));
+        let posting = self.host.timeout(TIMEOUT, self.client.post(window, posts));
         let tickets = posting
             .await
             .context("the operators have not saved their inputs")??;

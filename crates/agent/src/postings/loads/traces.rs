@@ -3,7 +3,7 @@
 
 use super::{Entry, life::LoadState, reading::OwnListing, signing::Row};
 use crate::{
-    bidder::{Bidder, TIMEOUT},
+    bidder::{Bidder, ListSource, TIMEOUT},
     postings::first_round_from,
     problem::Problem,
 };
@@ -42,7 +42,11 @@ impl Bidder {
         references.retain(|it| !signed.contains_key(it));
         // Another folder may have left its trace long ago, and the owner may have used the reference again since.
         let uses = self
-            .uses_of(round, &references.iter().copied().collect())
+            .uses_of(
+                round,
+                &references.iter().copied().collect(),
+                ListSource::Operators,
+            )
             .await;
         let uses = uses.map_err(Problem::into_error)?;
         references.retain(|it| !uses.contains_key(it));
