@@ -45,6 +45,17 @@ pub struct Post {
 }
 
 impl Post {
+    /// No row can replace one with this version.
+    pub const TRANSFER_VERSION: u64 = u64::MAX;
+
+    /// Withdraws a reference whatever else is signed under it in this round, before or after: rule D9.
+    pub fn transfer(reference: u64) -> Self {
+        Self {
+            version: Some(Self::TRANSFER_VERSION),
+            ..Self::withdrawal(reference)
+        }
+    }
+
     /// Posts an auction, or replaces the one with this reference.
     pub fn new(reference: u64, parameters: Vec<u64>) -> Self {
         Self {
@@ -83,7 +94,11 @@ impl Client {
         name: Option<RequestName>,
         posts: Vec<Post>,
     ) -> Result<Vec<Ticket>, Error> {
-        check_given_versions(posts.iter().map(|post| post.version))?;
+        let given = |post: &Post| {
+            post.version
+                .filter(|_| *post != Post::transfer(post.reference))
+        };
+        check_given_versions(posts.iter().map(given))?;
         let naming = naming_of(window, name, &posts);
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
