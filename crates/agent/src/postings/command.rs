@@ -58,6 +58,11 @@ pub struct Poster<'a> {
 }
 
 impl Poster<'_> {
+    async fn source_of<'a>(&self, client: &'a Client) -> Result<Unattended<'a>> {
+        let history = History::open(self.home, client).await?;
+        Ok(Unattended { client, history })
+    }
+
     /// The oldest first.
     async fn other_versions(&self) -> Result<Vec<Client>> {
         let mut clients = Vec::new();
@@ -97,19 +102,13 @@ impl Poster<'_> {
             others = self.other_versions().await?;
         }
         let now = self.client.exchange_time();
-        let others = others.iter().map(|it| (it, None));
-        for (client, round) in others.chain([(self.client, Some(round))]) {
-            let history = History::open(self.home, client).await?;
-            let source = Unattended { client, history };
-            history::look_up(
-                &source,
-                &references,
-                round,
-                ListSource::Operators,
-                &mut uses,
-            )
-            .await?;
+        let asked = ListSource::Operators;
+        for client in &others {
+            let source = self.source_of(client).await?;
+            history::look_up_beside(&source, self.host, &references, asked, &mut uses).await?;
         }
+        let source = self.source_of(self.client).await?;
+        history::look_up(&source, &references, Some(round), asked, &mut uses).await?;
         Ok(doubts::find(
             round, &rows, &known, &uses, confirmed, interface, now,
         ))

@@ -245,7 +245,7 @@ impl Bidder {
             others.retain(|it| it.description.deployment != self.description.deployment);
             others.sort_by_key(|it| it.client.welcome().deployment);
             for other in others {
-                history::look_up(&*other, references, None, source, &mut uses).await?;
+                history::look_up_beside(&*other, &self.host, references, source, &mut uses).await?;
             }
             history::look_up(self, references, Some(round), source, &mut uses).await
         };

@@ -279,3 +279,44 @@ fn an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before()
     second.until("/v1/status", |status| status["cluster"] == "connected");
     assert_eq!(post(&second, 2, "7"), 409);
 }
+
+#[test]
+fn a_successor_that_stands_still_stops_no_posting_under_the_old_version() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let dir = dir.path();
+    let _up = Running::up(bulkhead(
+        "up {} {} --workers 2 --shards 1",
+        &[&dir, &example("lane")],
+    ));
+    let admin = |words: &str| {
+        bulkhead(
+            &format!("admin --cluster {{}} {words}"),
+            &[&dir.join("cluster.toml")],
+        )
+    };
+    // Each has one shard, so they go to different workers.
+    admin("deploy --shards 1 --name lane-2")
+        .arg(example("lane"))
+        .succeeds();
+    admin("succeed lane lane-2").succeeds();
+    let shipper = Agent::at(dir.join("bidders/shipper-0"));
+    let _running = shipper.start();
+    let post = |reference: u64| {
+        let request = format!("PUT /v1/rounds/1/postings/{reference}?wait_ms=300000");
+        shipper.ask(&request, r#"{"parameters": {"miles": 5}}"#).0
+    };
+    assert_eq!(post(1), 200);
+
+    let paused = pause_three_workers(dir, 1);
+    let by_hand = post(2);
+    let added = shipper
+        .upload("POST /v1/loads?last_round=9", "reference,miles\n3,3\n")
+        .0;
+    if added == 200 {
+        crate::loads::await_saved(&shipper, 1, 3);
+    }
+    for worker in paused {
+        kill_process(worker, Signal::CONT).unwrap();
+    }
+    assert_eq!([by_hand, added], [200, 200]);
+}

@@ -11,6 +11,7 @@ use super::{describe, is_transfer};
 use crate::{bidder::ListSource, bids::BidStatus, standing::winning_output};
 use anyhow::Result;
 use bulkhead_client::{Client, Post, Posted, PostingFate, account::is_something};
+use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::ledger::{OPEN_ROUNDS, REMEMBERED_ROUNDS};
@@ -20,7 +21,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     sync::Arc,
+    time::Duration,
 };
+
+const OTHER_VERSION_WAIT: Duration = Duration::from_secs(3);
 
 /// What one round has made of a reference.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +176,27 @@ pub(crate) async fn look_up(
         }
     }
     Ok(())
+}
+
+/// As [`look_up`], for a version other than the one that is being posted to.
+///
+/// Its workers may stand still while the cluster answers, and that must stop no other version. It is then read as in
+/// an outage, which misses only what other folders have posted there and is not yet listed. No load's safety rests
+/// on that, but on its transfer.
+pub(crate) async fn look_up_beside(
+    source: &impl Source,
+    host: &Host,
+    references: &BTreeSet<u64>,
+    open_rounds: ListSource,
+    uses: &mut Uses,
+) -> Result<()> {
+    let mut found = uses.clone();
+    let asking = Box::pin(look_up(source, references, None, open_rounds, &mut found));
+    if let Some(outcome) = host.timeout(OTHER_VERSION_WAIT, asking).await {
+        *uses = found;
+        return outcome;
+    }
+    look_up(source, references, None, ListSource::Unchecked, uses).await
 }
 
 /// Only what it says of the wanted references is true.
