@@ -245,7 +245,7 @@ impl Bidder {
             others.retain(|it| it.description.deployment != self.description.deployment);
             others.sort_by_key(|it| it.client.welcome().deployment);
             for other in others {
-                history::look_up_beside(&*other, &self.host, references, source, &mut uses).await?;
+                other.look_up_beside(references, source, &mut uses).await?;
             }
             history::look_up(self, references, Some(round), source, &mut uses).await
         };
@@ -255,6 +255,33 @@ impl Bidder {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
         })??;
         Ok(uses)
+    }
+
+    /// Only the first request waits to learn that this version stands still.
+    async fn look_up_beside(
+        &self,
+        references: &BTreeSet<u64>,
+        mut source: ListSource,
+        uses: &mut Uses,
+    ) -> anyhow::Result<()> {
+        let is_stalled = &self.posting_cache.is_stalled;
+        if *is_stalled.borrow() {
+            source = ListSource::Unchecked;
+        }
+        if !history::look_up_beside(self, &self.host, references, source, uses).await? {
+            is_stalled.send_replace(true);
+        }
+        Ok(())
+    }
+
+    /// Notes when a version that has stood still answers again.
+    pub(super) async fn end_stalls(&self) -> anyhow::Result<Infallible> {
+        let is_stalled = &self.posting_cache.is_stalled;
+        loop {
+            is_stalled.subscribe().wait_for(|it| *it).await?;
+            self.client.catch_up(self.calendar().open.round).await?;
+            is_stalled.send_replace(false);
+        }
     }
 
     /// Reads each listing as it becomes final, so that an outage does not hide it.

@@ -168,6 +168,7 @@ impl Bidder {
             never = Box::pin(self.recall_listings()) => match never {},
             never = self.recall_references() => match never {},
             Err(error) = Box::pin(self.announce_dropped_postings()) => Err(error),
+            outcome = Box::pin(self.end_stalls()) => outcome,
             outcome = Box::pin(self.transfer_loads()) => outcome,
             outcome = Box::pin(self.run_loads()) => outcome,
         }

@@ -182,21 +182,22 @@ pub(crate) async fn look_up(
 ///
 /// Its workers may stand still while the cluster answers, and that must stop no other version. It is then read as in
 /// an outage, which misses only what other folders have posted there and is not yet listed. No load's safety rests
-/// on that, but on its transfer.
+/// on that, but on its transfer. Gives whether the version has answered in time.
 pub(crate) async fn look_up_beside(
     source: &impl Source,
     host: &Host,
     references: &BTreeSet<u64>,
     open_rounds: ListSource,
     uses: &mut Uses,
-) -> Result<()> {
+) -> Result<bool> {
     let mut found = uses.clone();
     let asking = Box::pin(look_up(source, references, None, open_rounds, &mut found));
     if let Some(outcome) = host.timeout(OTHER_VERSION_WAIT, asking).await {
         *uses = found;
-        return outcome;
+        return outcome.map(|()| true);
     }
-    look_up(source, references, None, ListSource::Unchecked, uses).await
+    look_up(source, references, None, ListSource::Unchecked, uses).await?;
+    Ok(false)
 }
 
 /// Only what it says of the wanted references is true.

@@ -2,6 +2,7 @@
 
 use super::signer::{Signer, Value};
 use crate::{
+    Post,
     bidding::{context::Rejection, names::Versioned},
     sheet::Origin,
 };
@@ -45,6 +46,11 @@ pub(in crate::bidding) fn give_versions(
                     .register
                     .highest_posting_version(window, post.reference)
             });
+        // A lower version would be saved, and never count.
+        if *highest == Post::TRANSFER_VERSION && post.parameters.is_some() {
+            let reason = "this reference is a load under a later version of the rule";
+            return Err(Rejection::of([index], reason));
+        }
         let mut version = post.version;
         if version.is_none() {
             version = signer.version_after(*highest);
