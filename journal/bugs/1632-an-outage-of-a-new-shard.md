@@ -17,4 +17,6 @@ The rules for outages do the rest. No message between operators and no rule of t
 **Cost.** For one round, an operator whose new shard is down counts as down in one old shard too. So that close waits while three operators each lack either of the two. A new shard sends its sibling ten small messages a second in that round.
 It holds from protocol 13 on, since a sibling on the last release tells nothing. An appeal that goes unanswered in the new shard still moves no close of the round before.
 
+**Since then.** That cost could stop a close for good, so [1863](1863-a-close-waited-for-siblings.md) has replaced the rule.
+
 **Tests.** `new_shards` in `worker/tests/rounds`.

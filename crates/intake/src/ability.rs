@@ -22,8 +22,6 @@ pub enum Granting {
 
 pub(crate) struct Ability {
     pub granting: Granting,
-    /// When the shards last were able that we answer for besides our own. `None` if there are none.
-    pub new_shards_able: Option<Instant>,
     /// When the commit began that is under way.
     pub commit_began: Option<Instant>,
     /// The height that t + 1 operators have reached, which bounds what bidders ask for under V1. `None`
@@ -40,7 +38,6 @@ impl Default for Ability {
                 start: 0,
                 sync_began: None,
             },
-            new_shards_able: None,
             commit_began: None,
             reached: None,
             behind: None,
@@ -85,7 +82,7 @@ impl Ability {
         // A lag that lasts until the close must count by then, for nobody looks afterwards.
         let allowed_until = close - timing::OUTAGE_AFTER;
         let lags = lags.map(|since| allowed_until.clamp(since, since + timing::LAG_MAX));
-        let hindrances = lags.chain(sync_began).chain(self.new_shards_able);
+        let hindrances = lags.chain(sync_began);
         Some(hindrances.fold(now, Instant::min))
     }
 }

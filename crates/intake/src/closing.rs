@@ -27,16 +27,21 @@ impl Intake {
         self.outages.set_granting(granting);
     }
 
-    /// A posting's terms may go to a shard that only the next round has. This tells when our operator's
-    /// workers of such shards last were able to take them. We count as able no later than that.
+    /// A posting's terms may go to a shard that only the next round has. This tells when each such shard
+    /// last had a quorum that was able to take them. We are in touch no longer than that allows.
     pub fn set_new_shards_able(&mut self, moment: Option<Instant>) {
         self.outages.set_new_shards_able(moment);
     }
 
-    /// As in a [`Heartbeat`].
-    pub fn unable_for(&mut self, ledger: &Ledger) -> Option<Duration> {
+    /// While an earlier window's close depends on this shard, it sends heartbeats as in its own rush.
+    pub fn set_watched(&mut self, is_watched: bool) {
+        self.outages.set_watched(is_watched);
+    }
+
+    /// For how long we have known of no quorum that is able to take a bid. `None` if we have yet to know of one.
+    pub fn quorum_unable_for(&mut self, ledger: &Ledger) -> Option<Duration> {
         let (outages, situation) = self.outages_in(ledger);
-        outages.unable_for(situation)
+        outages.quorum_unable_for(situation)
     }
 
     /// The earlier windows that this shard waits for have been cleared. Until then it takes bids up

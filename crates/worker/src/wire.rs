@@ -19,7 +19,7 @@ use bulkhead_protocol::{
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 pub const COUNTERPART_LIMITS: Limits = Limits {
     kind: LinkKind::Counterpart,
@@ -29,6 +29,11 @@ pub const COUNTERPART_LIMITS: Limits = Limits {
 pub const CARRY_LIMITS: Limits = Limits {
     kind: LinkKind::Carry,
     frame_bytes: 4 << 20,
+    queue_bytes: 1 << 10,
+};
+pub const NEW_SHARD_LIMITS: Limits = Limits {
+    kind: LinkKind::Archive,
+    frame_bytes: 1 << 8,
     queue_bytes: 1 << 10,
 };
 pub const MPC_LIMITS: Limits = Limits {
@@ -87,6 +92,9 @@ pub enum Greeting {
     },
     /// From a sibling that serves a shard, and keeps its mirror here.
     Mirror(MirrorName),
+    /// From another operator's worker for a shard that the round before lacks. Each frame after it is the
+    /// [`Duration`] for which that worker has known of no quorum that is able to take a sheet.
+    NewShard(Shard),
 }
 
 impl Greeting {
@@ -110,6 +118,7 @@ impl Greeting {
             | Self::Mpc { .. }
             | Self::Sibling
             | Self::Mirror(_)
+            | Self::NewShard(_)
             | Self::Bequest { .. } => roster.link_mark(),
             _ => &[],
         }
@@ -119,6 +128,7 @@ impl Greeting {
     pub fn fits(self, kind: LinkKind) -> bool {
         match self {
             Self::Counterpart { .. } => matches!(kind, LinkKind::Counterpart | LinkKind::Archive),
+            Self::NewShard(_) => kind == LinkKind::Archive,
             Self::Mpc { .. } => kind == LinkKind::Mpc,
             Self::Sibling
             | Self::Bequest { .. }
@@ -153,6 +163,8 @@ pub enum Note {
     WantVoucherPage(Window, u32),
     /// `None` if the sender lacks the voucher, or that page.
     VoucherPage(Window, Option<VoucherPage>),
+    /// Passes on the sender's siblings' [`SiblingMessage::NewShardUnableFor`], by the shards' indices.
+    NewShardsUnableFor(Window, Vec<(u16, Duration)>),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean
@@ -204,8 +216,8 @@ pub enum SiblingMessage {
     Certified(SignedHead),
     /// From the shard that takes some parties' sheets, to one that may have outputs for them.
     OutputKeys(PassedKeys),
-    /// From a shard that the round before lacks: for how long it has been unable to take a sheet.
-    NewShardUnableFor(Shard, std::time::Duration),
+    /// From a shard that the round before lacks: for how long it has known of no quorum that is able to take a sheet.
+    NewShardUnableFor(Shard, Duration),
 }
 
 /// This operator's part of some parties' output keys. It is secret, so it cannot be printed.

@@ -238,6 +238,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
                 server.counterparts.adopt(operator, link);
             }
         }
+        (Greeting::NewShard(shard), false) => worker.attend_new_shard(operator, shard, link).await,
         (Greeting::Mpc { deployment, index }, false) => {
             if let Some(server) = worker.server(deployment, index) {
                 server.clearing.mpc.adopt(operator, link);

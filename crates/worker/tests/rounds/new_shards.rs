@@ -61,3 +61,83 @@ fn a_new_shard_that_five_operators_serve_puts_no_close_off() {
     assert!(!is_close_put_off(0));
     assert!(!is_close_put_off(2));
 }
+
+/// Whether round 1, the last before two more shards, is closed on time under this fault. The fault is given each
+/// operator's workers, of which the first serves the old shard. It returns the pairs to cut and the workers to kill.
+fn closes_on_time(fault: impl FnOnce(&[[Place; 3]]) -> (Vec<(Place, Place)>, Vec<Place>)) -> bool {
+    let trial = Trial {
+        workers: 3,
+        period: Duration::from_secs(40),
+        ..Trial::default()
+    };
+    let mut is_on_time = false;
+    trial.run(1, async |site| {
+        site.at(0, -20_000).await;
+        let statuses = site.admin.statuses(Duration::from_secs(1)).await;
+        let workers_of = |operator| {
+            let workers = &statuses[&OperatorId(operator)].workers;
+            let busy = workers.iter().position(|it| it.serving == 1).unwrap() as u8;
+            [0, 1, 2].map(|step| (operator, (busy + step) % 3))
+        };
+        let (cuts, killed) = fault(&Vec::from_iter((0..7).map(workers_of)));
+        let change = Change::Reshard {
+            deployment: 0,
+            shards: 3,
+            capacity: Capacity::UNLIMITED,
+        };
+        site.admin.change(change).await.unwrap();
+
+        let machine = |(operator, index): Place| site.worker(operator, index);
+        site.at(1, -3_000).await;
+        for &(from, to) in &cuts {
+            site.world.cut(&machine(from), &machine(to));
+        }
+        for &place in &killed {
+            machine(place).kill();
+        }
+        site.at(1, 2_000).await;
+        let open_round = |status: &Status| Some(status.deployments.first()?.open.round);
+        is_on_time = site.admin.agreed(open_round).await == 2;
+        for &(from, to) in &cuts {
+            site.world.mend(&machine(from), &machine(to));
+        }
+        for (operator, index) in killed {
+            site.start_worker(operator, index);
+        }
+    });
+    is_on_time
+}
+
+/// An operator, and one of its workers.
+type Place = (u8, u8);
+
+#[test]
+fn workers_that_cannot_reach_their_siblings_put_no_close_off() {
+    for operators in [3, 7] {
+        assert!(closes_on_time(|workers| {
+            let pairs = |own: &[Place; 3]| own.map(|from| own.map(|to| (from, to))).concat();
+            let cuts = workers[..operators].iter().flat_map(pairs);
+            (cuts.filter(|(from, to)| from != to).collect(), Vec::new())
+        }));
+    }
+}
+
+#[test]
+fn workers_that_reach_only_siblings_and_counterparts_put_no_close_off() {
+    assert!(closes_on_time(|workers| {
+        let mut cuts = Vec::new();
+        for ours in workers {
+            for theirs in workers.iter().filter(|it| *it != ours) {
+                cuts.extend([(ours[1], theirs[0]), (ours[2], theirs[0])]);
+            }
+        }
+        (cuts, Vec::new())
+    }));
+}
+
+#[test]
+fn lost_workers_that_leave_each_shard_a_quorum_put_no_close_off() {
+    assert!(closes_on_time(|workers| {
+        (Vec::new(), (0..3).map(|it| workers[it][it]).collect())
+    }));
+}

@@ -391,14 +391,10 @@ impl IntakeDriver {
     }
 
     fn tick(&mut self) {
-        if let Some(watcher) = self.watcher()
-            && let Some(span) = self.intake.unable_for(&self.view.ledger)
-        {
-            let server = &self.live.server;
-            server
-                .worker
-                .tell_of_new_shard(server.shard(self.live.window), watcher, span);
-        }
+        self.intake.set_watched(self.watcher().is_some());
+        let unable_for = self.intake.quorum_unable_for(&self.view.ledger);
+        self.new_shards.tell(&self.live, &self.view, unable_for);
+        self.new_shards.pass_on(&self.live, &self.view.ledger);
         let now = self.live.server.worker.host.now();
         if self.backlog.is_overdue(now, self.intake.pace().tick() / 2) {
             self.intake.note_backlog();

@@ -2,7 +2,7 @@
 
 use super::{
     appeals::SignedAnswers, driver::IntakeEvent, grant_journal::KnownGrants,
-    grant_recovery::GrantRecovery,
+    grant_recovery::GrantRecovery, new_shards,
 };
 use crate::{
     gateway::{Account, Submission},
@@ -33,8 +33,7 @@ pub struct IntakeRole {
     pub(super) signed_answers: Mutex<SignedAnswers>,
     /// What agreed windows have left for those that open in their place.
     pub(super) leases: Mutex<BTreeMap<Window, Leases>>,
-    /// When each of the new shards that this one answers for last was able to take a sheet.
-    pub(super) new_shards_able: Mutex<BTreeMap<u16, Instant>>,
+    pub(super) new_shards: new_shards::Words,
     /// When some window last gave no receipts for that reason. This decides only what the worker reports.
     pub suspended_by_fast_clock: Mutex<Instant>,
 }
@@ -47,7 +46,7 @@ impl Default for IntakeRole {
             grant_recovery: GrantRecovery::default(),
             signed_answers: Mutex::default(),
             leases: Mutex::default(),
-            new_shards_able: Mutex::default(),
+            new_shards: new_shards::Words::default(),
             suspended_by_fast_clock: Mutex::new(Instant::LONG_AGO),
         }
     }
