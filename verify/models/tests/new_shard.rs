@@ -130,10 +130,10 @@ impl Model for Watch {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
         match step {
+            Step::TellDirectly(_)
+                if state.is_watcher_cut || !self.has(Safeguard::WordsGoDirectly) => {}
             Step::TellDirectly(from) if from != 0 && self.says_able(state, from) => {
-                if !state.is_watcher_cut && self.has(Safeguard::WordsGoDirectly) {
-                    next.heard |= 1 << from;
-                }
+                next.heard |= 1 << from;
             }
             Step::TellSibling(from) if self.says_able(state, from) => {
                 next.holding |= state.old_up & !state.siblings_cut & 1 << from;
