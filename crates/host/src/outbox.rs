@@ -1,6 +1,10 @@
 //! The bounded queue between those who send and the one task that writes.
 
-use crate::{Charge, Host, backend::Writer, link_budget::Share};
+use crate::{
+    Charge, Host,
+    backend::{Acknowledged, Writer},
+    link_budget::Share,
+};
 use bytes::Bytes;
 use futures::{
     FutureExt,
@@ -40,6 +44,7 @@ struct Outbox {
     share: OnceLock<Arc<Share>>,
     /// The link's place in a [`LinkSet`](crate::LinkSet), if it has one.
     at_close: AtomicWaker,
+    acknowledged: OnceLock<Acknowledged>,
 }
 
 /// The work of the task that writes. A sender may do some of it, and so spare that task a wake-up.
@@ -151,6 +156,17 @@ impl Sender {
     /// Whether nothing that is sent will ever arrive.
     pub fn is_closed(&self) -> bool {
         self.0.queue.lock().closed
+    }
+
+    /// Whether no packet that we have sent is overdue at the peer's machine. Its kernel acknowledges them
+    /// however busy the peer is, so this tells a slow peer from one that is gone, and costs it nothing.
+    /// False if that is not known, as in a browser or on a link that the peer has dialled.
+    pub fn is_acknowledged(&self) -> bool {
+        self.0.acknowledged.get().is_some_and(|ask| ask())
+    }
+
+    pub(crate) fn set_acknowledged(&self, acknowledged: Acknowledged) {
+        self.0.acknowledged.set(acknowledged).ok();
     }
 
     /// Takes no more frames. Those already queued are still written, if the peer is quick about it.

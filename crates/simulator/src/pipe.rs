@@ -2,7 +2,7 @@
 
 use crate::{LinkConditions, executor::Timer, network::Port};
 use bulkhead_host::LinkKind;
-use bulkhead_host::backend::{Attempt, Connection, Reader, Writer};
+use bulkhead_host::backend::{Acknowledged, Attempt, Connection, Reader, Writer};
 use bulkhead_primitives::PublicKey;
 use bytes::Bytes;
 use futures::{FutureExt, task::AtomicWaker};
@@ -43,6 +43,8 @@ struct Flow {
     unread_for_ever: bool,
     /// A frame went to a peer that had vanished, and all later ones wait behind it.
     is_stuck: bool,
+    /// The latest frame was lost, or its acknowledgement was.
+    is_overdue: bool,
 }
 
 impl Pipe {
@@ -74,6 +76,7 @@ pub fn pair(
         reader: Box::new(Inward {
             port: port.clone(),
             pipe: inward.clone(),
+            back: outward.clone(),
             timer: None,
         }),
         writer: Box::new(Outward {
@@ -92,10 +95,19 @@ pub fn pair(
 struct Inward {
     port: Port,
     pipe: Arc<Pipe>,
+    back: Arc<Pipe>,
     timer: Option<Timer>,
 }
 
 impl Reader for Inward {
+    fn acknowledged(&self) -> Option<Acknowledged> {
+        let back = self.back.clone();
+        Some(Box::new(move || {
+            let flow = back.flow.lock();
+            !flow.is_stuck && !flow.is_overdue
+        }))
+    }
+
     /// Connections share a line packet by packet, so each frame that waits for it comes in evenly.
     fn partial_bytes(&self) -> usize {
         let flow = self.pipe.flow.lock();
@@ -204,10 +216,11 @@ impl Outward {
             }
             return Err(ErrorKind::ConnectionReset.into());
         }
+        let wires = &self.port.wires;
+        flow.is_overdue = lost || wires.is_cut(&self.far.machine, &self.port.machine);
         if lost || flow.unread_for_ever {
             return Ok(());
         }
-        let wires = &self.port.wires;
         let first_byte = arrival.max(flow.latest.unwrap_or_default());
         let arrival = wires.pass_line(&self.far.machine, frame.len(), arrival);
         let transfer_time = wires.transfer_time(&self.far.machine, frame.len());

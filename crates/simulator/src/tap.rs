@@ -19,7 +19,9 @@
 
 use bulkhead_host::{
     Host, LinkKind, LinkReport,
-    backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Writer},
+    backend::{
+        Acceptor, Acknowledged, Attempt, Backends, Connection, Network, Poller, Reader, Writer,
+    },
 };
 use bulkhead_primitives::{PublicKey, SecretKey};
 use bytes::Bytes;
@@ -197,6 +199,10 @@ where
 
     fn partial_bytes(&self) -> usize {
         self.reader.partial_bytes()
+    }
+
+    fn acknowledged(&self) -> Option<Acknowledged> {
+        self.reader.acknowledged()
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {

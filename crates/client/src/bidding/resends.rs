@@ -6,6 +6,9 @@
 //! *probe*, whose answer then shows what is lost. This is TCP's RACK-TLP (RFC 8985). A worker says nothing of
 //! a sheet that too few of its peers have, so each probe has one sheet more than the last.
 //!
+//! A probe waits for twice as long as the operator has lately taken to answer a sheet. That delays nothing
+//! that is known to be lost, and a cheater can put off only the probes that go to itself.
+//!
 //! An operator that is recovering or suspended *puts off* every sheet. Only the latest of those is sent again
 //! soon, and the others follow once the operator gives any other answer in that window.
 //!
@@ -40,17 +43,27 @@ pub(super) enum Repeat {
 #[derive(Clone)]
 pub(super) struct Resends {
     lines: BTreeMap<(Window, OperatorId), Line>,
-    pause_max: Duration,
+    pace: Pace,
     /// How many sheets each line may have on their way.
     unanswered_max: usize,
     /// Nothing is due before this.
     next_due: Instant,
 }
 
+/// What the pauses depend on.
+#[derive(Clone)]
+struct Pace {
+    pause_max: Duration,
+    /// How long each operator's latest answer took, and when it came.
+    answers: BTreeMap<OperatorId, (Duration, Instant)>,
+}
+
 /// The sheets of one window that one operator has been sent. Some may have been settled since.
 #[derive(Default, Clone)]
 struct Line {
     unanswered: BTreeSet<Position>,
+    /// When those were first sent that have had no answer at all.
+    first_sent: BTreeMap<Position, Instant>,
     put_off: BTreeSet<Position>,
     due: BTreeMap<Position, Instant>,
     deferred: BTreeSet<Position>,
@@ -66,6 +79,21 @@ struct Line {
 struct Clock<'a> {
     context: &'a Context,
     pause_max: Duration,
+    /// How long the line's operator may be expected to take.
+    answer_time: Duration,
+}
+
+impl Pace {
+    fn clock<'a>(&self, operator: OperatorId, context: &'a Context) -> Clock<'a> {
+        let latest = self.answers.get(&operator);
+        // One rush says nothing of the next.
+        let recent = latest.filter(|(_, came)| context.now.since(*came) < timing::NEAR_CLOSE);
+        Clock {
+            context,
+            pause_max: self.pause_max,
+            answer_time: recent.map_or(Duration::ZERO, |(took, _)| *took),
+        }
+    }
 }
 
 impl Clock<'_> {
@@ -75,7 +103,8 @@ impl Clock<'_> {
     }
 
     fn probe_after(self, probes: u32) -> Instant {
-        self.after(self.context.timeout(timing::RESEND_MIN), probes)
+        let least = timing::RESEND_MIN.max(self.pause_max.min(2 * self.answer_time));
+        self.after(self.context.timeout(least), probes)
     }
 }
 
@@ -83,7 +112,10 @@ impl Default for Resends {
     fn default() -> Self {
         Self {
             lines: BTreeMap::new(),
-            pause_max: timing::RESEND_MAX,
+            pace: Pace {
+                pause_max: timing::RESEND_MAX,
+                answers: BTreeMap::new(),
+            },
             unanswered_max: usize::MAX,
             next_due: Instant::NEVER,
         }
@@ -92,7 +124,7 @@ impl Default for Resends {
 
 impl Resends {
     pub fn set_pause_max(&mut self, pause: Duration) {
-        self.pause_max = pause;
+        self.pace.pause_max = pause;
     }
 
     pub fn set_unanswered_max(&mut self, sheets: usize) {
@@ -106,16 +138,15 @@ impl Resends {
         context: &Context,
         change: impl FnOnce(&mut Line, Clock) -> Instant,
     ) {
-        let pause_max = self.pause_max;
+        let clock = self.pace.clock(operator, context);
         let line = self.lines.entry((window, operator)).or_default();
-        self.next_due = self
-            .next_due
-            .min(change(line, Clock { context, pause_max }));
+        self.next_due = self.next_due.min(change(line, clock));
     }
 
     pub fn note_sent(&mut self, to: (Window, OperatorId), position: Position, context: &Context) {
         self.change(to, context, |line, clock| {
             line.unanswered.insert(position);
+            line.first_sent.insert(position, context.now);
             line.probe_by(clock.probe_after(0))
         });
     }
@@ -147,7 +178,11 @@ impl Resends {
         repeat: Repeat,
         context: &Context,
     ) {
-        if self.lines.contains_key(&from) {
+        if let Some(line) = self.lines.get_mut(&from) {
+            if let Some(sent) = line.first_sent.remove(&position) {
+                let answer = (context.now.since(sent), context.now);
+                self.pace.answers.insert(from.1, answer);
+            }
             self.change(from, context, |line, clock| {
                 line.note_answer(position, repeat, clock)
             });
@@ -156,15 +191,11 @@ impl Resends {
 
     /// The operator has said that our sheets wait in its queue.
     pub fn note_busy(&mut self, operator: OperatorId, context: &Context) {
-        let clock = Clock {
-            context,
-            pause_max: self.pause_max,
-        };
         for ((_, of), line) in &mut self.lines {
             if *of == operator
                 && let Some(due) = &mut line.probe_due
             {
-                *due = clock.probe_after(0).max(*due);
+                *due = self.pace.clock(operator, context).probe_after(0).max(*due);
             }
         }
     }
@@ -189,12 +220,14 @@ impl Resends {
     }
 
     pub fn note_settled(&mut self, window: Window, position: Position, context: &Context) {
-        let clock = Clock {
-            context,
-            pause_max: self.pause_max,
-        };
-        for ((of, _), line) in &mut self.lines {
+        for ((of, operator), line) in &mut self.lines {
             if *of == window {
+                // The line may be gone when the slowest answer, and they take at least so long.
+                if let Some(sent) = line.first_sent.get(&position) {
+                    let answer = (context.now.since(*sent), context.now);
+                    self.pace.answers.insert(*operator, answer);
+                }
+                let clock = self.pace.clock(*operator, context);
                 self.next_due = self.next_due.min(line.note_settled(position, clock));
             }
         }
@@ -219,12 +252,9 @@ impl Resends {
         if context.now < self.next_due {
             return all;
         }
-        let clock = Clock {
-            context,
-            pause_max: self.pause_max,
-        };
         let mut earliest = Instant::NEVER;
         for ((_, operator), line) in &mut self.lines {
+            let clock = self.pace.clock(*operator, context);
             all.push((
                 *operator,
                 line.take_due(&is_pending, self.unanswered_max, clock),

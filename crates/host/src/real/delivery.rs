@@ -48,6 +48,17 @@ impl Delivery {
     }
 }
 
+/// Whether the peer has answered the kernel's last attempt, or still has time to. Other systems do not say.
+#[cfg(not(target_os = "linux"))]
+pub fn is_acknowledged(_: &TcpStream) -> bool {
+    false
+}
+
+#[cfg(target_os = "linux")]
+pub fn is_acknowledged(stream: &TcpStream) -> bool {
+    linux::TcpInfo::of(stream).is_some_and(|info| info.unanswered() == 0)
+}
+
 /// A connection's counts since it began. They wrap around.
 #[derive(Clone, Copy, Default)]
 pub struct Segments {

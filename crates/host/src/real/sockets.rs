@@ -450,6 +450,11 @@ impl Socket {
         }
     }
 
+    /// See [`Sender::is_acknowledged`](crate::Sender::is_acknowledged).
+    pub fn is_acknowledged(&self) -> bool {
+        (self.stream.read().as_ref()).is_some_and(|it| delivery::is_acknowledged(it.fd.get_ref()))
+    }
+
     /// `None` once it is closed, and where the kernel does not say.
     pub fn segments(&self) -> Option<delivery::Segments> {
         delivery::Segments::of(self.stream.read().as_ref()?.fd.get_ref())

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     LinkKind,
-    backend::{Attempt, Connection, Poller, Reader, Writer},
+    backend::{Acknowledged, Attempt, Connection, Poller, Reader, Writer},
     wire::{
         frames::{DETOUR_MARK, Frames, MOVE_MARK, length_prefix},
         tls,
@@ -178,6 +178,16 @@ impl Reader for Inward {
 
     fn can_wait(&self) -> bool {
         self.partial_bytes() == 0 && !self.upgrade.is_established()
+    }
+
+    fn acknowledged(&self) -> Option<Acknowledged> {
+        let socket = Arc::downgrade(&self.socket);
+        let upgrade = Arc::downgrade(&self.upgrade);
+        Some(Box::new(move || {
+            // After the move nothing is sent on TCP, so nothing there could be overdue.
+            upgrade.upgrade().is_some_and(|it| !it.has_moved())
+                && socket.upgrade().is_some_and(|it| it.is_acknowledged())
+        }))
     }
 
     fn watch_with(&mut self, poller: Option<&Poller>) {

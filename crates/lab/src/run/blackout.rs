@@ -7,7 +7,7 @@
 use super::fault::Group;
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Attempt, Connection, Poller, Reader, Writer},
+    backend::{Acknowledged, Attempt, Connection, Poller, Reader, Writer},
 };
 use bulkhead_primitives::{OperatorId, PublicKey};
 use bulkhead_simulator::tap::{self, Dial, Tap};
@@ -102,6 +102,7 @@ impl Wired {
             host: self.host.clone(),
             operator,
             cuts_before: self.grid.0.lock().cuts[operator.index()],
+            is_resending: AtomicBool::new(false),
             is_reset: AtomicBool::new(false),
             reader: AtomicWaker::new(),
         });
@@ -113,7 +114,6 @@ impl Wired {
         let writer = Box::new(Outward {
             socket,
             writer: connection.writer,
-            is_resending: false,
         });
         Connection {
             reader,
@@ -147,6 +147,7 @@ struct Socket {
     operator: OperatorId,
     cuts_before: u32,
     is_reset: AtomicBool,
+    is_resending: AtomicBool,
     reader: AtomicWaker,
 }
 
@@ -179,6 +180,18 @@ struct Inward {
 }
 
 impl Reader for Inward {
+    fn acknowledged(&self) -> Option<Acknowledged> {
+        let really = self.reader.acknowledged()?;
+        let socket = self.socket.clone();
+        Some(Box::new(move || {
+            if socket.is_dead() {
+                !socket.is_resending.load(Relaxed)
+            } else {
+                really()
+            }
+        }))
+    }
+
     fn partial_bytes(&self) -> usize {
         self.reader.partial_bytes()
     }
@@ -214,7 +227,6 @@ impl Reader for Inward {
 struct Outward {
     socket: Arc<Socket>,
     writer: Box<dyn Writer>,
-    is_resending: bool,
 }
 
 impl Writer for Outward {
@@ -234,8 +246,7 @@ impl Writer for Outward {
                 return Err(io::ErrorKind::ConnectionReset.into());
             }
             // Later frames wait behind the first, and bring no packet forward.
-            if !self.is_resending {
-                self.is_resending = true;
+            if !self.socket.is_resending.swap(true, Relaxed) {
                 self.socket.send_packet_after(Duration::ZERO);
             }
             Ok(())

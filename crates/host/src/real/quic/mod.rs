@@ -262,6 +262,11 @@ impl Upgrade {
         self.filler.may_be_written.store(true, Relaxed);
     }
 
+    /// Whether all our frames now go over QUIC.
+    pub fn has_moved(&self) -> bool {
+        self.filler.may_be_written.load(Relaxed)
+    }
+
     /// Counts bytes that came on TCP after the peer's mark. Returns whether we have asked for them.
     pub fn take_filler(&self, bytes: usize) -> bool {
         self.filler.take(bytes)
