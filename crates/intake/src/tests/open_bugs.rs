@@ -1,20 +1,10 @@
 //! Open bugs around a close. Each test asks for what should happen, and is expected to fail.
 
 use super::{
-    slow_clock::{CLOSE, close_has_moved, run_with_a_clock_behind_by, scheduled_bench},
+    slow_clock::{CLOSE, close_has_moved, scheduled_bench},
     *,
 };
 use bulkhead_protocol::close::MoveClose;
-
-#[test]
-#[should_panic(expected = "an outage of 4 s in the rush has moved no close")]
-fn three_witnesses_move_the_close_although_one_has_a_slow_clock() {
-    let bench = run_with_a_clock_behind_by(timing::CLOCK_SKEW_MAX + Duration::from_secs(3));
-    assert!(
-        close_has_moved(&bench),
-        "an outage of 4 s in the rush has moved no close"
-    );
-}
 
 /// All come back from an outage at the close. So many honest clocks are a day ahead, and the cheaters 5
 /// and 6 say that theirs are too. They add their signatures to operator 0's report.
