@@ -5,7 +5,10 @@
 
 use bulkhead_primitives::{Committee, Instant, OperatorId};
 use bulkhead_protocol::timing;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// Whatever is slower is an outage, and must be noticed as one.
 const LAG_MAX: Duration = timing::OUTAGE_AFTER;
@@ -43,6 +46,44 @@ impl AnswerTimes {
         } else {
             Duration::ZERO
         }
+    }
+}
+
+/// Whether the operators have more to do than they can. A gateway answers every probe as soon as it reads
+/// it, so one that is late shows a queue, where the silence after any other question may show a loss.
+#[derive(Default)]
+pub(crate) struct Overload {
+    /// Those whose latest probe was late, and when they answered it.
+    late: BTreeMap<OperatorId, Instant>,
+    /// When a late answer last came.
+    confirmed: Instant,
+}
+
+impl Overload {
+    pub fn note_probe(&mut self, of: OperatorId, is_late: bool, now: Instant) {
+        if is_late {
+            self.late.insert(of, now);
+            self.confirmed = now;
+        } else {
+            self.late.remove(&of);
+        }
+    }
+
+    /// `overdue` are those that are late with a probe now, although their machines have it.
+    pub fn is_on(
+        &self,
+        mut overdue: BTreeSet<OperatorId>,
+        now: Instant,
+        committee: Committee,
+    ) -> bool {
+        // A bidder that waits probes more often than this.
+        if overdue.is_empty() && now.since(self.confirmed) >= timing::SUSPECT_AFTER {
+            return false;
+        }
+        let recent = (self.late.iter()).filter(|(_, at)| now.since(**at) < timing::NEAR_CLOSE);
+        overdue.extend(recent.map(|(operator, _)| operator));
+        // Fewer could all be cheaters, who would then put off our repeats and appeals.
+        overdue.len() >= committee.one_honest()
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{
         Bidding, Call, CallId, Context, Effect, Identity, Input, Job, JobId, OrdersBySheet,
         Outcome, Rejection, SentTerms, Status, Work,
     },
-    facts_appeal::paced_as_appeal,
+    facts_appeal::{paced_as_appeal, until_appeal_may_help},
     journal::JournalHandle,
     known_shards::KnownShards,
     observer::{Event, Reporter},
@@ -324,6 +324,7 @@ impl Driver {
         self.context.now = self.ports.host.now();
         self.context.wall_clock = self.ports.host.wall_clock();
         self.context.round_trip = self.ports.rpc.round_trip();
+        self.bidding.set_overloaded(self.ports.rpc.is_overloaded());
     }
 
     fn advance(&mut self, signing: Option<CallId>) {
@@ -504,14 +505,25 @@ impl Driver {
         } = &self.ports;
         let id = job.id;
         match job.work.clone() {
+            // The answers come as news, so these inquiries only repeat their questions.
+            Work::Ask(Request::Appeal(appeal)) => {
+                let Ports {
+                    host,
+                    rpc,
+                    subscription,
+                    ..
+                } = self.ports.clone();
+                host.clone().spawn(async move {
+                    let window = appeal.shard.window;
+                    until_appeal_may_help(window, &rpc, &subscription, &host).await;
+                    let inquiry = rpc.ask_all(&Request::Appeal(appeal), |_| false);
+                    paced_as_appeal(inquiry, window, subscription, host)
+                        .next()
+                        .await;
+                })
+            }
             Work::Ask(request) => {
-                // The answers come as news, so the inquiry only repeats the question.
                 let mut inquiry = rpc.ask_all(&request, |_| false);
-                if let Request::Appeal(appeal) = request {
-                    let subscription = self.ports.subscription.clone();
-                    inquiry =
-                        paced_as_appeal(inquiry, appeal.shard.window, subscription, host.clone());
-                }
                 host.spawn(async move { drop(inquiry.next().await) })
             }
             Work::Read(shard, known) => {

@@ -1,7 +1,11 @@
 //! Having the workers ask for a calendar or pad keys that too few operators give us: rule A5 of
 //! `docs/protocol/inputs.md`.
 
-use crate::{Client, quorum_rpc::Inquiry, subscription::Subscription};
+use crate::{
+    Client,
+    quorum_rpc::{Inquiry, QuorumRpc},
+    subscription::Subscription,
+};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Shard, Window};
 use bulkhead_protocol::{
@@ -33,6 +37,23 @@ pub(crate) fn paced_as_appeal(
     })
 }
 
+/// An appeal costs every operator signatures, and is no quicker than the question that waits in their queues.
+/// But three that are silent may be two cheaters and one that hangs, so it leaves in time to move the close.
+pub(crate) async fn until_appeal_may_help(
+    window: Window,
+    rpc: &QuorumRpc<Reply>,
+    subscription: &Subscription,
+    host: &Host,
+) {
+    let has_time = || {
+        let horizon = subscription.clock.now(host) + timing::GIVE_UP_AFTER;
+        subscription.stays_open_until(window, horizon)
+    };
+    while rpc.is_overloaded() && has_time() {
+        host.sleep(timing::HEDGE).await;
+    }
+}
+
 impl Client {
     /// Runs beside the plain question, and waits a little for that to be settled. Then it appeals in
     /// each of the shards, since an appeal moves no close but its own shard's. One ruling is enough.
@@ -58,6 +79,13 @@ impl Client {
     }
 
     async fn appeal_in(&self, shard: Shard) -> AgreedFacts {
+        until_appeal_may_help(
+            shard.window,
+            &self.0.rpc,
+            &self.0.subscription,
+            &self.0.host,
+        )
+        .await;
         tracing::info!(path = "facts-appealed", %shard, "too few operators give the calendar or the pad keys");
         let appeal = FactsAppeal {
             shard,

@@ -8,7 +8,7 @@
 //! the measured round trip. If it hears that a window which it waits for has closed, it asks again
 //! for the results. No more than that, since the operators are then at their busiest.
 //!
-//! A bidder that waits only for a close which the schedule puts well ahead asks less often still. It is back
+//! A bidder that waits for nothing, or only for a close that is well ahead, asks less often still. It is back
 //! at the full pace before the closing rush begins. But the administrators may close sooner, and one that has
 //! a sheet in the round must then have its result in time. So it goes on writing to each link in turn, and
 //! asks for no answer. A machine that has come back resets the link, and the bidder then calls the roll.
@@ -189,7 +189,8 @@ impl Prober {
 
     fn due_test(&self, last_probe: Instant) -> Test {
         let is_watched = self.unresponsive.is_watched.swap(false, Relaxed);
-        if is_watched || self.rpc.expects_answers() {
+        let is_due = self.host.now().since(last_probe) >= IDLE_PROBE_PAUSE;
+        if is_due || is_watched || self.rpc.expects_answers() {
             return Test::Probe;
         }
         let Some(awaited) = self.rpc.first_awaited() else {
@@ -197,7 +198,7 @@ impl Prober {
         };
         let horizon = self.subscription.clock.now(&self.host) + timing::NEAR_CLOSE;
         let is_near_close = !self.subscription.stays_open_until(awaited, horizon);
-        if is_near_close || self.host.now().since(last_probe) >= IDLE_PROBE_PAUSE {
+        if is_near_close {
             Test::Probe
         } else if self.subscription.has_bid_since(awaited.round) {
             Test::KeepAlive
@@ -215,7 +216,20 @@ impl Prober {
             .rpc
             .probe([operator], &Request::Calendar, is_calendar)
             .pausing(2 * timeout..=2 * timeout);
-        let (_, reply) = self.host.timeout(timeout, probe.next()).await?;
+        let mut pause = timeout;
+        let reply = loop {
+            if let Some((_, reply)) = self.host.timeout(pause, probe.next()).await {
+                break reply;
+            }
+            // A roll call would only show again that the operators are overloaded.
+            let may_wait = self.host.now().since(asked) < self.rpc.resend_max();
+            if !(may_wait && link.is_acknowledged() && self.rpc.is_overloaded()) {
+                return None;
+            }
+            // A machine that loses power now leaves this unacknowledged.
+            link.send(codec::encode(&Request::KeepAlive));
+            pause = timing::BACKOFF_MAX;
+        };
         self.rpc
             .note_round_trip(operator, self.host.now().since(asked));
         // If the answer came on a new link, the probe has found a dead one, and the others may be

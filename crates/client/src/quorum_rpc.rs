@@ -5,9 +5,9 @@
 //! operator can crowd out another.
 //!
 //! Operators that are merely [slow](AnswerTimes) are given their time, and one that has answered is not
-//! asked again for the sake of those that have not.
+//! asked again for the sake of those that have not. While they are [overloaded](Overload), repeats are held back.
 
-use crate::answer_times::AnswerTimes;
+use crate::answer_times::{AnswerTimes, Overload};
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
 use bulkhead_primitives::{Committee, Instant, OperatorId, Window, codec};
 use bulkhead_protocol::timing;
@@ -46,6 +46,7 @@ struct State<Reply> {
     reminded: BTreeSet<OperatorId>,
     round_trips: timing::RoundTrips,
     answer_times: AnswerTimes,
+    overload: Overload,
     /// It follows from the round trips, and every step of bidding asks for it.
     to_quorum: Duration,
     /// The longest pause before a sheet is sent again. A question is small, and waits half as long.
@@ -64,6 +65,7 @@ struct Question<Reply> {
     unread: Vec<(OperatorId, Arc<Reply>)>,
     room: UnreadRoom<Reply>,
     has_reconnected: bool,
+    is_probe: bool,
     /// An answer is due once this window has closed.
     due_after: Option<Window>,
     answered: Arc<Notify>,
@@ -108,6 +110,7 @@ impl<Reply> QuorumRpc<Reply> {
             reminded: BTreeSet::new(),
             round_trips: Default::default(),
             answer_times: AnswerTimes::default(),
+            overload: Overload::default(),
             to_quorum: Duration::ZERO,
             resend_max: timing::RESEND_MAX,
             random: host.rng(),
@@ -224,6 +227,27 @@ impl<Reply> QuorumRpc<Reply> {
         timing::timeout(least, self.answer_time())
     }
 
+    /// See [`Overload`]. What is unanswered then most likely waits in a queue, and a repeat would make
+    /// that longer.
+    pub fn is_overloaded(&self) -> bool {
+        let state = self.state.lock();
+        let now = self.host.now();
+        let mut overdue = BTreeSet::new();
+        for probe in state.questions.values().filter(|it| it.is_probe) {
+            for (operator, asked) in &probe.silent {
+                if is_late(now.since(*asked), state.round_trips.to(*operator))
+                    && state
+                        .links
+                        .get(operator)
+                        .is_some_and(Sender::is_acknowledged)
+                {
+                    overdue.insert(*operator);
+                }
+            }
+        }
+        state.overload.is_on(overdue, now, self.committee)
+    }
+
     pub fn reachable(&self) -> Vec<OperatorId> {
         self.state.lock().links.keys().copied().collect()
     }
@@ -293,7 +317,12 @@ impl<Reply> QuorumRpc<Reply> {
         is_answer: impl Fn(&Reply) -> bool + Send + 'static,
     ) -> Inquiry<Reply> {
         let inquiry = self.ask(operators, request, is_answer);
-        self.state.lock().probes += 1;
+        let mut state = self.state.lock();
+        state.probes += 1;
+        if let Some(question) = state.questions.get_mut(&inquiry.number) {
+            question.is_probe = true;
+        }
+        drop(state);
         inquiry
     }
 
@@ -308,6 +337,10 @@ impl<Reply> QuorumRpc<Reply> {
                 {
                     let now = self.host.now();
                     state.answer_times.add(from, asked, now, self.committee);
+                    if question.is_probe {
+                        let is_late = is_late(now.since(asked), state.round_trips.to(from));
+                        state.overload.note_probe(from, is_late, now);
+                    }
                 }
                 question.keep(from, reply.clone());
                 question.answered.notify_one();
@@ -344,6 +377,7 @@ impl<Reply> QuorumRpc<Reply> {
                 bytes_of: |_| 0,
             },
             has_reconnected: false,
+            is_probe: false,
             due_after: None,
             answered: answered.clone(),
         };
@@ -364,9 +398,15 @@ impl<Reply> QuorumRpc<Reply> {
             quiet_until: Instant::LONG_AGO,
             rest: Range::default(),
             pause_cap: None,
+            held_since: None,
             reminder,
         }
     }
+}
+
+/// A probe may wait for a beat of the gateway's, and no longer.
+fn is_late(waited: Duration, round_trip: Duration) -> bool {
+    waited > round_trip + timing::HEDGE
 }
 
 impl<Reply> State<Reply> {
@@ -418,6 +458,8 @@ pub(crate) struct Inquiry<Reply> {
     /// See [`Self::resting`].
     rest: Range<Instant>,
     reminder: Sleep,
+    /// When the repeat fell due that is being held back.
+    held_since: Option<Instant>,
 }
 
 impl<Reply> Inquiry<Reply> {
@@ -441,11 +483,23 @@ impl<Reply> Inquiry<Reply> {
                         self.reminder = self.rpc.host.sleep_until(self.rest.end);
                         continue;
                     }
+                    if self.is_held() {
+                        self.reminder = self.rpc.host.sleep(timing::HEDGE);
+                        continue;
+                    }
+                    self.held_since = None;
                     self.remind();
                     self.remind_in(self.pause * 2);
                 }
             }
         }
+    }
+
+    /// Workers forget a question with capped pauses, unless it is repeated in time.
+    fn is_held(&mut self) -> bool {
+        let now = self.rpc.host.now();
+        let held = now.since(*self.held_since.get_or_insert(now));
+        self.pause_cap.is_none() && held < self.rpc.resend_max() && self.rpc.is_overloaded()
     }
 
     fn remind(&self) {

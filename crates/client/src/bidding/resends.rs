@@ -15,7 +15,8 @@
 //! Every pause doubles with each repeat, since a cheater can ask for ever.
 //!
 //! While the operators are busy, none is sent a sheet again if that would leave more unanswered than they
-//! allow. Such a sheet is *deferred* until answers make room. A probe always goes.
+//! allow. Such a sheet is *deferred* until answers make room. A probe needs no room, but while
+//! the operators are [overloaded](crate::answer_times::Overload) it is held back for up to the longest pause.
 
 use super::context::Context;
 use bulkhead_primitives::{Instant, OperatorId, Window};
@@ -53,9 +54,19 @@ pub(super) struct Resends {
 /// What the pauses depend on.
 #[derive(Clone)]
 struct Pace {
+    is_overloaded: bool,
     pause_max: Duration,
-    /// How long each operator's latest answer took, and when it came.
-    answers: BTreeMap<OperatorId, (Duration, Instant)>,
+    answers: BTreeMap<OperatorId, TimedAnswer>,
+}
+
+/// An operator's latest answer to a sheet that was sent after the previous such answer had come.
+#[derive(Default, Clone)]
+struct TimedAnswer {
+    came: Instant,
+    took: Duration,
+    /// The least that any answer has taken since that previous one was timed. So one stall, or one
+    /// loss, does not count as slowness.
+    least: Duration,
 }
 
 /// The sheets of one window that one operator has been sent. Some may have been settled since.
@@ -70,6 +81,8 @@ struct Line {
     /// How often each has been sent again.
     repeats: BTreeMap<Position, u32>,
     probe_due: Option<Instant>,
+    /// When the probe fell due that is being held back.
+    held_since: Option<Instant>,
     /// How many there have been since the last answer.
     probes: u32,
 }
@@ -81,17 +94,34 @@ struct Clock<'a> {
     pause_max: Duration,
     /// How long the line's operator may be expected to take.
     answer_time: Duration,
+    is_overloaded: bool,
 }
 
 impl Pace {
+    fn time_answer(&mut self, operator: OperatorId, sent: Instant, now: Instant) {
+        let took = now.since(sent);
+        let latest = self.answers.entry(operator).or_default();
+        if sent < latest.came {
+            latest.least = took.min(latest.least);
+        } else {
+            let least = took.min(latest.took);
+            *latest = TimedAnswer {
+                came: now,
+                took,
+                least,
+            };
+        }
+    }
+
     fn clock<'a>(&self, operator: OperatorId, context: &'a Context) -> Clock<'a> {
         let latest = self.answers.get(&operator);
         // One rush says nothing of the next.
-        let recent = latest.filter(|(_, came)| context.now.since(*came) < timing::NEAR_CLOSE);
+        let recent = latest.filter(|it| context.now.since(it.came) < timing::NEAR_CLOSE);
         Clock {
             context,
             pause_max: self.pause_max,
-            answer_time: recent.map_or(Duration::ZERO, |(took, _)| *took),
+            is_overloaded: self.is_overloaded,
+            answer_time: recent.map_or(Duration::ZERO, |it| it.least),
         }
     }
 }
@@ -103,7 +133,7 @@ impl Clock<'_> {
     }
 
     fn probe_after(self, probes: u32) -> Instant {
-        let least = timing::RESEND_MIN.max(self.pause_max.min(2 * self.answer_time));
+        let least = (2 * self.answer_time).clamp(timing::RESEND_MIN, timing::RESEND_MAX);
         self.after(self.context.timeout(least), probes)
     }
 }
@@ -113,6 +143,7 @@ impl Default for Resends {
         Self {
             lines: BTreeMap::new(),
             pace: Pace {
+                is_overloaded: false,
                 pause_max: timing::RESEND_MAX,
                 answers: BTreeMap::new(),
             },
@@ -125,6 +156,10 @@ impl Default for Resends {
 impl Resends {
     pub fn set_pause_max(&mut self, pause: Duration) {
         self.pace.pause_max = pause;
+    }
+
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.pace.is_overloaded = is_overloaded;
     }
 
     pub fn set_unanswered_max(&mut self, sheets: usize) {
@@ -180,8 +215,7 @@ impl Resends {
     ) {
         if let Some(line) = self.lines.get_mut(&from) {
             if let Some(sent) = line.first_sent.remove(&position) {
-                let answer = (context.now.since(sent), context.now);
-                self.pace.answers.insert(from.1, answer);
+                self.pace.time_answer(from.1, sent, context.now);
             }
             self.change(from, context, |line, clock| {
                 line.note_answer(position, repeat, clock)
@@ -224,8 +258,7 @@ impl Resends {
             if *of == window {
                 // The line may be gone when the slowest answer, and they take at least so long.
                 if let Some(sent) = line.first_sent.get(&position) {
-                    let answer = (context.now.since(*sent), context.now);
-                    self.pace.answers.insert(*operator, answer);
+                    self.pace.time_answer(*operator, *sent, context.now);
                 }
                 let clock = self.pace.clock(*operator, context);
                 self.next_due = self.next_due.min(line.note_settled(position, clock));
@@ -303,6 +336,7 @@ impl Line {
             if !self.repeats.contains_key(&position) || self.unanswered.is_empty() {
                 self.probes = 0;
                 self.probe_due = None;
+                self.held_since = None;
                 if !self.unanswered.is_empty() {
                     earliest = earliest.min(self.probe_by(clock.probe_after(0)));
                 }
@@ -347,6 +381,21 @@ impl Line {
         Instant::NEVER
     }
 
+    /// Whether a probe is to go now.
+    fn take_probe(&mut self, clock: Clock) -> bool {
+        let now = clock.context.now;
+        if self.probe_due.take_if(|due| *due <= now).is_none() {
+            return false;
+        }
+        let held_since = self.held_since.take().unwrap_or(now);
+        if clock.is_overloaded && now.since(held_since) < clock.pause_max {
+            self.held_since = Some(held_since);
+            self.probe_due = Some(now + timing::HEDGE);
+            return false;
+        }
+        true
+    }
+
     fn take_due(
         &mut self,
         is_pending: impl Fn(&Position) -> bool,
@@ -363,7 +412,7 @@ impl Line {
             let deferred = std::iter::from_fn(|| self.deferred.pop_first());
             sheets.extend(deferred.filter(&is_pending).take(room));
         }
-        if self.probe_due.take_if(|due| *due <= now).is_some() {
+        if self.take_probe(clock) {
             let put_off = self
                 .put_off
                 .iter()

@@ -203,7 +203,6 @@ fn a_new_link_brings_busy_operators_no_more_sheets_than_they_allow() {
 
 /// Questions are answered at once, so only the receipts show that the operators are slow.
 #[test]
-#[should_panic(expected = "sheets are still sent again to operators that are only slow")]
 fn a_bidder_whose_receipts_take_seconds_soon_sends_each_sheet_once() {
     test(async |exchange| {
         let repeats = Arc::new(AtomicUsize::new(0));

@@ -134,7 +134,6 @@ fn a_bidder_that_only_waits_costs_each_operator_one_small_answer_in_ten_seconds(
 }
 
 #[test]
-#[should_panic(expected = "the bidder has not noticed the power cut")]
 fn an_idle_bidder_notices_a_silent_power_cut_within_twenty_seconds() {
     for idle in [60, 75, 90, 105].map(Duration::from_secs) {
         test(async |exchange| {

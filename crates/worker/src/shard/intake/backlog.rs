@@ -10,7 +10,7 @@
 
 use crate::gateway::{Account, Room, Submission};
 use bulkhead_primitives::{Instant, Party};
-use bulkhead_protocol::{bidder::Reply, sheet::Sheet};
+use bulkhead_protocol::{bidder::Reply, sheet::Sheet, timing};
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
@@ -22,6 +22,9 @@ use std::{
 /// wait for a batch, so between these it has what we take in a tenth of a second.
 const BATCH_SHEETS_MIN: usize = 256;
 const BATCH_SHEETS_MAX: usize = 1024;
+/// On a machine that is short of cores even the smallest of those would silence us for as long as an
+/// outage does. So no batch has more than the last one's pace allows in this time.
+const BATCH_TIME_MAX: Duration = timing::INTAKE_TICK;
 const BATCH_TURNS_MIN: usize = 8;
 const BATCH_BYTES: u64 = 1 << 20;
 /// The sheets of one turn share a receipt and a packet.
@@ -48,6 +51,8 @@ pub struct Backlog {
     batches: VecDeque<(Instant, usize)>,
     /// What a party should have on its way, as of the last batch. `None` if we were not busy.
     credit: Option<usize>,
+    /// How many sheets fit in [`BATCH_TIME_MAX`]. `None` while no batch has come near that.
+    sheets_in_time: Option<usize>,
 }
 
 struct Queue {
@@ -148,11 +153,14 @@ impl Backlog {
         let lately_taken: usize = self.batches.iter().map(|(_, sheets)| sheets).sum();
         let parties = self.rested.len() + self.others.len();
         // Sheets also wait while the process stands still, which says nothing of the load.
-        let is_busy = lately_taken >= BATCH_SHEETS_MIN;
+        let sheets_in_time = self.sheets_in_time.unwrap_or(usize::MAX);
+        let is_busy = lately_taken >= BATCH_SHEETS_MIN.min(sheets_in_time);
         let credit = CREDIT_SHEETS_MIN.max(lately_taken / parties.max(1));
         self.credit = is_busy.then_some(credit);
 
-        let by_speed = (lately_taken / 5).clamp(BATCH_SHEETS_MIN, BATCH_SHEETS_MAX);
+        let by_speed = (lately_taken / 5)
+            .clamp(BATCH_SHEETS_MIN, BATCH_SHEETS_MAX)
+            .min(sheets_in_time);
         // A few parties that flood must not make everybody wait for long batches.
         let sheets_max = by_speed.min(TURN_SHEETS * parties.max(BATCH_TURNS_MIN));
         let mut batch = Vec::new();
@@ -174,6 +182,13 @@ impl Backlog {
         }
         self.batches.push_back((now, batch.len()));
         batch
+    }
+
+    /// A batch of so many sheets has taken so long.
+    pub fn note_pace(&mut self, sheets: usize, time: Duration) {
+        let is_slow = time >= BATCH_TIME_MAX / 4;
+        let fitting = || (sheets as f64 * BATCH_TIME_MAX.div_duration_f64(time)) as usize;
+        self.sheets_in_time = is_slow.then(|| fitting().max(TURN_SHEETS));
     }
 }
 
