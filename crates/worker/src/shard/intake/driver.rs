@@ -38,7 +38,7 @@ use bulkhead_protocol::{
     facts_appeal::{Facts, FactsAppeal},
     feed::Report,
     ledger::Entry,
-    sheet::{Refusal, SheetId},
+    sheet::{Refusal, Sheet, SheetId},
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -420,7 +420,12 @@ impl IntakeDriver {
             }
             IntakeEvent::Batch => {
                 self.is_batch_queued = false;
-                self.take_batch();
+                let host = self.live.server.worker.host.clone();
+                let began = host.now();
+                let batch = self.backlog.next_batch(began);
+                let sheets = batch.len();
+                self.take_batch(batch);
+                self.backlog.note_pace(sheets, host.now().since(began));
             }
             IntakeEvent::MySheets(account, after, _room) => self.send_own_sheets(&account, after),
             IntakeEvent::Appeal(account, appeal, _room) => {
@@ -484,12 +489,12 @@ impl IntakeDriver {
         }
     }
 
-    fn take_batch(&mut self) {
+    fn take_batch(&mut self, batch: Vec<Sheet>) {
         let worker = &self.live.server.worker;
         let ledger = &self.view.ledger;
         let mut inspected = Vec::new();
         let mut refused = BTreeMap::<_, Vec<_>>::new();
-        for sheet in self.backlog.next_batch(worker.host.now()) {
+        for sheet in batch {
             let party = sheet.header.party;
             let (id, reason) = match sheet.inspect_or_name(ledger) {
                 Ok(sheet) => {
