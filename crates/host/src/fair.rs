@@ -14,6 +14,9 @@
 //! Where honest senders need little, the reader can [cap](FairQueue::cap_senders) every sender as
 //! well.
 //!
+//! The reader is one task of many, and after each *slice* of work it goes behind all that are ready.
+//! Under overload those are thousands of bidders' links, so its slices grow with the time they take.
+//!
 //! The queue drops nothing and limits no length. Whoever sends into it gives each sender only so
 //! much room.
 
@@ -28,8 +31,11 @@ use tokio::sync::mpsc;
 /// The reader may stand still in an honest sender's turn, for its disk or because the process is
 /// paused.
 const CHARGE_MAX: Duration = Duration::from_millis(10);
-/// After this much work the reader lets other tasks run.
-const SLICE: Duration = Duration::from_millis(1);
+const SLICE_MIN: Duration = Duration::from_millis(1);
+const SLICE_MAX: Duration = Duration::from_millis(30);
+/// Between those, a slice is one part in so many of the last wait for the other tasks. Up to as many
+/// busy readers can share a thread without lengthening each other's slices to the limit.
+const SLICE_PARTS: u32 = 3;
 /// A sender that is capped has one part in this many of the time, and may save up so much work for
 /// a burst.
 const CAP_PARTS: u32 = 8;
@@ -71,6 +77,7 @@ pub struct FairQueue<Sender, Item> {
     /// Whose item the reader is working on, and since when.
     turn: Option<(Sender, Instant)>,
     worked_since_yield: Duration,
+    slice: Duration,
 }
 
 struct Lane<Item> {
@@ -101,6 +108,7 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
             virtual_now: Duration::ZERO,
             turn: None,
             worked_since_yield: Duration::ZERO,
+            slice: SLICE_MIN,
         }
     }
 
@@ -135,12 +143,15 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
     pub fn recv(&mut self) -> impl Future<Output = Item> {
         self.end_turn();
         async move {
-            if self.worked_since_yield >= SLICE {
+            if self.worked_since_yield >= self.slice {
                 self.worked_since_yield = Duration::ZERO;
                 // With nothing to do it waits anyway, and to yield would wake a second thread.
                 if !self.waiting.is_empty() || !self.resting.is_empty() || !self.arrivals.is_empty()
                 {
+                    let yielded = self.host.now();
                     tokio::task::yield_now().await;
+                    let waited = self.host.now().since(yielded);
+                    self.slice = (waited / SLICE_PARTS).clamp(SLICE_MIN, SLICE_MAX);
                 }
             }
             loop {
@@ -187,7 +198,7 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
                 .get(&sender)
                 .is_some_and(|lane| !lane.items.is_empty());
         let worked = self.worked_since_yield + self.host.now().since(since);
-        if !has_more || worked >= SLICE {
+        if !has_more || worked >= self.slice {
             return None;
         }
         self.end_turn();

@@ -143,3 +143,30 @@ fn a_crowd_of_any_size_leaves_another_sender_its_share_and_the_first_turn() {
         assert!((950..=1050).contains(&peers_turns), "{peers_turns}");
     });
 }
+
+#[test]
+fn a_reader_keeps_a_fifth_of_the_time_among_many_busy_tasks() {
+    Simulation::new(0).run(async |world| {
+        world.machine("a").charge_for_work();
+        let host = world.machine("a").boot();
+        let busy = async || loop {
+            work::charge(Work::Verify, A_MILLISECOND);
+            tokio::task::yield_now().await;
+        };
+        let _links = Vec::from_iter((0..60).map(|_| host.spawn(busy())));
+        let (sender, arrivals) = mpsc::unbounded_channel();
+        for number in 0..200 {
+            sender.send(number).unwrap();
+        }
+        let mut queue = FairQueue::new(&host, arrivals, |_| "peer");
+        let reader = host.spawn(async move {
+            for _ in 0..200 {
+                queue.recv().await;
+                work::charge(Work::Verify, A_MILLISECOND);
+            }
+        });
+        reader.await;
+        let elapsed = world.elapsed();
+        assert!(elapsed < Duration::from_secs(1), "{elapsed:?}");
+    });
+}
