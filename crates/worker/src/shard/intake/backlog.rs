@@ -9,10 +9,10 @@
 //! does not listen runs out of [room](crate::gateway::Room).
 
 use crate::gateway::{Account, Room, Submission};
-use bulkhead_primitives::{Instant, Party};
+use bulkhead_primitives::{Instant, Party, Signature};
 use bulkhead_protocol::{bidder::Reply, sheet::Sheet, timing};
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     sync::Arc,
     time::Duration,
     vec,
@@ -58,7 +58,8 @@ pub struct Backlog {
 struct Queue {
     account: Arc<Account>,
     waiting: VecDeque<Waiting>,
-    sheets: usize,
+    /// Of the sheets that wait.
+    signatures: BTreeSet<Signature>,
     last_turn: Instant,
     /// When it was last told that we are busy: beside a receipt, and at once.
     reminded: Instant,
@@ -103,20 +104,26 @@ impl Backlog {
             account,
             waiting: VecDeque::new(),
             last_turn: Instant::LONG_AGO,
-            sheets: 0,
+            signatures: BTreeSet::new(),
             reminded: Instant::LONG_AGO,
             warned: Instant::LONG_AGO,
         })
     }
 
-    pub fn add(&mut self, submission: Submission, now: Instant) {
+    pub fn add(&mut self, mut submission: Submission, now: Instant) {
         let party = submission.account.party;
         let credit = self.credit;
         let queue = self.queue(submission.account);
-        queue.sheets += submission.sheets.len();
+        // The answer to the one that waits serves for its copies too.
+        submission
+            .sheets
+            .retain(|sheet| queue.signatures.insert(sheet.signature));
+        if submission.sheets.is_empty() {
+            return;
+        }
         // When a burst begins, the party's turn may be far off. After the close there are no receipts.
         if let Some(credit) = credit
-            && queue.sheets > 2 * credit
+            && queue.signatures.len() > 2 * credit
             && queue.is_overdue(now)
             && now.since(queue.warned) >= 2 * CREDIT_SPAN
         {
@@ -142,7 +149,7 @@ impl Backlog {
     pub fn drop_sheets_of(&mut self, party: Party) {
         if let Some(queue) = self.queues.get_mut(&party) {
             queue.waiting.clear();
-            queue.sheets = 0;
+            queue.signatures.clear();
         }
         self.rested.retain(|other| *other != party);
         self.others.retain(|other| *other != party);
@@ -215,11 +222,46 @@ impl Queue {
         {
             if let Some(sheet) = first.sheets.next() {
                 weight_bytes += sheet.weight_bytes();
+                self.signatures.remove(&sheet.signature);
                 batch.push(sheet);
-                self.sheets -= 1;
             }
             self.waiting.pop_front_if(|it| it.sheets.len() == 0);
         }
         weight_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::Window;
+    use bulkhead_protocol::fixtures;
+    use bulkhead_simulator::Simulation;
+    use tokio::sync::Semaphore;
+
+    #[test]
+    fn a_copy_of_a_sheet_is_dropped_only_while_that_waits() {
+        Simulation::new(0).run(async |world| {
+            let host = world.machine("worker").boot();
+            let party = Party { role: 0, number: 0 };
+            let room = Arc::new(Semaphore::new(100));
+            let account = Arc::new(Account::new(host.clone(), 0, party, room));
+            let ledger = fixtures::ledger(1);
+            let header = |version| fixtures::header(Window::first(0).shard(0), party, version);
+            let sheets = [1, 2].map(|version| fixtures::sheet(&ledger, header(version)));
+            let first = |count: usize| Submission {
+                account: account.clone(),
+                sheets: sheets[..count].to_vec(),
+                room: account.try_room(1).unwrap(),
+            };
+            let mut backlog = Backlog::default();
+            for _ in 0..2 {
+                for count in [1, 1, 2] {
+                    backlog.add(first(count), host.now());
+                }
+                assert_eq!(backlog.next_batch(host.now()), sheets);
+                assert!(backlog.is_empty());
+            }
+        });
     }
 }
