@@ -45,9 +45,10 @@ pub(crate) async fn until_appeal_may_help(
     subscription: &Subscription,
     host: &Host,
 ) {
+    let end = host.now() + rpc.resend_max();
     let has_time = || {
         let horizon = subscription.clock.now(host) + timing::GIVE_UP_AFTER;
-        subscription.stays_open_until(window, horizon)
+        host.now() < end && subscription.stays_open_until(window, horizon)
     };
     while rpc.is_overloaded() && has_time() {
         host.sleep(timing::HEDGE).await;

@@ -152,10 +152,9 @@ pub(crate) fn ask_to_watch(
 ) -> Inquiry<Reply> {
     let watch = client.0.rpc.ask_all(request, is_answer);
     let mut watch = watch.pausing(WATCH_PAUSES).due_after(window);
-    if let Some(moment) = shortly_before_rush(client, window) {
-        // A worker that was behind may have dropped the question, but has no use for it before then.
-        watch = watch.quiet_until(moment);
-    }
+    // A worker that was behind may have dropped the question, but has no use for it before then.
+    let waiter = client.clone();
+    watch = watch.quiet_until(move || shortly_before_rush(&waiter, window));
     let auctions = client.known_count(window.round);
     client.0.subscription.note_auctions(window.round, auctions);
     if let Some(clearing) = client.0.subscription.clearing_span(window) {

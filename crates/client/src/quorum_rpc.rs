@@ -65,7 +65,8 @@ struct Question<Reply> {
     unread: Vec<(OperatorId, Arc<Reply>)>,
     room: UnreadRoom<Reply>,
     has_reconnected: bool,
-    is_probe: bool,
+    /// See [`Inquiry::timed`].
+    is_timed: bool,
     /// An answer is due once this window has closed.
     due_after: Option<Window>,
     answered: Arc<Notify>,
@@ -233,7 +234,7 @@ impl<Reply> QuorumRpc<Reply> {
         let state = self.state.lock();
         let now = self.host.now();
         let mut overdue = BTreeSet::new();
-        for probe in state.questions.values().filter(|it| it.is_probe) {
+        for probe in state.questions.values().filter(|it| it.is_timed) {
             for (operator, asked) in &probe.silent {
                 if is_late(now.since(*asked), state.round_trips.to(*operator))
                     && state
@@ -317,13 +318,8 @@ impl<Reply> QuorumRpc<Reply> {
         is_answer: impl Fn(&Reply) -> bool + Send + 'static,
     ) -> Inquiry<Reply> {
         let inquiry = self.ask(operators, request, is_answer);
-        let mut state = self.state.lock();
-        state.probes += 1;
-        if let Some(question) = state.questions.get_mut(&inquiry.number) {
-            question.is_probe = true;
-        }
-        drop(state);
-        inquiry
+        self.state.lock().probes += 1;
+        inquiry.timed()
     }
 
     /// Hands a reply to those who wait for it. If nobody does, it is dropped.
@@ -337,7 +333,7 @@ impl<Reply> QuorumRpc<Reply> {
                 {
                     let now = self.host.now();
                     state.answer_times.add(from, asked, now, self.committee);
-                    if question.is_probe {
+                    if question.is_timed {
                         let is_late = is_late(now.since(asked), state.round_trips.to(from));
                         state.overload.note_probe(from, is_late, now);
                     }
@@ -377,7 +373,7 @@ impl<Reply> QuorumRpc<Reply> {
                 bytes_of: |_| 0,
             },
             has_reconnected: false,
-            is_probe: false,
+            is_timed: false,
             due_after: None,
             answered: answered.clone(),
         };
@@ -396,6 +392,7 @@ impl<Reply> QuorumRpc<Reply> {
             pauses: pause..=self.resend_max() / 2,
             pause,
             quiet_until: Instant::LONG_AGO,
+            end_of_quiet: Box::new(|| None),
             rest: Range::default(),
             pause_cap: None,
             held_since: None,
@@ -406,7 +403,7 @@ impl<Reply> QuorumRpc<Reply> {
 
 /// A probe may wait for a beat of the gateway's, and no longer.
 fn is_late(waited: Duration, round_trip: Duration) -> bool {
-    waited > round_trip + timing::HEDGE
+    waited >= timing::timeout(timing::HEDGE, round_trip)
 }
 
 impl<Reply> State<Reply> {
@@ -455,6 +452,8 @@ pub(crate) struct Inquiry<Reply> {
     /// See [`Self::capping_pauses`].
     pause_cap: Option<Box<dyn Fn() -> Duration + Send + Sync>>,
     quiet_until: Instant,
+    /// See [`Self::quiet_until`].
+    end_of_quiet: Box<dyn Fn() -> Option<Instant> + Send + Sync>,
     /// See [`Self::resting`].
     rest: Range<Instant>,
     reminder: Sleep,
@@ -483,6 +482,9 @@ impl<Reply> Inquiry<Reply> {
                         self.reminder = self.rpc.host.sleep_until(self.rest.end);
                         continue;
                     }
+                    if self.fall_quiet() {
+                        continue;
+                    }
                     if self.is_held() {
                         self.reminder = self.rpc.host.sleep(timing::HEDGE);
                         continue;
@@ -495,11 +497,12 @@ impl<Reply> Inquiry<Reply> {
         }
     }
 
-    /// Workers forget a question with capped pauses, unless it is repeated in time.
+    /// A question whose pauses are being capped may have to move a close, and is never held.
     fn is_held(&mut self) -> bool {
         let now = self.rpc.host.now();
         let held = now.since(*self.held_since.get_or_insert(now));
-        self.pause_cap.is_none() && held < self.rpc.resend_max() && self.rpc.is_overloaded()
+        let is_capped = (self.pause_cap.as_ref()).is_some_and(|cap| cap() < *self.pauses.end());
+        !is_capped && held < self.rpc.resend_max() && self.rpc.is_overloaded()
     }
 
     fn remind(&self) {
@@ -534,13 +537,34 @@ impl<Reply> Inquiry<Reply> {
         self
     }
 
-    /// Until then the question is put only once on each link. It is repeated at that moment, and then at the
-    /// longest interval.
-    pub fn quiet_until(mut self, moment: Instant) -> Self {
+    /// Says that a gateway answers this as soon as it reads it, so that a delay shows [`Overload`].
+    pub fn timed(self) -> Self {
+        if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
+            question.is_timed = true;
+        }
+        self
+    }
+
+    /// `moment` is asked now and before each repeat. Until the time that it gives, the question is put only
+    /// once on each link. It is repeated then, and after that at the longest interval.
+    pub fn quiet_until(
+        mut self,
+        moment: impl Fn() -> Option<Instant> + Send + Sync + 'static,
+    ) -> Self {
+        self.end_of_quiet = Box::new(moment);
+        self.fall_quiet();
+        self
+    }
+
+    /// False if there is no time for that.
+    fn fall_quiet(&mut self) -> bool {
+        let Some(moment) = (self.end_of_quiet)() else {
+            return false;
+        };
         self.quiet_until = moment;
         self.pause = *self.pauses.end();
         self.reminder = self.rpc.host.sleep_until(moment);
-        self
+        true
     }
 
     /// A repeat that falls due in this span waits for its end.

@@ -110,3 +110,16 @@ fn a_link_loses_nothing_either_way_while_it_enters_and_leaves_a_set() {
         assert_eq!(read(&mut set, 1).await[0].2, None);
     });
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_link_that_nobody_reads_is_acknowledged() {
+    on_a_host(async |host| {
+        let (near, _unread) = pairs(&host, 1).await.remove(0);
+        near.sender
+            .send_now([Bytes::from_static(b"anybody there?")]);
+        while !near.sender.is_acknowledged() {
+            host.sleep(Duration::from_millis(10)).await;
+        }
+    });
+}

@@ -393,6 +393,11 @@ impl Bidding {
         questions.chain(self.recovery.jobs())
     }
 
+    /// See [`Overload`](crate::answer_times::Overload).
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.fates.resends.set_overloaded(is_overloaded);
+    }
+
     /// When to advance, if there is no input before then.
     pub fn next_due(&self) -> Instant {
         let dues = [

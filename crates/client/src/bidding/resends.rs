@@ -417,12 +417,10 @@ impl Line {
                 .put_off
                 .iter()
                 .filter(|it| !self.unanswered.contains(it));
+            // Under overload, a probe without an answer says nothing of its sheet.
+            let earlier = if clock.is_overloaded { 0 } else { self.probes };
             let latest_first = put_off.chain(&self.unanswered).rev().copied();
-            sheets.extend(
-                latest_first
-                    .filter(&is_pending)
-                    .take(self.probes as usize + 1),
-            );
+            sheets.extend(latest_first.filter(&is_pending).take(earlier as usize + 1));
             self.probes = if sheets.is_empty() {
                 0
             } else {

@@ -247,3 +247,12 @@ fn the_workers_take_all_that_the_quotas_allow_however_fast_it_comes() {
         "timely sheets within their quotas were refused"
     );
 }
+
+#[test]
+fn however_starved_the_workers_are_they_save_what_they_can_and_move_no_close() {
+    for slower_by in [3, 4, 6].map(|times| times * SLOWER_BY) {
+        let outcome = overload(slower_by, 4.0, |_| 100, async |_| {});
+        assert_eq!(moves(&outcome.staged), [], "{slower_by} times slower");
+        assert!(outcome.saved as u32 > 4 * 1_200 * SLOWER_BY / slower_by);
+    }
+}
