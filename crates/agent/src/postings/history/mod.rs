@@ -7,10 +7,11 @@ mod store;
 
 pub use store::{History, UNSOLD_ROUNDS_MAX};
 
-use super::describe;
-use crate::{bidder::ListSource, standing::winning_output};
+use super::{describe, is_transfer};
+use crate::{bidder::ListSource, bids::BidStatus, standing::winning_output};
 use anyhow::Result;
-use bulkhead_client::{Client, Posted, PostingFate, account::is_something};
+use bulkhead_client::{Client, Post, Posted, PostingFate, account::is_something};
+use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::ledger::{OPEN_ROUNDS, REMEMBERED_ROUNDS};
@@ -20,7 +21,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     sync::Arc,
+    time::Duration,
 };
+
+const OTHER_VERSION_WAIT: Duration = Duration::from_secs(3);
 
 /// What one round has made of a reference.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +37,8 @@ pub enum Fate {
     Awarded,
     /// It was posted, and its auction cannot be told from another.
     Unknown,
+    /// It has become a load under a later version of the rule.
+    Transferred,
 }
 
 #[derive(Clone)]
@@ -63,6 +69,10 @@ pub(crate) trait Source: Sync {
 }
 
 impl Fate {
+    pub fn was_posted(self) -> bool {
+        !matches!(self, Self::Cancelled | Self::Transferred)
+    }
+
     pub fn may_be_award(self) -> bool {
         matches!(self, Self::Awarded | Self::Unknown)
     }
@@ -88,6 +98,10 @@ impl fmt::Display for Use {
             ),
             Fate::Unsold => write!(out, "was posted for {place} too, and was not awarded"),
             Fate::Cancelled => write!(out, "was cancelled for {place}"),
+            Fate::Transferred => write!(
+                out,
+                "is a load under a later version of the rule, and may be awarded there"
+            ),
             Fate::Awarded => write!(out, "was awarded in {place}"),
             Fate::Unknown => write!(out, "may have been awarded in {place}"),
         }
@@ -109,7 +123,7 @@ pub(crate) async fn read_until(source: &impl Source, end: u64) -> Result<()> {
 /// Adds every use of these references under one version of the rule. `round_in_hand` is set for the version
 /// that is being posted to, and that round is left out.
 ///
-/// With [`ListSource::Unchecked`], the rounds that still take bids go by what this folder has.
+/// With [`ListSource::Unchecked`], the rounds that still take postings go by what this folder has.
 pub(crate) async fn look_up(
     source: &impl Source,
     references: &BTreeSet<u64>,
@@ -148,10 +162,8 @@ pub(crate) async fn look_up(
         }
         let fates = match open_rounds {
             _ if round < open.round => closed_round(source, round, is_wanted).await?,
+            _ if client.posting_window(round) < Some(open) => open_round(source, round).await?,
             ListSource::Unchecked => signed(client, round, Fate::Running).await?,
-            ListSource::Operators if client.posting_window(round) < Some(open) => {
-                open_round(source, round).await?
-            }
             ListSource::Operators => {
                 client.catch_up(round - 1).await?;
                 signed(client, round, Fate::Running).await?
@@ -164,6 +176,28 @@ pub(crate) async fn look_up(
         }
     }
     Ok(())
+}
+
+/// As [`look_up`], for a version other than the one that is being posted to.
+///
+/// Its workers may stand still while the cluster answers, and that must stop no other version. It is then read as in
+/// an outage, which misses only what other folders have posted there and is not yet listed. No load's safety rests
+/// on that, but on its transfer. Gives whether the version has answered in time.
+pub(crate) async fn look_up_beside(
+    source: &impl Source,
+    host: &Host,
+    references: &BTreeSet<u64>,
+    open_rounds: ListSource,
+    uses: &mut Uses,
+) -> Result<bool> {
+    let mut found = uses.clone();
+    let asking = Box::pin(look_up(source, references, None, open_rounds, &mut found));
+    if let Some(outcome) = host.timeout(OTHER_VERSION_WAIT, asking).await {
+        *uses = found;
+        return outcome.map(|()| true);
+    }
+    look_up(source, references, None, ListSource::Unchecked, uses).await?;
+    Ok(false)
 }
 
 /// Only what it says of the wanted references is true.
@@ -219,6 +253,7 @@ async fn open_round(source: &impl Source, round: u64) -> Result<Vec<(u64, Fate)>
 
 fn fates_of(postings: &[Posted], of_auction: impl Fn(AuctionId) -> Fate) -> Vec<(u64, Fate)> {
     let fate_of = |posted: &Posted| match posted.fate {
+        _ if is_transfer(posted) => Some((posted.reference, Fate::Transferred)),
         PostingFate::Listed(auction) => Some((posted.reference, of_auction(auction))),
         PostingFate::Withdrawn => Some((posted.reference, Fate::Cancelled)),
         _ => None,
@@ -247,6 +282,11 @@ async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Vec<(u64
     for posting in describe(client, round, &own, &[]) {
         if posting.may_run() {
             fates.push((posting.reference, if_posted));
+        } else if posting.content.version == Post::TRANSFER_VERSION {
+            // One that is not saved may miss the listing, and then stops nobody.
+            if posting.status == BidStatus::Saved {
+                fates.push((posting.reference, Fate::Transferred));
+            }
         } else if posting.content.withdrawn {
             fates.push((posting.reference, Fate::Cancelled));
         }
@@ -255,7 +295,7 @@ async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Vec<(u64
 }
 
 /// The rule's winner. If it has none, any output that a load could name in `won_by`.
-fn awarding_outputs(interface: &Interface) -> Vec<String> {
+pub(super) fn awarding_outputs(interface: &Interface) -> Vec<String> {
     if let Ok(Some(winner)) = winning_output(interface, None) {
         return vec![winner];
     }
