@@ -11,7 +11,7 @@ use bulkhead_protocol::{
     limits::Capacity,
     motion::Change,
 };
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 pub(crate) struct Room<'a> {
     pub ledger: &'a Ledger,
@@ -164,7 +164,7 @@ impl Room<'_> {
         }
 
         let mut of_homes = BTreeMap::<&str, Demand>::new();
-        let mut of_any = Demand::default();
+        let mut homeless = Vec::new();
         for changed in self.ledger.deployments_after(additions) {
             let mut demand = self.demand_of(&changed).max(limited[&changed.id]);
             if let Some(unchanged) = self.ledger.deployment(changed.id) {
@@ -173,22 +173,32 @@ impl Room<'_> {
                 }
                 demand = demand.max(self.demand_of(unchanged));
             }
-            let mut homeless: usize = 0;
             for index in 0..shard_counts[&changed.id] {
                 match self.layout.homes.get(&(changed.id, index)) {
                     Some(home) => {
                         let sum = of_homes.entry(home).or_default();
                         *sum = sum.plus(demand);
                     }
-                    None => homeless += 1,
+                    None => homeless.push(demand),
                 }
             }
-            for _ in 0..homeless.div_ceil(self.workers.max(1)) {
-                of_any = of_any.plus(demand);
+        }
+        self.fullest_after_placing(homeless, of_homes.into_values().collect())
+    }
+
+    /// `taken` has what each worker with a shard needs. A new shard goes where it fits, if it fits anywhere.
+    fn fullest_after_placing(&self, homeless: Vec<Demand>, mut taken: Vec<Demand>) -> Demand {
+        let fullness = |demand: &Demand| demand.millionths_of(self.worker);
+        let usable = self.workers.max(1);
+        // If some can be given no shard, those are taken to be the emptiest.
+        taken.sort_by_key(|it| Reverse(fullness(it)));
+        taken.resize(taken.len().max(usable), Demand::default());
+        for demand in homeless {
+            if let Some(emptiest) = taken[..usable].iter_mut().min_by_key(|it| fullness(it)) {
+                *emptiest = emptiest.plus(demand);
             }
         }
-        let fullest = of_homes.into_values().fold(Demand::default(), Demand::max);
-        fullest.plus(of_any)
+        taken.into_iter().fold(Demand::default(), Demand::max)
     }
 }
 
@@ -281,6 +291,39 @@ mod tests {
             assert_eq!(check(&ledger, &admit(2, 4), &[]), Err(said));
             enact(&mut ledger, admit(2, 1));
         }
+    }
+
+    #[test]
+    fn new_shards_are_priced_on_the_workers_that_have_most_room() {
+        let mut ledger = fixtures::ledger(1);
+        let change = deploy(&ledger, 1, WORKER.memory_bytes, GIB);
+        enact(&mut ledger, change);
+        enact(&mut ledger, admit(1, 4));
+        let mut layout = Layout::default();
+        layout.homes.insert((1, 0), "busy".into());
+        let room = Room {
+            ledger: &ledger,
+            layout: &layout,
+            workers: 3,
+            worker: WORKER,
+            unpublished: &|_| 0,
+            is_finished: &|deployment| deployment.id == 0,
+        };
+        let reshard = Change::Reshard {
+            deployment: 1,
+            shards: 3,
+            capacity: ledger.deployments()[1].capacity(),
+        };
+        assert_eq!(room.check(&reshard, Vec::new()), Ok(()));
+        let another = deploy(&ledger, 1, WORKER.memory_bytes, GIB);
+        let mut ledger = ledger.clone();
+        enact(&mut ledger, another);
+        let room = Room {
+            ledger: &ledger,
+            ..room
+        };
+        let said = room.check(&reshard, vec![&admit(2, 4)]).unwrap_err();
+        assert!(said.contains("`memory_mib`"), "{said}");
     }
 
     #[test]
