@@ -187,14 +187,14 @@ impl AgentContext {
                 clients: Default::default(),
             };
             let Err(error) = attendance.run().await;
-            let is_refounded = attendance.end();
+            let needs_new_clients = attendance.end();
             // If the owner has removed a device from here, it must hear that this is done.
             if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account)
             {
                 self.bidder.send_replace(None);
                 account.at_rest().await;
             }
-            if !is_refounded {
+            if !needs_new_clients {
                 return Err(error);
             }
             self.bidder.send_replace(None);
@@ -247,10 +247,13 @@ impl Attendance<'_> {
         }
     }
 
-    /// Says whether the cluster is refounded. That ends each call under way with an error of its own, so
-    /// the first error does not show it.
+    /// Says whether new clients can go on, after a refounding or a retired key. Either ends each call
+    /// under way with an error of its own, so the first error does not show it.
     fn end(self) -> bool {
-        self.clients.into_inner().iter().any(Client::is_refounded)
+        let clients = self.clients.into_inner();
+        clients
+            .iter()
+            .any(|it| it.is_refounded() || it.may_be_misled())
     }
 
     /// Follows one version's results, whether or not the owner bids under it.

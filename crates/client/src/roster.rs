@@ -1,6 +1,6 @@
 //! Following the changes of the operators' keys: rule Y9.
 
-use crate::Error;
+use crate::{Client, Error};
 use bulkhead_host::{Condition, DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, LiveRoster, OperatorId, PublicKey, Roster, codec};
 use bulkhead_protocol::{
@@ -188,6 +188,14 @@ impl KnownOperators {
             }
             changed.await;
         }
+    }
+}
+
+impl Client {
+    /// Whether it has stopped because a key that answered before a quorum did has proved retired. A new
+    /// client on the same folder goes on under the present keys.
+    pub fn may_be_misled(&self) -> bool {
+        self.0.operators.may_be_misled()
     }
 }
 

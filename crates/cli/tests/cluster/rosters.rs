@@ -1,7 +1,7 @@
 //! The runbook's rotation and replacement under load, in a cluster that was founded without root keys.
 #![cfg(target_os = "linux")]
 
-use crate::{Expect, Running, Turn, bulkhead, example, processes::until};
+use crate::{Expect, Running, Turn, agent::Agent, bulkhead, example, processes::until};
 use bulkhead_devnet::report::RunReport;
 use std::{
     fs,
@@ -139,4 +139,37 @@ fn a_key_is_rotated_and_an_operator_replaced_while_bidders_keep_their_file() {
     site.run("audit out --cluster founders.toml").succeeds();
     site.run("audit out --cluster cluster.toml").succeeds();
     site.until("roster status");
+}
+
+#[test]
+fn an_agent_that_started_in_an_outage_outlives_a_rotation() {
+    let (_turn, site) = (Turn::take(), Site(TempDir::new().unwrap()));
+    drop(Running::up(bulkhead(
+        "up {} {}",
+        &[&site.0.path(), &example("lane")],
+    )));
+    until(|| crate::processes::nodes_in(site.0.path()).is_empty());
+    let start = |node: &str, number: usize| {
+        let mut command = site.run(&format!("{node} --config operator-{number}/operator.toml"));
+        Running(command.spawn().unwrap())
+    };
+    let mut controls = Vec::from_iter((0..7).map(|number| start("control", number)));
+    let mut workers = Vec::from_iter((3..7).map(|number| start("worker", number)));
+    let agent = Agent::at(site.0.path().join("bidders/shipper-0"));
+    let _agent = agent.start();
+    agent.until("/v1/program", |_| true);
+
+    let root = site.keygen("root.key");
+    site.keygen("new.key");
+    site.run("roster sign 6 --root root.key --key new.key --out rotation.json")
+        .succeeds();
+    site.run(&format!("admin root 6 {root}")).succeeds();
+    site.run("roster rotate rotation.json").succeeds();
+    drop((controls.pop(), workers.pop()));
+    site.write("operator-6/identity.key", &site.read("new.key"));
+    let _rotated = site.start("operator-6");
+    agent.until("/v1/status", |_| true);
+    workers.extend((0..3).map(|number| start("worker", number)));
+    let posting = r#"{"parameters": {"miles": 5}}"#;
+    until(|| agent.ask("PUT /v1/rounds/1/postings/1", posting).0 == 200);
 }
