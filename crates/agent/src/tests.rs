@@ -63,7 +63,7 @@ async fn start_hearing(
 
 /// Leaves the agent with its own clock.
 fn no_time(reply: Reply) -> Option<Reply> {
-    Some(reply).filter(|it| !matches!(it, Reply::Clock(_)))
+    Some(reply).filter(|it| !matches!(it, Reply::Clock { .. }))
 }
 
 fn launch_on(host: Host, exchange: &Exchange, home: &Path) -> Arc<AgentContext> {

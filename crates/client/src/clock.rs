@@ -10,6 +10,7 @@ use bulkhead_protocol::{
     timing,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
+use rand::RngExt;
 use std::{
     convert::Infallible,
     sync::atomic::{AtomicI64, Ordering::Relaxed},
@@ -49,10 +50,13 @@ impl Client {
 
     /// Waits until a quorum of operators have told their time. A clock that agrees with theirs is left as it is.
     pub async fn set_clock(&self) {
-        // An answer that was long awaited says little of the time.
-        let patience = || self.0.rpc.timeout(timing::STEP_TIMEOUT);
+        let host = &self.0.host;
         let offset = loop {
-            if let Some(offset) = self.0.host.timeout(patience(), self.ask_the_time()).await {
+            let patience = self.0.rpc.timeout(timing::STEP_TIMEOUT);
+            let began = host.now();
+            let offset = host.timeout(patience, self.ask_the_time()).await;
+            // An answer that was long awaited, or lay unread during a pause, says little of the time.
+            if let Some(offset) = offset.filter(|_| host.now().since(began) <= patience) {
                 break offset;
             }
         };
@@ -71,13 +75,15 @@ impl Client {
 
     async fn offset_from(&self, operator: OperatorId) -> i64 {
         let asked = self.0.host.wall_clock();
-        let is_clock = |reply: &Reply| matches!(reply, Reply::Clock(_));
+        // After a pause, the answers to an earlier question may still be waiting.
+        let ours = self.0.host.rng().random();
+        let is_clock = move |reply: &Reply| matches!(reply, Reply::Clock { question, .. } if *question == ours);
         match self
-            .ask_by_hello(operator, &Request::clock(), is_clock)
+            .ask_by_hello(operator, &Request::clock(ours), is_clock)
             .await
             .as_deref()
         {
-            Some(Reply::Clock(told)) => least_offset(*told, asked, self.0.host.wall_clock()),
+            Some(Reply::Clock { time, .. }) => least_offset(*time, asked, self.0.host.wall_clock()),
             _ => 0,
         }
     }

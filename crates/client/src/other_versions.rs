@@ -57,7 +57,7 @@ impl Client {
         &self,
         operator: OperatorId,
         request: &Request,
-        is_answer: fn(&Reply) -> bool,
+        is_answer: impl Fn(&Reply) -> bool + Copy + Send + Sync + 'static,
     ) -> Option<Arc<Reply>> {
         let is_reply = move |reply: &Reply| is_answer(reply) || matches!(reply, Reply::Welcome(_));
         for _ in 0..WELCOMES_MAX {

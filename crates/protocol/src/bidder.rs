@@ -145,6 +145,9 @@ pub enum Request {
     Directory(DirectoryRequest),
 }
 
+/// No deployment's name begins so.
+const CLOCK_PREFIX: &str = "\0clock";
+
 impl Request {
     /// On a link that has had its welcome, this asks for [`Reply::OtherVersions`]. It has the form of a hello
     /// because a gateway of protocol 12 ends a link at a request that it does not know, and a bidder cannot
@@ -155,11 +158,19 @@ impl Request {
     };
 
     /// Likewise, this asks for [`Reply::Clock`].
-    pub fn clock() -> Self {
+    pub fn clock(question: u64) -> Self {
         Self::Hello {
-            deployment: "\0clock".into(),
+            deployment: format!("{CLOCK_PREFIX}{question}"),
             wants_code: false,
         }
+    }
+
+    /// The number of a [question for the time](Self::clock), if this is one.
+    pub fn clock_question(&self) -> Option<u64> {
+        let Self::Hello { deployment, .. } = self else {
+            return None;
+        };
+        deployment.strip_prefix(CLOCK_PREFIX)?.parse().ok()
     }
 
     /// Whether an [auditor] may make it.
@@ -361,7 +372,10 @@ pub enum Reply {
     /// To [`Request::OTHER_VERSIONS`]: the rule's earlier and later versions that have admitted the link's key.
     OtherVersions(Vec<String>),
     /// To [`Request::clock`]: the gateway's time.
-    Clock(Time),
+    Clock {
+        question: u64,
+        time: Time,
+    },
     /// To a [`LOSS_PROBE`](crate::record::LOSS_PROBE): the window is from before a refounding, the operator lacks
     /// this shard's record, and no peer gives it.
     Lost(Shard),

@@ -23,7 +23,10 @@ fn the_round_and_its_close_go_by_the_operators_time_whatever_two_cheaters_tell()
                 };
                 exchange.admin.change(change).await.unwrap();
                 let lying: exchange::Flood = Arc::new(move |operator, reply| match reply {
-                    Reply::Clock(_) if operator.0 < 2 => vec![Reply::Clock(lie)],
+                    Reply::Clock { question, .. } if operator.0 < 2 => vec![Reply::Clock {
+                        question,
+                        time: lie,
+                    }],
                     reply => vec![reply],
                 });
                 let machine = exchange.machine(CARRIER);
@@ -39,4 +42,36 @@ fn the_round_and_its_close_go_by_the_operators_time_whatever_two_cheaters_tell()
                 }
             });
     }
+}
+
+#[test]
+fn a_late_answer_to_an_earlier_question_does_not_set_the_clock() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async {
+            let exchange = Exchange::open(world).await;
+            let answers = parking_lot::Mutex::new(std::collections::BTreeMap::new());
+            let delaying: exchange::Flood = Arc::new(move |operator, reply| match reply {
+                Reply::Clock { .. } => {
+                    let mut answers = answers.lock();
+                    let own: &mut Vec<Reply> = answers.entry(operator).or_default();
+                    own.push(reply.clone());
+                    // The second question first gets the answer to the first.
+                    vec![if own.len() == 2 {
+                        own[0].clone()
+                    } else {
+                        reply
+                    }]
+                }
+                reply => vec![reply],
+            });
+            let host = exchange::boot_lied_to(&exchange.machine(CARRIER), vec![delaying]);
+            let context = launch_on(host, &exchange, home.path());
+            let client = &context.bidder().await.ok().unwrap().client;
+            exchange.world.sleep(Duration::from_secs(20)).await;
+            client.set_clock().await;
+            let lag = exchange.world.now().since(client.exchange_time());
+            assert!(lag < Duration::from_secs(1), "it is {lag:?} behind");
+        });
 }
