@@ -1,8 +1,14 @@
 //! The runbook's rotation and replacement under load, in a cluster that was founded without root keys.
 #![cfg(target_os = "linux")]
 
-use crate::{Expect, Running, Turn, agent::Agent, bulkhead, example, processes::until};
+use crate::{
+    Expect, Running, Turn,
+    agent::Agent,
+    bulkhead, example,
+    processes::{nodes_in, until},
+};
 use bulkhead_devnet::report::RunReport;
+use rustix::process::{Signal, kill_process};
 use std::{
     fs,
     process::{self, Command, Stdio},
@@ -144,18 +150,32 @@ fn a_key_is_rotated_and_an_operator_replaced_while_bidders_keep_their_file() {
 #[test]
 fn an_agent_that_started_in_an_outage_outlives_a_rotation() {
     let (_turn, site) = (Turn::take(), Site(TempDir::new().unwrap()));
-    drop(Running::up(bulkhead(
-        "up {} {}",
-        &[&site.0.path(), &example("lane")],
-    )));
-    until(|| crate::processes::nodes_in(site.0.path()).is_empty());
-    let start = |node: &str, number: usize| {
-        let mut command = site.run(&format!("{node} --config operator-{number}/operator.toml"));
-        Running(command.spawn().unwrap())
+    let dir = site.0.path();
+    let _cluster = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
+    let signal_three_workers = |signal| {
+        for node in (0..3).flat_map(|it| nodes_in(&dir.join(format!("operator-{it}")))) {
+            let command = fs::read_to_string(format!("/proc/{}/cmdline", node.as_raw_nonzero()));
+            if command.unwrap().contains("\0worker\0") {
+                kill_process(node, signal).unwrap();
+            }
+        }
     };
-    let mut controls = Vec::from_iter((0..7).map(|number| start("control", number)));
-    let mut workers = Vec::from_iter((3..7).map(|number| start("worker", number)));
+    site.write("founders.toml", &site.read("cluster.toml"));
+    site.until_all_serve();
     let agent = Agent::at(site.0.path().join("bidders/shipper-0"));
+    let posts = || {
+        agent
+            .ask(
+                "PUT /v1/rounds/1/postings/1",
+                r#"{"parameters": {"miles": 5}}"#,
+            )
+            .0
+            == 200
+    };
+    let first_agent = agent.start();
+    until(posts);
+    drop(first_agent);
+    signal_three_workers(Signal::STOP);
     let _agent = agent.start();
     agent.until("/v1/program", |_| true);
 
@@ -165,11 +185,14 @@ fn an_agent_that_started_in_an_outage_outlives_a_rotation() {
         .succeeds();
     site.run(&format!("admin root 6 {root}")).succeeds();
     site.run("roster rotate rotation.json").succeeds();
-    drop((controls.pop(), workers.pop()));
     site.write("operator-6/identity.key", &site.read("new.key"));
-    let _rotated = site.start("operator-6");
-    agent.until("/v1/status", |_| true);
-    workers.extend((0..3).map(|number| start("worker", number)));
-    let posting = r#"{"parameters": {"miles": 5}}"#;
-    until(|| agent.ask("PUT /v1/rounds/1/postings/1", posting).0 == 200);
+    // It notes the new key in its folder.
+    until(|| {
+        fs::read_dir(&agent.home)
+            .unwrap()
+            .flatten()
+            .any(|it| it.file_name().to_string_lossy().contains("roster"))
+    });
+    signal_three_workers(Signal::CONT);
+    until(posts);
 }
