@@ -51,7 +51,7 @@ class Folder:
         return answer if status == 200 else None
 
     def status(self) -> Any:
-        return until(f"{self.name} answers", lambda: self.get("status"))
+        return until(f"{self.name} knows its rule", lambda: (status := self.get("status")) and status["deployment"] and status)
 
     def is_current(self) -> bool:
         status = self.status()
