@@ -176,8 +176,9 @@ fn an_agent_that_started_in_an_outage_outlives_a_rotation() {
     until(posts);
     drop(first_agent);
     signal_three_workers(Signal::STOP);
-    let _agent = agent.start();
-    agent.until("/v1/program", |_| true);
+    let log = fs::File::create(dir.join("agent.log")).unwrap();
+    let _agent = agent.serve(bulkhead("agent {}", &[&agent.home]).stderr(log));
+    until(|| site.read("agent.log").contains("facts-appealed"));
 
     let root = site.keygen("root.key");
     site.keygen("new.key");
@@ -186,13 +187,7 @@ fn an_agent_that_started_in_an_outage_outlives_a_rotation() {
     site.run(&format!("admin root 6 {root}")).succeeds();
     site.run("roster rotate rotation.json").succeeds();
     site.write("operator-6/identity.key", &site.read("new.key"));
-    // It notes the new key in its folder.
-    until(|| {
-        fs::read_dir(&agent.home)
-            .unwrap()
-            .flatten()
-            .any(|it| it.file_name().to_string_lossy().contains("roster"))
-    });
+    until(|| site.read("agent.log").contains("retired-key-heard"));
     signal_three_workers(Signal::CONT);
     until(posts);
 }
