@@ -4,8 +4,8 @@
 //! close it would post each load again, and one load could then go to two carriers.
 
 use super::{
-    Posting,
-    history::{self, Fate, Use, Uses},
+    Posting, first_round_from,
+    history::{self, Fate, Source, Use, Uses},
     sending::ReadPosting,
 };
 use crate::{
@@ -79,6 +79,7 @@ pub(super) fn find(
     let known = by_reference(known);
     let shape = interface.posted_shape();
     let yesterday = yesterday(now);
+    let has_awards = !history::awarding_outputs(interface).is_empty();
     let mut slips = Vec::new();
     for read in rows {
         let reference = read.reference;
@@ -93,7 +94,7 @@ pub(super) fn find(
         let Some(parameters) = &read.parameters else {
             // It would be saved, while the auction that it was meant for runs.
             if posted.is_none()
-                && let Some(other) = uses.iter().rfind(|it| it.fate != Fate::Cancelled)
+                && let Some(other) = uses.iter().rfind(|it| it.fate.was_posted())
             {
                 let place = other.place();
                 let reason = format!(
@@ -110,11 +111,12 @@ pub(super) fn find(
             let reason = format!("is posted for round {round} already, with other values");
             raise(Doubt::Replace, format!("reference {reference} {reason}"));
         } else {
-            for (doubt, other) in doubts_of(uses) {
+            for (doubt, other) in doubts_of(uses, has_awards) {
                 raise(doubt, format!("reference {reference} {other}"));
             }
         }
-        if posted.is_some_and(|it| it.content.withdrawn) && !confirmed.is_single {
+        if posted.is_some_and(|it| it.is_trace() || (it.content.withdrawn && !confirmed.is_single))
+        {
             let reason = format!("reference {reference} was cancelled for round {round}");
             raise(Doubt::Revive, reason);
         }
@@ -135,18 +137,31 @@ pub(super) fn find(
 
 /// What speaks against posting a reference with this past, the gravest first. Each doubt has its own answer, so
 /// that whoever posts unsold loads again does not also post one that has a carrier.
-pub(super) fn doubts_of(uses: &[Use]) -> Vec<(Doubt, &Use)> {
+pub(super) fn doubts_of(uses: &[Use], has_awards: bool) -> Vec<(Doubt, &Use)> {
     let mut doubts = Vec::new();
-    if let Some(award) = uses.iter().find(|it| it.fate.may_be_award()) {
+    let has_left = |it: &Use| it.fate == Fate::Transferred && it.other_version.is_none();
+    if let Some(award) = uses
+        .iter()
+        .find(|it| it.fate.may_be_award() || has_left(it))
+    {
         doubts.push((Doubt::Reaward, award));
     }
     if let Some(running) = uses.iter().rfind(|it| it.fate == Fate::Running) {
         doubts.push((Doubt::Repost, running));
+        // Whoever sends a file of unsold loads twice has said `repost` of the auction that has failed, and not of this one.
+        if doubts.len() == 1 && uses.iter().any(|it| it.fate == Fate::Unsold) && has_awards {
+            doubts.push((Doubt::Reaward, running));
+        }
     }
-    match uses.last() {
-        Some(last) if last.fate == Fate::Cancelled => doubts.push((Doubt::Revive, last)),
-        Some(last) if doubts.is_empty() => doubts.push((Doubt::Repost, last)),
-        _ => {}
+    // Nothing says which of two versions' rounds came first.
+    let versions = uses.chunk_by(|one, other| one.other_version == other.other_version);
+    let mut lasts = versions.filter_map(<[_]>::last);
+    if let Some(cancellation) = lasts.rfind(|it| it.fate == Fate::Cancelled) {
+        doubts.push((Doubt::Revive, cancellation));
+    }
+    if doubts.is_empty() {
+        let unsold = uses.iter().rfind(|it| it.fate == Fate::Unsold);
+        doubts.extend(unsold.map(|it| (Doubt::Repost, it)));
     }
     doubts
 }
@@ -178,9 +193,14 @@ impl Bidder {
             return Ok(());
         }
         let known = self.current_postings(round).await?;
-        let uses = self
-            .uses_of(round, &to_look_up(rows, &known, confirmed))
-            .await?;
+        // Another folder may have posted it for the round before, and this one can wait for an outage to end.
+        let source = if round > first_round_from(self.calendar().open) {
+            ListSource::Operators
+        } else {
+            self.source_for_open_rounds()
+        };
+        let references = to_look_up(rows, &known, confirmed);
+        let uses = self.uses_of(round, &references, source).await?;
         let now = self.client.exchange_time();
         refuse(find(
             round,
@@ -214,18 +234,18 @@ impl Bidder {
         &self,
         round: u64,
         references: &BTreeSet<u64>,
+        source: ListSource,
     ) -> Result<Uses, Problem> {
         let mut uses = Uses::new();
         if references.is_empty() {
             return Ok(uses);
         }
-        let source = self.source_for_open_rounds();
         let looking = async {
             let mut others = self.awards.versions.all().await;
             others.retain(|it| it.description.deployment != self.description.deployment);
             others.sort_by_key(|it| it.client.welcome().deployment);
             for other in others {
-                history::look_up(&*other, references, None, source, &mut uses).await?;
+                other.look_up_beside(references, source, &mut uses).await?;
             }
             history::look_up(self, references, Some(round), source, &mut uses).await
         };
@@ -235,6 +255,45 @@ impl Bidder {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
         })??;
         Ok(uses)
+    }
+
+    /// Only the first request waits to learn that this version stands still.
+    async fn look_up_beside(
+        &self,
+        references: &BTreeSet<u64>,
+        mut source: ListSource,
+        uses: &mut Uses,
+    ) -> anyhow::Result<()> {
+        let is_stalled = &self.posting_cache.is_stalled;
+        if *is_stalled.borrow() {
+            source = ListSource::Unchecked;
+        }
+        if !history::look_up_beside(self, &self.host, references, source, uses).await? {
+            is_stalled.send_replace(true);
+        }
+        Ok(())
+    }
+
+    /// Notes when a version that has stood still answers again.
+    pub(super) async fn end_stalls(&self) -> anyhow::Result<Infallible> {
+        let is_stalled = &self.posting_cache.is_stalled;
+        loop {
+            is_stalled.subscribe().wait_for(|it| *it).await?;
+            self.client.catch_up(self.calendar().open.round).await?;
+            is_stalled.send_replace(false);
+        }
+    }
+
+    /// Reads each listing as it becomes final, so that an outage does not hide it.
+    pub(super) async fn recall_listings(&self) -> Infallible {
+        let mut calendar = self.calendar();
+        while self.may_post() {
+            for round in calendar.open.round..first_round_from(calendar.open) {
+                self.listed(round).await;
+            }
+            calendar = self.client.calendar_after(&calendar).await;
+        }
+        std::future::pending().await
     }
 
     /// Reads each round as it ends, so that no posting has to wait for that.
