@@ -1,8 +1,14 @@
 //! The runbook's rotation and replacement under load, in a cluster that was founded without root keys.
 #![cfg(target_os = "linux")]
 
-use crate::{Expect, Running, Turn, bulkhead, example, processes::until};
+use crate::{
+    Expect, Running, Turn,
+    agent::Agent,
+    bulkhead, example,
+    processes::{nodes_in, until},
+};
 use bulkhead_devnet::report::RunReport;
+use rustix::process::{Signal, kill_process};
 use std::{
     fs,
     process::{self, Command, Stdio},
@@ -139,4 +145,49 @@ fn a_key_is_rotated_and_an_operator_replaced_while_bidders_keep_their_file() {
     site.run("audit out --cluster founders.toml").succeeds();
     site.run("audit out --cluster cluster.toml").succeeds();
     site.until("roster status");
+}
+
+#[test]
+fn an_agent_that_started_in_an_outage_outlives_a_rotation() {
+    let (_turn, site) = (Turn::take(), Site(TempDir::new().unwrap()));
+    let dir = site.0.path();
+    let _cluster = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
+    let signal_three_workers = |signal| {
+        for node in (0..3).flat_map(|it| nodes_in(&dir.join(format!("operator-{it}")))) {
+            let command = fs::read_to_string(format!("/proc/{}/cmdline", node.as_raw_nonzero()));
+            if command.unwrap().contains("\0worker\0") {
+                kill_process(node, signal).unwrap();
+            }
+        }
+    };
+    site.write("founders.toml", &site.read("cluster.toml"));
+    site.until_all_serve();
+    let agent = Agent::at(site.0.path().join("bidders/shipper-0"));
+    let posts = || {
+        agent
+            .ask(
+                "PUT /v1/rounds/1/postings/1",
+                r#"{"parameters": {"miles": 5}}"#,
+            )
+            .0
+            == 200
+    };
+    let first_agent = agent.start();
+    until(posts);
+    drop(first_agent);
+    signal_three_workers(Signal::STOP);
+    let log = fs::File::create(dir.join("agent.log")).unwrap();
+    let _agent = agent.serve(bulkhead("agent {}", &[&agent.home]).stderr(log));
+    until(|| site.read("agent.log").contains("facts-appealed"));
+
+    let root = site.keygen("root.key");
+    site.keygen("new.key");
+    site.run("roster sign 6 --root root.key --key new.key --out rotation.json")
+        .succeeds();
+    site.run(&format!("admin root 6 {root}")).succeeds();
+    site.run("roster rotate rotation.json").succeeds();
+    site.write("operator-6/identity.key", &site.read("new.key"));
+    until(|| site.read("agent.log").contains("retired-key-heard"));
+    signal_three_workers(Signal::CONT);
+    until(posts);
 }
