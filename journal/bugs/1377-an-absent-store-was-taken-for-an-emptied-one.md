@@ -14,4 +14,7 @@ Each test fails without its mend.
 
 **Cost.** Each call to a folder makes a few more system calls.
 
-**What is left.** A node that has never seen the mount cannot miss it, nor is a bind mount of the same file system noticed. The two keepers share their losses and their scrub, but still keep a horizon each: a worker's windows lie in its ancestors' folders, under names that released stores have.
+**What is left.** A node that has never seen the mount cannot miss it, nor is a bind mount of the same file system noticed.
+
+**One keeper.** `cold_store::Keeper` now has the horizon, the losses, the checks and the scrub of windows, blocks and heads alike. A `Layout` says only where the objects lie and how the notes are encoded, so no name or byte in a store has changed.
+Each side gained what only the other had. A worker reads the horizon again before it raises it, so a store that is emptied during an upload claims nothing. A control node finds a whole run of losses at once, and drops a noted loss that the store has after all.

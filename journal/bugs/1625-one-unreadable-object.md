@@ -9,3 +9,5 @@
 **Mend.** An error of a bad sector or checksum is a loss, if the folder itself can still be listed. A worker moves windows whatever becomes of its scrub.
 
 **Test.** `of_the_errors_of_a_read_only_damage_is_a_loss` (cold-store) covers only how errors are told apart.
+
+**Since then.** [1855](1855-an-error-was-taken-for-a-loss.md) has replaced this mend, and has the tests for this case.

@@ -11,3 +11,5 @@
 **What failed.** A first mend wrote and read a probe, and took the object for lost if that worked. The original case still failed, since a file that has just been written can be read while the others cannot.
 
 **Test.** CI has none, since it takes injected errors. The original case and that of 1625 were run again on real processes.
+
+**Since then.** [1855](1855-an-error-was-taken-for-a-loss.md) has replaced this mend, and has the tests for this case.

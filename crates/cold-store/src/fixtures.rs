@@ -4,12 +4,18 @@ use crate::{ColdStore, Failure, Objects, Retention};
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 #[derive(Debug, Default)]
 pub struct Memory {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     pub conduct: Mutex<Conduct>,
+    /// The names of objects whose reads fail until they are written again.
+    pub bad_sectors: Mutex<BTreeSet<String>>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -19,6 +25,8 @@ pub enum Conduct {
     Unreachable,
     /// It says that it has written, and has not.
     DropsWrites,
+    /// It takes writes and knows which objects it has, but can read only those with this in their names.
+    FailsReadsBut(&'static str),
 }
 
 impl Memory {
@@ -42,7 +50,8 @@ impl Memory {
 impl Objects for Memory {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<(), Failure>> {
         Box::pin(ready(match *self.conduct.lock() {
-            Conduct::Works => {
+            Conduct::Works | Conduct::FailsReadsBut(_) => {
+                self.bad_sectors.lock().remove(name);
                 self.objects.lock().insert(name.into(), bytes);
                 Ok(())
             }
@@ -52,9 +61,14 @@ impl Objects for Memory {
     }
 
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Bytes, Failure>> {
-        Box::pin(ready(match *self.conduct.lock() {
-            Conduct::Unreachable => Err(Failure::Unreachable("it is cut off".into())),
-            _ => self.objects.lock().get(name).cloned().ok_or(Failure::Lost),
+        let object = self.objects.lock().get(name).cloned();
+        let error = Failure::Unreachable("input/output error".into());
+        Box::pin(ready(match (*self.conduct.lock(), object) {
+            (Conduct::Unreachable, _) => Err(Failure::Unreachable("it is cut off".into())),
+            (_, None) => Err(Failure::Lost),
+            (Conduct::FailsReadsBut(spared), _) if !name.contains(spared) => Err(error),
+            _ if self.bad_sectors.lock().contains(name) => Err(error),
+            (_, Some(bytes)) => Ok(bytes),
         }))
     }
 }

@@ -9,20 +9,20 @@
 //! up. A *note* has a name of the caller's choice, and says which pieces belong together. Nothing
 //! is ever deleted or listed.
 //!
-//! A [`ColdSeries`] keeps numbered volumes of such objects. A [`Scrub`] has all that is stored read in
-//! turn, and [`Losses`] remembers what was found missing.
+//! A [`Keeper`] looks after numbered volumes of such objects, wherever their [`Layout`] puts them. It has them
+//! all read in turn, and remembers which need mending. A [`ColdSeries`] is one with the plainest layout.
 
+mod faults;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
-mod losses;
+mod keeper;
 #[cfg(feature = "real")]
 pub mod real;
 mod scrub;
 mod series;
 
-pub use losses::Losses;
-pub use scrub::{Checks, Scrub};
-pub use series::{ColdSeries, Contents, Part};
+pub use keeper::{Keeper, Layout};
+pub use series::{ColdSeries, Contents, Numbered, Part};
 
 use bulkhead_primitives::{Digest, OperatorId, codec};
 use bytes::Bytes;
@@ -73,7 +73,7 @@ pub struct Usage {
 pub enum Failure {
     #[error("an object is missing from the cold store, or damaged")]
     Lost,
-    /// This says nothing about what the store holds.
+    /// Any error, be it of the whole store or of one object. It says nothing about what the store holds.
     #[error("the cold store cannot be used: {0}")]
     Unreachable(String),
 }
@@ -158,6 +158,14 @@ impl ColdStore {
                 codec::decode(&note).or(Err(Failure::Lost))
             }
             _ => Err(Failure::Lost),
+        }
+    }
+
+    /// Whether the note is there and whole.
+    pub async fn has_note<T: DeserializeOwned>(&self, name: &str) -> Result<bool, Failure> {
+        match self.note::<T>(name).await {
+            Err(Failure::Lost) => Ok(false),
+            found => found.map(|_| true),
         }
     }
 

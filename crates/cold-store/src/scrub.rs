@@ -1,86 +1,81 @@
 //! Says when each thing in a store is to be read, only to see that it is still there.
 
-use crate::{ColdStore, Failure};
 use bulkhead_primitives::Instant;
-use parking_lot::Mutex;
 use std::{ops::Range, time::Duration};
 
-const CURSOR: &str = "scrubbed";
 /// The bounds on the time between two checks.
 const PERIOD_MIN: Duration = Duration::from_millis(100);
 const PERIOD_MAX: Duration = Duration::from_secs(300);
 const AT_ONCE_MAX: u32 = 64;
 
 /// Goes round things that are numbered from 0. It goes backwards, so that new ones cannot keep it
-/// from the old. Its place is in the store, so neither a restart nor a new disk sets it back.
-#[derive(Debug)]
+/// from the old.
+#[derive(Debug, Default)]
 pub struct Scrub {
-    store: ColdStore,
     pass_time: Duration,
     /// The checks that were due by then are done.
-    done_until: Mutex<Option<Instant>>,
+    done_until: Option<Instant>,
 }
 
 /// The checks that are due.
 pub struct Checks {
-    pub numbers: Range<u64>,
+    owed: u32,
+    count: u64,
     until: Instant,
 }
 
+impl Checks {
+    /// `cursor` is the number that was checked last, or else 0.
+    pub fn numbers_before(&self, cursor: u64) -> Range<u64> {
+        let end = if cursor == 0 {
+            self.count
+        } else {
+            self.count.min(cursor)
+        };
+        end.saturating_sub(self.owed.into())..end
+    }
+}
+
 impl Scrub {
-    pub fn new(store: ColdStore, pass_time: Duration) -> Self {
+    pub fn new(pass_time: Duration) -> Self {
         Self {
-            store,
             pass_time,
-            done_until: Mutex::default(),
+            done_until: None,
         }
     }
 
     /// Of `count` things. They stay due until they are [done](Self::done).
-    pub async fn due(&self, count: u64, now: Instant) -> Result<Option<Checks>, Failure> {
+    pub fn due(&self, count: u64, now: Instant) -> Option<Checks> {
         let share = self
             .pass_time
             .checked_div(count.try_into().unwrap_or(u32::MAX));
-        let Some(period) = share.map(|share| share.clamp(PERIOD_MIN, PERIOD_MAX)) else {
-            return Ok(None);
-        };
-        let done_until = *self.done_until.lock();
-        let (owed, until) = match done_until {
+        let period = share?.clamp(PERIOD_MIN, PERIOD_MAX);
+        let (owed, until) = match self.done_until {
             None => (1, now),
             Some(then) => match (now.since(then).as_nanos() / period.as_nanos()).try_into() {
-                Ok(0) => return Ok(None),
+                Ok(0) => return None,
                 Ok(owed @ ..=AT_ONCE_MAX) => (owed, then + period * owed),
                 _ => (AT_ONCE_MAX, now),
             },
         };
-        let end = match self.store.note(CURSOR).await {
-            Ok(0) | Err(Failure::Lost) => count,
-            cursor => count.min(cursor?),
-        };
-        let numbers = end.saturating_sub(owed.into())..end;
-        Ok(Some(Checks { numbers, until }))
+        Some(Checks { owed, count, until })
     }
 
-    pub async fn done(&self, checks: Checks) -> Result<(), Failure> {
-        self.store.put_note(CURSOR, &checks.numbers.start).await?;
-        *self.done_until.lock() = Some(checks.until);
-        self.store.usage.lock().scrubbed += checks.numbers.count() as u64;
-        Ok(())
+    pub fn done(&mut self, checks: Checks) {
+        self.done_until = Some(checks.until);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::Memory;
-    use futures::executor::block_on;
-    use std::{collections::BTreeSet, sync::Arc};
+    use std::collections::BTreeSet;
 
     #[test]
     fn a_pass_checks_everything_in_its_time_through_restarts_while_more_comes() {
-        let store = ColdStore::new(Arc::new(Memory::default()));
+        let mut cursor = 0;
         let pass_s = 7000;
-        let start = || Scrub::new(store.clone(), Duration::from_secs(pass_s));
+        let start = || Scrub::new(Duration::from_secs(pass_s));
         let mut scrub = start();
         let mut checked = Vec::new();
         for second in (0..=pass_s).step_by(10) {
@@ -88,9 +83,10 @@ mod tests {
                 scrub = start();
             }
             let now = Instant::default() + Duration::from_secs(second);
-            if let Some(checks) = block_on(scrub.due(1000 + second / 100, now)).unwrap() {
-                checked.extend(checks.numbers.clone());
-                block_on(scrub.done(checks)).unwrap();
+            if let Some(checks) = scrub.due(1000 + second / 100, now) {
+                checked.extend(checks.numbers_before(cursor));
+                cursor = checks.numbers_before(cursor).start;
+                scrub.done(checks);
             }
         }
         assert!(checked.len() < 1100, "it reads more than it must");

@@ -1,25 +1,19 @@
-//! Numbered volumes in a store: rules F1, F2 and F5.
+//! Volumes in numbered folders, each made of parts: the control node's blocks and heads under rule F5.
 
-use crate::{ColdStore, Failure, HORIZON, Losses, Retention, Scrub};
-use bulkhead_primitives::{Digest, Instant, codec};
-use parking_lot::Mutex;
+use crate::{ColdStore, Failure, HORIZON, Keeper, Layout, Retention};
+use bulkhead_primitives::{Digest, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::marker::PhantomData;
 
-const CONTENTS: &str = "contents";
 const PIECE_BYTES: usize = 1 << 20;
 
-/// The store has every volume before its *horizon*, but for those that have been found lost.
-///
-/// A number must mean the same to every writer. A process that has been replaced and runs on can
-/// then do no harm, since either's volume is as good as the other's.
+pub type ColdSeries<Label> = Keeper<Numbered<Label>>;
+
+/// The layout of a [`ColdSeries`].
 #[derive(Debug)]
-pub struct ColdSeries<Label> {
+pub struct Numbered<Label> {
     store: ColdStore,
-    scrub: Scrub,
-    losses: Losses,
-    horizon: Mutex<Option<u64>>,
-    label: PhantomData<Label>,
+    label: PhantomData<fn() -> Label>,
 }
 
 /// What a volume is made of.
@@ -34,71 +28,67 @@ pub struct Contents<Label> {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Part(Vec<Digest>);
 
+impl<Label> Numbered<Label> {
+    fn volume(&self, number: u64) -> ColdStore {
+        self.store.within(&format!("{number:012}"))
+    }
+}
+
+impl<Label: Serialize + DeserializeOwned> Layout for Numbered<Label> {
+    type Contents = Contents<Label>;
+
+    fn folder(&self, number: u64) -> Option<ColdStore> {
+        Some(self.volume(number))
+    }
+
+    fn end(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn pieces(&self, _: u64, contents: Contents<Label>) -> Result<Vec<Digest>, Failure> {
+        Ok(contents.parts.into_iter().flat_map(|part| part.0).collect())
+    }
+
+    async fn read_horizon(&self) -> Result<u64, Failure> {
+        self.store.note_or_default(HORIZON).await
+    }
+
+    async fn write_horizon(&self, horizon: u64) -> Result<(), Failure> {
+        self.store.put_note(HORIZON, &horizon).await
+    }
+
+    fn report_loss(&self, number: u64) {
+        tracing::warn!(
+            path = "cold-volume-lost",
+            folder = self.volume(number).prefix,
+            "the cold store has lost a volume, which will be fetched again"
+        );
+    }
+}
+
 impl<Label: Serialize + DeserializeOwned> ColdSeries<Label> {
     pub fn new(retention: &Retention, folder: &str) -> Self {
         let store = retention.store.within(folder);
-        Self {
-            scrub: Scrub::new(store.clone(), retention.scrub_time),
-            losses: Losses::new(store.clone()),
-            store,
-            horizon: Mutex::default(),
+        let layout = Numbered {
+            store: store.clone(),
             label: PhantomData,
-        }
-    }
-
-    /// As it was last seen. `None` until the store has answered.
-    pub fn horizon(&self) -> Option<u64> {
-        *self.horizon.lock()
-    }
-
-    /// The first volume before the horizon that has to be [written](Self::finish) again.
-    pub fn first_lost(&self) -> Option<u64> {
-        self.losses.numbers().first().copied()
-    }
-
-    /// Whether the store is known to lack one of the first `count` volumes.
-    pub fn lacks_any_of(&self, count: u64) -> bool {
-        let first = self.first_lost().or(self.horizon());
-        first.is_some_and(|first| first < count)
-    }
-
-    /// Asks the store what it has, and checks the volumes whose turn it is.
-    pub async fn look(&self, now: Instant) -> Result<(), Failure> {
-        let horizon: u64 = self.store.note_or_default(HORIZON).await?;
-        if self.horizon().is_none() && horizon > 0 {
-            // A store that lets objects expire loses the oldest first.
-            self.check(0).await?;
-            // A copy that was made while the node ran lacks the newest.
-            for number in (1..horizon).rev() {
-                if self.check(number).await? {
-                    break;
-                }
-            }
-        }
-        self.losses.reconcile(horizon).await?;
-        *self.horizon.lock() = Some(horizon);
-        if let Some(checks) = self.scrub.due(horizon, now).await? {
-            for number in checks.numbers.clone() {
-                self.check(number).await?;
-            }
-            self.scrub.done(checks).await?;
-        }
-        Ok(())
+        };
+        Self::with_layout(layout, store, retention.scrub_time)
     }
 
     /// For a caller whose disk has given up volumes that are now beyond the horizon.
     pub fn report_fallen_horizon(&self) {
-        self.store.count_loss();
+        self.layout.store.count_loss();
         tracing::warn!(
             path = "cold-store-lost",
-            folder = self.store.prefix,
+            folder = self.layout.store.prefix,
             "the cold store has lost volumes, which will be fetched again"
         );
     }
 
     pub async fn put_part(&self, number: u64, value: &impl Serialize) -> Result<Part, Failure> {
         let bytes = codec::encode(value);
-        let folder = self.folder(number);
+        let folder = self.layout.volume(number);
         let mut pieces = Vec::new();
         for piece in bytes.chunks(PIECE_BYTES) {
             pieces.push(folder.put_piece(bytes.slice_ref(piece)).await?);
@@ -106,84 +96,23 @@ impl<Label: Serialize + DeserializeOwned> ColdSeries<Label> {
         Ok(Part(pieces))
     }
 
-    /// Makes a volume of parts that have been put. It is the one at the horizon, or a lost one.
-    pub async fn finish(&self, number: u64, contents: &Contents<Label>) -> Result<(), Failure> {
-        self.folder(number).put_note(CONTENTS, contents).await?;
-        // The store may have been emptied since the last look, and must not claim what it lacks.
-        let mut horizon: u64 = self.store.note_or_default(HORIZON).await?;
-        if number == horizon {
-            horizon += 1;
-            self.store.put_note(HORIZON, &horizon).await?;
-        } else if number + 1 < horizon {
-            // Losses come in runs.
-            self.check(number + 1).await?;
-        }
-        self.losses.remove(number);
-        self.losses.reconcile(horizon).await?;
-        *self.horizon.lock() = Some(horizon);
-        Ok(())
-    }
-
-    pub async fn contents(&self, number: u64) -> Result<Contents<Label>, Failure> {
-        let outcome = self.folder(number).note(CONTENTS).await;
-        if let Err(Failure::Lost) = outcome {
-            self.lose(number).await;
-        }
-        outcome
-    }
-
     pub async fn part<T: DeserializeOwned>(&self, number: u64, part: &Part) -> Result<T, Failure> {
-        codec::decode(&self.bytes_of(number, part).await?).or(Err(Failure::Lost))
-    }
-
-    async fn bytes_of(&self, number: u64, part: &Part) -> Result<Vec<u8>, Failure> {
         let mut bytes = Vec::new();
         for &digest in &part.0 {
-            let outcome = self.folder(number).piece(digest).await;
-            if let Err(Failure::Lost) = outcome {
-                self.lose(number).await;
-            }
-            bytes.extend_from_slice(&outcome?);
+            bytes.extend_from_slice(&self.piece(number, digest).await?);
         }
-        Ok(bytes)
-    }
-
-    /// Says whether the volume is whole.
-    async fn check(&self, number: u64) -> Result<bool, Failure> {
-        let reading = async {
-            for part in self.contents(number).await?.parts {
-                self.bytes_of(number, &part).await?;
-            }
-            Ok(true)
-        };
-        match reading.await {
-            Err(Failure::Lost) => Ok(false),
-            outcome => outcome,
-        }
-    }
-
-    async fn lose(&self, number: u64) {
-        let is_claimed = self.horizon().is_none_or(|horizon| number < horizon);
-        if !is_claimed || !self.losses.add(number).await {
-            return;
-        }
-        self.store.count_loss();
-        tracing::warn!(
-            path = "cold-volume-lost",
-            folder = self.folder(number).prefix,
-            "the cold store has lost a volume, which will be fetched again"
-        );
-    }
-
-    fn folder(&self, number: u64) -> ColdStore {
-        self.store.within(&format!("{number:012}"))
+        codec::decode(&bytes).or(Err(Failure::Lost))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::Memory;
+    use crate::{
+        LOOK_PERIOD,
+        fixtures::{Conduct, Memory},
+    };
+    use bulkhead_primitives::Instant;
     use futures::executor::block_on;
     use std::sync::Arc;
 
@@ -225,7 +154,7 @@ mod tests {
             assert!(series.contents(3).await.is_err());
             let series = open(&memory).await;
             for number in [3, 4] {
-                assert_eq!(series.first_lost(), Some(number));
+                assert_eq!(series.next_to_rewrite(), Some(number));
                 put(&series, number).await;
             }
             assert!(!series.lacks_any_of(9));
@@ -242,7 +171,110 @@ mod tests {
             }
             memory.remove("a/000000000003/");
             memory.remove("a/000000000004/");
-            assert_eq!(open(&memory).await.first_lost(), Some(3));
+            assert_eq!(open(&memory).await.next_to_rewrite(), Some(3));
+        });
+    }
+
+    async fn nine_volumes() -> (Arc<Memory>, ColdSeries<()>) {
+        let memory = Arc::new(Memory::default());
+        let series = open(&memory).await;
+        for number in 0..9 {
+            put(&series, number).await;
+        }
+        (memory, series)
+    }
+
+    async fn look(series: &ColdSeries<()>, turn: u32) -> Result<(), Failure> {
+        series.look(Instant::default() + LOOK_PERIOD * turn).await
+    }
+
+    #[test]
+    fn the_scrub_goes_on_where_an_earlier_process_left_off() {
+        block_on(async {
+            let (memory, _) = nine_volumes().await;
+            memory.remove("a/000000000003/");
+            // Each start checks one, beginning with the newest.
+            for checked in (3..9).rev() {
+                assert_eq!(open(&memory).await.lacks_any_of(9), checked == 3);
+            }
+        });
+    }
+
+    #[test]
+    fn errors_that_pass_leave_no_trace_whichever_objects_they_spare() {
+        for spared in ["nothing", "horizon", "contents", "/0"] {
+            block_on(async {
+                let (memory, running) = nine_volumes().await;
+                *memory.conduct.lock() = Conduct::FailsReadsBut(spared);
+                let restarted = ColdSeries::new(&memory.retention(), "a");
+                for series in [&running, &restarted] {
+                    series.contents(3).await.ok();
+                    look(series, 1).await.ok();
+                    assert!(!series.lacks_any_of(9), "{spared}");
+                }
+                *memory.conduct.lock() = Conduct::Works;
+                for series in [&running, &restarted] {
+                    look(series, 2).await.unwrap();
+                    assert_eq!(
+                        (series.horizon(), series.next_to_rewrite()),
+                        (Some(9), None)
+                    );
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn any_one_object_on_a_bad_sector_is_written_again() {
+        block_on(async {
+            let (memory, series) = nine_volumes().await;
+            memory.remove("a/000000000003/");
+            series.contents(3).await.unwrap_err();
+            put(&series, 3).await;
+            look(&series, 1).await.unwrap();
+            let names = Vec::from_iter(memory.objects.lock().keys().cloned());
+            assert_eq!(names.len(), 2 * 9 + 3);
+            for name in names {
+                memory.bad_sectors.lock().insert(name.clone());
+                let series = ColdSeries::new(&memory.retention(), "a");
+                // That is one pass of the scrub.
+                for turn in 0..300 {
+                    look(&series, turn).await.unwrap();
+                    assert_eq!(series.horizon(), Some(9), "{name}");
+                    if let Some(number) = series.next_to_rewrite() {
+                        put(&series, number).await;
+                    }
+                }
+                assert!(memory.bad_sectors.lock().is_empty(), "{name}");
+            }
+        });
+    }
+
+    #[test]
+    fn a_horizon_that_is_written_from_memory_hides_no_loss() {
+        block_on(async {
+            let (memory, series) = nine_volumes().await;
+            memory.remove("a/000000000008/");
+            memory.bad_sectors.lock().insert("a/horizon".into());
+            look(&series, 1).await.unwrap();
+            assert_eq!(series.lost(), [8].into());
+        });
+    }
+
+    #[test]
+    fn a_loss_outlasts_errors_and_ends_when_the_store_is_restored() {
+        block_on(async {
+            let (memory, series) = nine_volumes().await;
+            let backup = memory.objects.lock().clone();
+            memory.remove("a/000000000003/");
+            series.contents(3).await.unwrap_err();
+            *memory.objects.lock() = backup;
+            *memory.conduct.lock() = Conduct::FailsReadsBut("horizon");
+            look(&series, 1).await.unwrap();
+            assert!(series.lacks_any_of(9));
+            *memory.conduct.lock() = Conduct::Works;
+            look(&series, 2).await.unwrap();
+            assert!(!series.lacks_any_of(9));
         });
     }
 }

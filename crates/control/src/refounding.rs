@@ -182,7 +182,12 @@ pub async fn copy_results(
                 found = match cold::download(series, volume).await {
                     Ok(found) if found.iter().all(|it| it.is_certified(ledger)) => found,
                     Ok(_) | Err(Failure::Lost) => Vec::new(),
-                    Err(_) => return Err(Error::Config("the cold store does not answer")),
+                    Err(failure) => {
+                        failure.report();
+                        return Err(Error::Config(
+                            "the cold store does not answer; repeat this once it does, or delete the object that it cannot read",
+                        ));
+                    }
                 };
             }
             found.retain(|it| it.head.statement.window < first_void);

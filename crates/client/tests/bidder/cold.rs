@@ -224,6 +224,76 @@ fn a_known_loss_outlasts_a_restart() {
     });
 }
 
+/// Has every worker try to thaw the first window, in vain.
+async fn ask_in_vain(exchange: &Exchange) {
+    let carrier = exchange.client(CARRIER).await;
+    let reading = carrier.results(Window::first(0), &Focus::OWN);
+    let host = exchange.world.host();
+    assert!(host.timeout(A_WHILE, reading).await.is_none());
+    exchange.machine(CARRIER).kill();
+}
+
+#[test]
+fn errors_of_every_store_at_once_are_no_loss_and_leave_the_workers_serving() {
+    for spared in ["nothing", "horizon"] {
+        after_seven_rounds(Conduct::Works, async |exchange, memory| {
+            *memory.conduct.lock() = Conduct::FailsReadsBut(spared);
+            ask_in_vain(&exchange).await;
+            exchange.restart_operator(OperatorId(3));
+            exchange.world.sleep(A_WHILE).await;
+            assert_eq!(took(&exchange, "cold-window-lost"), 0);
+            for operator in Committee::Seven.operators() {
+                serving(&exchange, operator, "").await;
+            }
+            *memory.conduct.lock() = Conduct::Works;
+            assert_price_is_proved(&exchange).await;
+            assert_eq!(took(&exchange, "cold-store-lost"), 0);
+        });
+    }
+}
+
+#[test]
+fn a_window_that_every_store_has_lost_is_served_once_they_are_restored() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        let backup = memory.objects.lock().clone();
+        memory.remove("/d0-0/r000000000000");
+        ask_in_vain(&exchange).await;
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(took(&exchange, "cold-window-lost"), 7);
+        memory.objects.lock().extend(backup);
+        exchange.world.sleep(A_WHILE).await;
+        for operator in Committee::Seven.operators() {
+            serving(&exchange, operator, "").await;
+        }
+        assert_price_is_proved(&exchange).await;
+    });
+}
+
+#[test]
+fn a_horizon_and_a_window_on_bad_sectors_are_written_again_and_windows_move_on() {
+    after_seven_rounds(Conduct::Works, async |exchange, memory| {
+        let names_with = |part: &str| {
+            let objects = memory.objects.lock();
+            Vec::from_iter(objects.keys().filter(|it| it.contains(part)).cloned())
+        };
+        for part in ["/3/d0-0/horizon", "/3/d0-0/r000000000000"] {
+            assert!(!names_with(part).is_empty());
+            memory.bad_sectors.lock().extend(names_with(part));
+        }
+        exchange.restart_operator(OperatorId(3));
+        close(&exchange, 7).await;
+        exchange.world.sleep(2 * A_WHILE).await;
+        // A start checks the oldest window again.
+        let errors = took(&exchange, "cold-store-unreachable");
+        exchange.restart_operator(OperatorId(3));
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(took(&exchange, "cold-store-unreachable"), errors);
+        assert_eq!(names_with("/3/d0-0/r000000000003-s0/contents").len(), 1);
+        assert_eq!(took(&exchange, "cold-rewritten"), 1);
+        assert_eq!(took(&exchange, "cold-store-lost"), 0);
+    });
+}
+
 #[test]
 fn damage_to_one_of_a_hundred_records_is_noticed_within_five_minutes() {
     // The checks start at a random record.

@@ -4,14 +4,12 @@
 //! emptied. So each node notes in its own data folder which mount it found the store on.
 
 use super::{get, in_time, put, unreachable};
-use crate::{ColdStore, Failure, HORIZON, Objects};
+use crate::{ColdStore, Failure, Objects};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::local::LocalFileSystem;
 use parking_lot::Mutex;
-use rustix::io::Errno;
 use std::{
-    error::Error,
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -27,8 +25,6 @@ pub(super) const MOUNT_NOTE: &str = "cold-store-mount";
 pub(super) const CALLS_MAX: usize = 32;
 /// How long a start waits to hear that the folder does not exist.
 const START_PATIENCE: Duration = Duration::from_secs(2);
-/// What file systems say of a bad sector, or of a wrong checksum.
-const DAMAGE: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];
 
 #[derive(Debug, Clone)]
 struct Folder {
@@ -76,12 +72,9 @@ impl Objects for Folder {
         in_time(self.call(|files| async move {
             match get(&files, &name).await {
                 Ok(Some(bytes)) => Ok(bytes),
-                Err(error) if !is_damage(&error) => Err(unreachable(error)),
-                // A mount whose server is away may fail every read so. Each look at the store begins with a
-                // horizon, and ends here. To lose that would be to lose everything.
-                Err(error) if name.ends_with(HORIZON) => Err(unreachable(error)),
                 // The object is lost only if the store itself is still there.
-                Ok(None) | Err(_) => folder.open().await.and(Err(Failure::Lost)),
+                Ok(None) => folder.open().await.and(Err(Failure::Lost)),
+                Err(error) => Err(unreachable(format!("{name}: {error}"))),
             }
         }))
     }
@@ -150,10 +143,4 @@ fn mount_of(folder: &Path) -> io::Result<PathBuf> {
         mount.pop();
     }
     Ok(mount)
-}
-
-pub(super) fn is_damage(error: &object_store::Error) -> bool {
-    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-    let number = causes.find_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
-    number.is_some_and(|number| DAMAGE.contains(&number))
 }

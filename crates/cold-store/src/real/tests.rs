@@ -54,17 +54,13 @@ async fn a_folder_that_is_no_longer_mounted_is_not_filled() {
 }
 
 #[tokio::test]
-async fn of_the_errors_of_a_read_only_damage_is_a_loss() {
+async fn an_error_of_a_read_is_no_loss_and_a_write_replaces_the_object() {
     let data = tempdir().unwrap();
     let store = folder(data.path(), data.path()).unwrap();
     // A loop of links fails too, and says nothing of the object.
     std::os::unix::fs::symlink("loop", data.path().join("loop")).unwrap();
     assert!(is_unreachable(store.note::<u8>("loop").await));
-    let of_a_bad_sector = object_store::Error::Generic {
-        store: "folder",
-        source: Box::new(std::io::Error::from(rustix::io::Errno::IO)),
-    };
-    assert!(is_damage(&of_a_bad_sector));
+    store.put_note("loop", &1u8).await.unwrap();
 }
 
 #[test]

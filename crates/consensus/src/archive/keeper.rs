@@ -73,13 +73,17 @@ impl Keeper {
         if series.horizon() < Some(self.extent.borrow().pruned) {
             series.report_fallen_horizon();
         }
-        while let Some(number) = series.first_lost() {
+        while let Some(number) = series.next_to_rewrite() {
             match self.upload(cold, number).await {
                 // The stretch before it is lost too.
-                Err(Failure::Lost) if series.first_lost() < Some(number) => {}
+                Err(Failure::Lost) if series.next_to_rewrite() < Some(number) => {}
                 Ok(true) => {}
                 Ok(false) => break,
-                Err(failure) => return Err(failure),
+                // One stretch that cannot be replaced must not keep the disk from being relieved.
+                Err(failure) => {
+                    failure.report();
+                    break;
+                }
             }
         }
         while let Some(horizon) = series.horizon() {

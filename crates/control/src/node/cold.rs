@@ -146,7 +146,7 @@ impl ControlNode {
             // Only what the store says that it has may leave the disk.
             let count = due.max(on_disk.cold_volumes()).min(horizon);
             on_disk.set_cold_volumes(count).await?;
-            on_disk.want_for_cold_store(series.first_lost());
+            on_disk.want_for_cold_store(series.next_to_rewrite());
         }
         if results.step.is_some() {
             return Ok(());
@@ -157,7 +157,8 @@ impl ControlNode {
             results.next_look = now + LOOK_PERIOD;
         } else {
             let at_horizon = series.horizon().filter(|horizon| *horizon < due);
-            for volume in series.first_lost().into_iter().chain(at_horizon) {
+            // One volume that cannot be replaced must not keep the disk from being relieved.
+            for volume in at_horizon.into_iter().chain(series.next_to_rewrite()) {
                 if next.is_none() && !results.has_failed {
                     next = Some(volume).zip(on_disk.whole_volume(volume).await?);
                 }

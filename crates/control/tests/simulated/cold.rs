@@ -162,6 +162,34 @@ fn a_scrub_finds_and_mends_what_nobody_asks_for() {
 }
 
 #[test]
+fn objects_on_bad_sectors_are_written_again_and_the_archiving_goes_on() {
+    simulate(1, async |cluster| {
+        let stores = give_stores(cluster);
+        cluster.retentions.get_mut(&3).unwrap().scrub_time = Duration::from_secs(30);
+        age(cluster).await;
+        let parts = [
+            "horizon",
+            "log/000000000002",
+            "log/000000000003",
+            "heads/000000000001",
+        ];
+        let mut names = Vec::from_iter(stores[3].objects.lock().keys().cloned());
+        names.retain(|name| parts.iter().any(|part| name.contains(part)));
+        // The next stretch begins where this one says that it ends.
+        names.extend(volumes(&stores[3]).pop());
+        stores[3].bad_sectors.lock().extend(names);
+        play(cluster, &ALL, ROUNDS..ROUNDS + 64).await;
+        cluster.pass(120).await;
+        // Two more passes of the scrub meet no error.
+        let errors = cluster.retentions[&3].store.usage().failures;
+        cluster.pass(60).await;
+        assert_eq!(cluster.retentions[&3].store.usage().failures, errors);
+        assert_eq!(volumes(&stores[3]).len(), volumes(&stores[0]).len());
+        assert_all_have_everything(cluster, ROUNDS + 64).await;
+    });
+}
+
+#[test]
 fn nothing_leaves_the_disk_for_a_store_that_fails_and_a_move_outlasts_power_cuts() {
     simulate(1, async |cluster| {
         let mut random = cluster.world.rng();

@@ -20,7 +20,7 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<attempts::Note>("record of an attempt");
     vectors.encodings::<record_handover::Want>("request for a sibling's record");
     vectors.encodings::<record_handover::Answer>("answer with a sibling's record");
-    vectors.encodings::<super::records::cold::Contents>("contents of a cold window");
+    vectors.encodings::<super::records::cold_layout::Contents>("contents of a cold window");
     vectors.encodings::<super::seat::mirror::Batch>("updates of a mirror");
     vectors.check(env!("CARGO_MANIFEST_DIR"));
 }

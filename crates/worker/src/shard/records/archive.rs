@@ -143,6 +143,8 @@ struct ArchiveState {
     missing: BTreeSet<Window>,
     /// Those of them that no peer gives.
     lost: BTreeSet<Window>,
+    /// Windows that the cold store fails to read. They are fetched too, but count as stored meanwhile.
+    unreadable: BTreeSet<Window>,
     watchers: BTreeMap<Window, Watchers>,
     rewrites: u64,
 }
@@ -167,6 +169,11 @@ impl ArchiveState {
         self.missing.is_subset(&self.lost)
     }
 
+    fn to_fetch(&self) -> impl Iterator<Item = Window> {
+        let unreadable = self.unreadable.iter().filter(|it| self.is_cold(**it));
+        self.missing.iter().chain(unreadable).copied()
+    }
+
     fn is_cold(&self, window: Window) -> bool {
         window < self.horizon && !self.stored.contains(&window) && !self.missing.contains(&window)
     }
@@ -182,6 +189,7 @@ impl Archive {
             horizon: Window::first(deployment),
             missing: BTreeSet::new(),
             lost: BTreeSet::new(),
+            unreadable: BTreeSet::new(),
             watchers: BTreeMap::new(),
             rewrites: 0,
         };
@@ -252,6 +260,27 @@ impl Archive {
         self.state.update(|state| state.missing.insert(window));
     }
 
+    /// The cold store has the window after all.
+    pub fn find_cold(&self, window: Window) {
+        self.state.update(|state| {
+            state.missing.remove(&window);
+            state.lost.remove(&window);
+        });
+    }
+
+    pub fn set_unreadable(&self, windows: BTreeSet<Window>) {
+        self.state.update(|state| state.unreadable = windows);
+    }
+
+    pub fn is_unreadable(&self, window: Window) -> bool {
+        self.state.read(|state| state.unreadable.contains(&window))
+    }
+
+    /// Whether a peer's copy of the record would be of no use.
+    pub fn has_copy(&self, window: Window) -> bool {
+        self.is_on_disk(window) || (self.is_cold(window) && !self.is_unreadable(window))
+    }
+
     /// Grows whenever a record may have been written in the place of another. The two may differ in
     /// who has signed them, and so in where their results lie.
     pub fn rewrites(&self) -> u64 {
@@ -300,11 +329,13 @@ impl Archive {
         });
     }
 
-    /// Waits until there are any, and gives the latest first.
+    /// Waits until some records have to be fetched, and gives the latest first.
     pub async fn missing(&self) -> Vec<Window> {
-        self.state.until(|state| !state.missing.is_empty()).await;
         self.state
-            .read(|state| state.missing.iter().rev().copied().collect())
+            .until(|state| state.to_fetch().next().is_some())
+            .await;
+        let windows: BTreeSet<_> = self.state.read(|state| state.to_fetch().collect());
+        windows.into_iter().rev().collect()
     }
 
     pub async fn complete(&self) {

@@ -1,4 +1,4 @@
-//! Moving old windows to the operator's cold store, and back when somebody asks: rules F1 to F4.
+//! Moving old windows to the operator's cold store, and back when somebody asks: rules F1 to F4, and F6.
 //!
 //! The store has every window before a *horizon*, and says so in a note. It is the store that is
 //! believed, never the worker's own copy of that note: a store that has been emptied is then found
@@ -15,6 +15,7 @@ use crate::{
         ShardServer,
         records::{
             archive::shard_named,
+            cold_layout::{Contents, WindowLayout},
             piece_reader::{self, PieceQuery},
             query_queue::{Asker, Queued, WAITING_MAX},
             record::EncodedRecord,
@@ -23,29 +24,19 @@ use crate::{
         },
     },
 };
-use bulkhead_cold_store::{ColdStore, Failure, HORIZON, LOOK_PERIOD, Losses, Scrub};
+use bulkhead_cold_store::{Failure, Keeper, LOOK_PERIOD, Layout};
 use bulkhead_host::{DiskError, Task};
-use bulkhead_primitives::{Digest, OperatorId, Window, codec};
+use bulkhead_primitives::{OperatorId, Window, codec};
 use bulkhead_protocol::timing;
 use futures::FutureExt;
-use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
-/// Says that each ancestor's part of the store has had a horizon.
-const ADOPTED: &str = "ancestors-adopted";
-const CONTENTS: &str = "contents";
 const THAWED_MAX: usize = 16;
-
-/// The pieces of one window.
-#[derive(Default, Serialize, Deserialize)]
-pub(in crate::shard) struct Contents {
-    record: Vec<Digest>,
-    /// One for each page. Empty if a quorum lacked the voucher.
-    voucher: Vec<Digest>,
-}
+/// Only so many unreadable windows are fetched, until the store has taken or given one of them.
+const REPLACEMENTS_MAX: usize = 4;
 
 /// A question that waits for its window to be thawed.
 pub enum ColdQuery {
@@ -93,8 +84,7 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
     let Some(retention) = &worker.config.retention else {
         return Ok(None);
     };
-    let shard = format!("d{}-{}", server.deployment, server.index);
-    let journal = format!("horizon-{shard}");
+    let journal = format!("horizon-d{}-{}", server.deployment, server.index);
     let remembered = match worker.host.open_journal(&journal).await {
         Ok((_, mut records)) => records.pop().and_then(|it| codec::decode(&it).ok()),
         Err(error) if error.is_damage => None,
@@ -105,35 +95,30 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
     let unfinished = intakes
         .filter(|it| (it.window.deployment, it.index) == (server.deployment, server.index))
         .map(|it| it.window);
-    let store_of = |genesis: &Digest| retention.of(genesis, worker.me).store.within(&shard);
-    let store = store_of(worker.roster.genesis());
-    let ancestors = worker.roster.lineage().0.iter();
-    let keeper = Keeper {
+    let layout = WindowLayout::new(server, retention);
+    let store = layout.store.clone();
+    let mover = Mover {
         server: server.clone(),
-        scrub: Scrub::new(store.clone(), retention.scrub_time),
-        losses: Losses::new(store.clone()),
-        store,
-        ancestors: ancestors
-            .map(|it| (it.genesis, store_of(&it.genesis)))
-            .collect(),
+        keeper: Keeper::with_layout(layout, store, retention.scrub_time),
         keep_rounds: retention.keep_rounds,
         journal,
         unfinished: unfinished.collect(),
         thawed: VecDeque::new(),
         allowances: BTreeMap::new(),
-        has_checked_suspects: false,
+        lost: BTreeSet::new(),
+        put_off: BTreeSet::new(),
     };
     if let Some(horizon) = remembered {
-        keeper.believe(horizon);
+        mover.keeper.remember_horizon(mover.number_of(horizon));
+        mover.believe(horizon);
     }
-    Ok(Some(worker.spawn_vital(keeper.run())))
+    Ok(Some(worker.spawn_vital(mover.run())))
 }
 
-struct Keeper {
+/// Moves windows between the disk and the store, and has the archive follow what the keeper finds there.
+struct Mover {
     server: Arc<ShardServer>,
-    store: ColdStore,
-    /// The part of the store that each cluster before a refounding had. Its windows stay there.
-    ancestors: BTreeMap<Digest, ColdStore>,
+    keeper: Keeper<WindowLayout>,
     keep_rounds: u64,
     /// It has our copy of the horizon.
     journal: String,
@@ -142,12 +127,13 @@ struct Keeper {
     /// The longest here is the first.
     thawed: VecDeque<Window>,
     allowances: BTreeMap<OperatorId, TokenBucket>,
-    scrub: Scrub,
-    losses: Losses,
-    has_checked_suspects: bool,
+    /// The keeper's losses, as the archive last heard of them.
+    lost: BTreeSet<u64>,
+    /// Leftovers that could not be put back. They wait until there is nothing else to move.
+    put_off: BTreeSet<Window>,
 }
 
-impl Keeper {
+impl Mover {
     async fn run(mut self) -> Result<(), Error> {
         let server = self.server.clone();
         let host = &server.worker.host;
@@ -156,6 +142,7 @@ impl Keeper {
         loop {
             if host.now() >= next_look && survive(self.look().await)? != Some(true) {
                 next_look = host.now() + LOOK_PERIOD;
+                self.put_off.clear();
             }
             let mut question = questions.next().now_or_never();
             if question.is_none() {
@@ -170,17 +157,13 @@ impl Keeper {
         }
     }
 
-    /// Moves one window, if one is due. Says whether it did.
+    /// Takes one step, if one is due. Says whether it did.
     async fn look(&mut self) -> Result<bool, Trouble> {
         let server = self.server.clone();
-        let horizon = self.stored_horizon().await?;
-        let horizon = self.check_ancestors_horizons(horizon).await?;
-        self.set_horizon(horizon).await?;
-        self.losses.reconcile(self.number_of(horizon)).await?;
-        // One object that cannot be read must not keep the disk from being relieved.
-        if let Err(failure) = self.scrub_if_due(horizon).await {
-            failure.report();
-        }
+        let number = self.keeper.read_horizon().await?;
+        let horizon = self.follow_horizon().await?;
+        self.keeper.inspect(number, server.worker.host.now()).await;
+        self.follow_faults();
 
         // An intake journal goes when its window's record is stored, and nobody fetches a cold one.
         // An old disk has such journals, and so has one that crashed in a thaw.
@@ -193,48 +176,77 @@ impl Keeper {
         }
 
         // A crash has left these here, or they have been fetched again.
-        let mut leftovers = server.archive.on_disk_before(horizon, THAWED_MAX + 1);
-        leftovers.extend(server.vouchers.stored_before(horizon, THAWED_MAX + 1));
+        let count = THAWED_MAX + self.put_off.len() + 1;
+        let mut leftovers = server.archive.on_disk_before(horizon, count);
+        leftovers.extend(server.vouchers.stored_before(horizon, count));
         leftovers.retain(|it| !self.thawed.contains(it) && server.archive.is_stored(*it));
-        if let Some(&window) = leftovers.first() {
-            let is_cold = self.is_whole(window).await? || self.upload(window).await?;
-            if is_cold {
-                self.losses.remove(self.number_of(window));
-                self.evict(window).await?;
+        if let Some(&window) = leftovers.iter().find(|it| !self.put_off.contains(it)) {
+            // One window that the store neither gives nor takes must not keep the disk from being relieved.
+            if survive(self.put_back(window).await)? != Some(true) {
+                self.put_off.insert(window);
             }
-            return Ok(is_cold);
+            return Ok(true);
         }
+        self.freeze_if_due(horizon).await
+    }
 
+    /// Says whether the window has left the disk.
+    async fn put_back(&mut self, window: Window) -> Result<bool, Trouble> {
+        let is_whole = self.keeper.check(self.number_of(window)).await.is_ok();
+        if !is_whole && !self.upload(window).await? {
+            return Ok(false);
+        }
+        Ok(self.evict_if_claimed(window).await?)
+    }
+
+    /// Says whether the window at the horizon has left the disk.
+    async fn freeze_if_due(&mut self, window: Window) -> Result<bool, Trouble> {
+        let server = self.server.clone();
         let first_to_remember = server
             .worker
             .view()
             .deployment(server.deployment)
             .first_to_remember();
-        let is_due = horizon.round < first_to_remember.round.saturating_sub(self.keep_rounds);
+        let is_due = window.round < first_to_remember.round.saturating_sub(self.keep_rounds);
         // Its voucher may still have to go into the log.
         let now = server.worker.host.now();
-        let is_in_use = server.vouching.holds_seeds_of(horizon, now);
+        let is_in_use = server.vouching.holds_seeds_of(window, now);
         if !is_due || is_in_use {
             return Ok(false);
         }
         // A record that nobody has must not keep all later ones on the disk.
-        if server.archive.is_lost(horizon) {
-            self.losses.add(self.number_of(horizon)).await;
-        } else if self.has_shard(horizon) && !self.upload(horizon).await? {
+        if server.archive.is_lost(window) {
+            self.keeper.pass_lost(self.number_of(window)).await?;
+        } else if !self.has_shard(window) {
+            self.keeper.pass(self.number_of(window)).await?;
+        } else if !self.upload(window).await? {
             return Ok(false);
         }
-        self.unfinished.remove(&horizon);
-        let next = horizon.next(server.program.form.stages);
-        self.store.put_note(HORIZON, &next).await?;
-        self.set_horizon(next).await?;
-        self.evict(horizon).await?;
-        tracing::info!(path = "window-frozen", shard = %server.shard(horizon), "moved a window to the cold store");
+        if !self.evict_if_claimed(window).await? {
+            return Ok(false);
+        }
+        self.unfinished.remove(&window);
+        tracing::info!(path = "window-frozen", shard = %server.shard(window), "moved a window to the cold store");
         Ok(true)
     }
 
-    async fn set_horizon(&self, horizon: Window) -> Result<(), DiskError> {
+    /// Says whether it did. The store may have been emptied while it took the window.
+    async fn evict_if_claimed(&mut self, window: Window) -> Result<bool, DiskError> {
+        let is_claimed = window < self.follow_horizon().await?;
+        // A window that still counted as unreadable would be fetched once more.
+        self.follow_faults();
+        if is_claimed {
+            self.evict(window).await?;
+        }
+        Ok(is_claimed)
+    }
+
+    /// Has the archive go by the horizon that the keeper last saw, and gives that.
+    async fn follow_horizon(&self) -> Result<Window, DiskError> {
+        let number = self.keeper.horizon().unwrap_or(0);
+        let horizon = self.keeper.layout.window_numbered(number);
         if horizon == self.server.archive.horizon() {
-            return Ok(());
+            return Ok(horizon);
         }
         self.believe(horizon);
         // A crash in between loses our copy, and the store still has its own.
@@ -242,7 +254,42 @@ impl Keeper {
         host.destroy_journal(&self.journal).await?;
         let (mut journal, _) = host.open_journal(&self.journal).await?;
         journal.append(codec::encode(&horizon));
-        journal.sync().await
+        journal.sync().await?;
+        Ok(horizon)
+    }
+
+    /// Has the windows fetched that are lost or unreadable, and no longer those that the store has after all.
+    fn follow_faults(&mut self) {
+        let ShardServer {
+            archive, vouchers, ..
+        } = &*self.server;
+        let window_of = |number: &u64| self.keeper.layout.window_numbered(*number);
+        let lost = self.keeper.lost();
+        for window in lost.difference(&self.lost).map(window_of) {
+            // A copy on the disk becomes a leftover, which is put back.
+            self.thawed.retain(|it| *it != window);
+            if archive.is_cold(window) {
+                archive.lose_cold(window);
+                vouchers.want(window, Need::Owed);
+            }
+        }
+        for window in self.lost.difference(&lost).map(window_of) {
+            if window < archive.horizon() {
+                archive.find_cold(window);
+                vouchers.forget_needs(window..window.next(self.server.program.form.stages));
+            }
+        }
+        self.lost = lost;
+        let unreadable = self.keeper.unreadable(REPLACEMENTS_MAX);
+        archive.set_unreadable(unreadable.iter().map(window_of).collect());
+    }
+
+    fn number_of(&self, window: Window) -> u64 {
+        self.keeper.layout.number_of(window)
+    }
+
+    fn has_shard(&self, window: Window) -> bool {
+        self.keeper.layout.has_shard(window)
     }
 
     fn believe(&self, horizon: Window) {
@@ -251,7 +298,7 @@ impl Keeper {
         if horizon >= before {
             return server.vouchers.forget_needs(before..horizon);
         }
-        self.store.count_loss();
+        self.keeper.layout.store.count_loss();
         tracing::warn!(path = "cold-store-lost", from = %horizon, to = %before, "the cold store has lost windows, which will be fetched again");
         let mut window = horizon;
         while window < before {
@@ -261,63 +308,6 @@ impl Keeper {
             }
             window = window.next(server.program.form.stages);
         }
-    }
-
-    /// Until we have moved a window ourselves, an ancestor's horizon holds for the rounds that are kept.
-    async fn stored_horizon(&self) -> Result<Window, Failure> {
-        let roster = &self.server.worker.roster;
-        let first = Window::first(self.server.deployment);
-        let mut ancestors = roster.lineage().0.iter().rev();
-        let mut store = &self.store;
-        let mut round = u64::MAX;
-        loop {
-            match store.note::<Window>(HORIZON).await {
-                Err(Failure::Lost) => {}
-                outcome => return Ok(outcome?.min(Window { round, ..first })),
-            }
-            let Some(ancestor) = ancestors.next() else {
-                return Ok(first);
-            };
-            store = &self.ancestors[&ancestor.genesis];
-            round = round.min(ancestor.first_void_round(first.deployment));
-        }
-    }
-
-    /// A kept round's objects are in an ancestor's part of the store. If the horizon beside them goes,
-    /// ours falls too. Gives what it is then.
-    async fn check_ancestors_horizons(&self, mut horizon: Window) -> Result<Window, Failure> {
-        if self.ancestors.is_empty() {
-            return Ok(horizon);
-        }
-        let is_adopted = exists(self.store.note::<()>(ADOPTED).await)?;
-        for part in self.ancestors.values() {
-            if exists(part.note::<Window>(HORIZON).await)? {
-                continue;
-            }
-            // Until then, the ancestor may simply never have moved a window.
-            if is_adopted {
-                horizon = Window::first(horizon.deployment);
-            }
-            self.store.put_note(HORIZON, &horizon).await?;
-            part.put_note(HORIZON, &horizon).await?;
-        }
-        if !is_adopted {
-            self.store.put_note(ADOPTED, &()).await?;
-        }
-        Ok(horizon)
-    }
-
-    /// The horizon also passes the windows that have no shard of our index. Nothing of them can be lost.
-    fn has_shard(&self, window: Window) -> bool {
-        self.server.is_in(&self.server.worker.view(), window)
-    }
-
-    fn folder_of(&self, window: Window) -> ColdStore {
-        let genesis = self.server.worker.roster.genesis_of(window);
-        self.ancestors
-            .get(genesis)
-            .unwrap_or(&self.store)
-            .within(&format!("r{:012}-s{}", window.round, window.stage))
     }
 
     /// Says whether the store has all of the window now. It has not if this disk lacks some.
@@ -333,7 +323,9 @@ impl Keeper {
         else {
             return Ok(false);
         };
-        let folder = self.folder_of(window);
+        let Some(folder) = self.keeper.layout.folder(self.number_of(window)) else {
+            return Ok(false);
+        };
         let mut contents = Contents::default();
         let rewrites = server.archive.rewrites();
         let mut count = 1;
@@ -360,99 +352,10 @@ impl Keeper {
         if rewrites != server.archive.rewrites() {
             return Ok(false);
         }
-        folder.put_note(CONTENTS, &contents).await?;
-        Ok(true)
-    }
-
-    /// Reads all of a window in the store. If it is lost, and not on the disk either, it is fetched
-    /// again.
-    async fn is_whole(&self, window: Window) -> Result<bool, Failure> {
-        if !self.has_shard(window) {
-            return Ok(true);
-        }
-        let folder = self.folder_of(window);
-        let reading = async {
-            let contents: Contents = folder.note(CONTENTS).await?;
-            for digest in contents.record.iter().chain(&contents.voucher) {
-                folder.piece(*digest).await?;
-            }
-            Ok(!contents.voucher.is_empty() || !self.server.vouchers.has(window))
-        };
-        match reading.await {
-            Ok(false) | Err(Failure::Lost) => {
-                self.lose(window).await;
-                Ok(false)
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn lose(&self, window: Window) {
-        let server = &self.server;
-        if server.archive.is_cold(window) {
-            self.store.count_loss();
-            tracing::warn!(path = "cold-window-lost", shard = %server.shard(window), "the cold store has lost a window, which will be fetched again");
-            server.archive.lose_cold(window);
-            server.vouchers.want(window, Need::Owed);
-            self.losses.add(self.number_of(window)).await;
-        }
-    }
-
-    async fn scrub_if_due(&mut self, horizon: Window) -> Result<(), Failure> {
-        if !self.has_checked_suspects {
-            self.check_suspects(horizon).await?;
-            self.has_checked_suspects = true;
-        }
-        let now = self.server.worker.host.now();
-        let Some(checks) = self.scrub.due(self.number_of(horizon), now).await? else {
-            return Ok(());
-        };
-        for number in checks.numbers.clone() {
-            self.check_from(self.window_numbered(number), horizon)
-                .await?;
-        }
-        self.scrub.done(checks).await
-    }
-
-    /// Checks the windows that are the likeliest to be lost.
-    async fn check_suspects(&self, horizon: Window) -> Result<(), Failure> {
-        for number in self.losses.numbers() {
-            if self.is_whole(self.window_numbered(number)).await? {
-                self.losses.remove(number);
-            }
-        }
-        // A store that lets objects expire loses the oldest first.
-        self.check_from(Window::first(horizon.deployment), horizon)
+        self.keeper
+            .finish(self.number_of(window), &contents)
             .await?;
-        // A copy that was made while the node ran lacks the newest.
-        for number in (0..self.number_of(horizon)).rev() {
-            let window = self.window_numbered(number);
-            if self.has_shard(window) && self.is_whole(window).await? {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn number_of(&self, window: Window) -> u64 {
-        window.round * u64::from(self.server.program.form.stages) + u64::from(window.stage)
-    }
-
-    fn window_numbered(&self, number: u64) -> Window {
-        let stages = u64::from(self.server.program.form.stages);
-        Window {
-            deployment: self.server.deployment,
-            round: number / stages,
-            stage: (number % stages) as u8,
-        }
-    }
-
-    /// Losses come in runs, so the window after a lost one is checked at once.
-    async fn check_from(&self, mut window: Window, horizon: Window) -> Result<(), Failure> {
-        while window < horizon && !self.is_whole(window).await? {
-            window = window.next(self.server.program.form.stages);
-        }
-        Ok(())
+        Ok(true)
     }
 
     async fn evict(&self, window: Window) -> Result<(), DiskError> {
@@ -477,7 +380,7 @@ impl Keeper {
             }
             let thawing = self.thaw(window).await;
             if let Err(Trouble::Store(Failure::Lost)) = thawing {
-                self.lose(window).await;
+                self.follow_faults();
                 return Ok(());
             }
             let bytes = thawing?;
@@ -509,18 +412,19 @@ impl Keeper {
     /// Gives the record's length.
     async fn thaw(&mut self, window: Window) -> Result<usize, Trouble> {
         let server = self.server.clone();
-        let folder = self.folder_of(window);
-        let contents: Contents = folder.note(CONTENTS).await?;
+        let number = self.number_of(window);
+        let contents = self.keeper.contents(number).await?;
         let mut record = EncodedRecord::new(server.shard(window), server.worker.spool());
         let mut bytes = 0;
         for digest in contents.record {
-            let piece = folder.piece(digest).await?;
+            let piece = self.keeper.piece(number, digest).await?;
             bytes += piece.len();
             record.push(piece);
         }
         let mut pages = Vec::new();
         for digest in contents.voucher {
-            pages.push(codec::decode(&folder.piece(digest).await?).or(Err(Failure::Lost))?);
+            let page = self.keeper.piece(number, digest).await?;
+            pages.push(codec::decode(&page).or(Err(Failure::Lost))?);
         }
         // The voucher comes first, or a peer could be told in between that we lack it.
         if !pages.is_empty() {
@@ -533,22 +437,11 @@ impl Keeper {
         if self.thawed.len() > THAWED_MAX
             && let Some(oldest) = self.thawed.pop_front()
             && oldest < server.archive.horizon()
-            && self
-                .folder_of(oldest)
-                .note::<Contents>(CONTENTS)
-                .await
-                .is_ok()
+            && self.keeper.contents(self.number_of(oldest)).await.is_ok()
         {
             self.evict(oldest).await?;
         }
         Ok(bytes)
-    }
-}
-
-fn exists<T>(note: Result<T, Failure>) -> Result<bool, Failure> {
-    match note {
-        Err(Failure::Lost) => Ok(false),
-        found => found.map(|_| true),
     }
 }
 

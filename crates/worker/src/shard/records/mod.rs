@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod cold;
+pub(super) mod cold_layout;
 pub mod page_index;
 pub mod piece_reader;
 pub mod query_queue;

@@ -143,7 +143,7 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
             missing[old..].reverse();
         }
         for window in missing {
-            if server.mailbox(window).is_some() || server.archive.is_stored(window) {
+            if server.mailbox(window).is_some() || server.archive.has_copy(window) {
                 continue;
             }
             let mut fetched = inherit(&server, window).await;
@@ -152,7 +152,9 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
                 fetched = Fetcher::new(host, &download).run_lap(laps).await;
             }
             let Some(record) = fetched else {
-                searches.add(&server, window);
+                if !server.archive.is_stored(window) {
+                    searches.add(&server, window);
+                }
                 continue;
             };
             // Whoever has brought this one may well have the others.

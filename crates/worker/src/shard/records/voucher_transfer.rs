@@ -63,6 +63,10 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
                     .push(window, ColdQuery::VoucherPage(peer, number));
             } else if allowance.debt(host.now()).is_zero() {
                 let page = server.vouchers.page(window, number).await?;
+                // The record has been fetched, and the store may still have the voucher.
+                if page.is_none() && server.archive.is_unreadable(window) {
+                    continue;
+                }
                 let frame = codec::encode(&Note::VoucherPage(window, page));
                 allowance.charge(ANSWER_BYTES + frame.len(), host.now());
                 server.counterparts.send(peer, frame);

@@ -1,0 +1,160 @@
+//! Where a cold store has one shard's windows.
+//!
+//! Each cluster has a part of the store. A window that a refounding has kept stays in the part of the
+//! *ancestor* that ran it.
+
+use crate::shard::ShardServer;
+use bulkhead_cold_store::{ColdStore, Failure, HORIZON, Layout, Retention};
+use bulkhead_primitives::{Digest, Window};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Says that each ancestor's part of the store has had a horizon.
+const ADOPTED: &str = "ancestors-adopted";
+
+/// The pieces of one window.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::shard) struct Contents {
+    pub record: Vec<Digest>,
+    /// One for each page. Empty if a quorum lacked the voucher.
+    pub voucher: Vec<Digest>,
+}
+
+pub(super) struct WindowLayout {
+    server: Arc<ShardServer>,
+    /// This cluster's part.
+    pub store: ColdStore,
+    ancestors: BTreeMap<Digest, ColdStore>,
+}
+
+impl WindowLayout {
+    pub fn new(server: &Arc<ShardServer>, retention: &Retention) -> Self {
+        let worker = &server.worker;
+        let shard = format!("d{}-{}", server.deployment, server.index);
+        let store_of = |genesis: &Digest| retention.of(genesis, worker.me).store.within(&shard);
+        let ancestors = worker.roster.lineage().0.iter();
+        Self {
+            server: server.clone(),
+            store: store_of(worker.roster.genesis()),
+            ancestors: ancestors
+                .map(|it| (it.genesis, store_of(&it.genesis)))
+                .collect(),
+        }
+    }
+
+    /// Until we have moved a window ourselves, an ancestor's horizon holds for the rounds that are kept.
+    async fn stored_horizon(&self) -> Result<Window, Failure> {
+        let roster = &self.server.worker.roster;
+        let first = Window::first(self.server.deployment);
+        let mut ancestors = roster.lineage().0.iter().rev();
+        let mut store = &self.store;
+        let mut round = u64::MAX;
+        loop {
+            match store.note::<Window>(HORIZON).await {
+                Err(Failure::Lost) => {}
+                outcome => return Ok(outcome?.min(Window { round, ..first })),
+            }
+            let Some(ancestor) = ancestors.next() else {
+                return Ok(first);
+            };
+            store = &self.ancestors[&ancestor.genesis];
+            round = round.min(ancestor.first_void_round(first.deployment));
+        }
+    }
+
+    /// A kept round's objects are in an ancestor's part of the store. If the horizon beside them goes,
+    /// ours falls too. Gives what it is then.
+    async fn check_ancestors_horizons(&self, mut horizon: Window) -> Result<Window, Failure> {
+        if self.ancestors.is_empty() {
+            return Ok(horizon);
+        }
+        let is_adopted = self.store.has_note::<()>(ADOPTED).await?;
+        for part in self.ancestors.values() {
+            if part.has_note::<Window>(HORIZON).await? {
+                continue;
+            }
+            // Until then, the ancestor may simply never have moved a window.
+            if is_adopted {
+                horizon = Window::first(horizon.deployment);
+            }
+            self.store.put_note(HORIZON, &horizon).await?;
+            part.put_note(HORIZON, &horizon).await?;
+        }
+        if !is_adopted {
+            self.store.put_note(ADOPTED, &()).await?;
+        }
+        Ok(horizon)
+    }
+
+    /// The horizon also passes the windows that have no shard of our index. Nothing of them can be lost.
+    pub fn has_shard(&self, window: Window) -> bool {
+        self.server.is_in(&self.server.worker.view(), window)
+    }
+
+    pub fn number_of(&self, window: Window) -> u64 {
+        window.round * u64::from(self.server.program.form.stages) + u64::from(window.stage)
+    }
+
+    pub fn window_numbered(&self, number: u64) -> Window {
+        let stages = u64::from(self.server.program.form.stages);
+        Window {
+            deployment: self.server.deployment,
+            round: number / stages,
+            stage: (number % stages) as u8,
+        }
+    }
+}
+
+impl Layout for WindowLayout {
+    type Contents = Contents;
+
+    fn folder(&self, number: u64) -> Option<ColdStore> {
+        let window = self.window_numbered(number);
+        let genesis = self.server.worker.roster.genesis_of(window);
+        let part = self.ancestors.get(genesis).unwrap_or(&self.store);
+        self.has_shard(window)
+            .then(|| part.within(&format!("r{:012}-s{}", window.round, window.stage)))
+    }
+
+    fn end(&self) -> u64 {
+        let view = self.server.worker.view();
+        self.number_of(view.deployment(self.server.deployment).first_open())
+    }
+
+    fn pieces(&self, number: u64, contents: Contents) -> Result<Vec<Digest>, Failure> {
+        // A voucher may turn up after its window has gone to the store.
+        if contents.voucher.is_empty() && self.server.vouchers.has(self.window_numbered(number)) {
+            return Err(Failure::Lost);
+        }
+        Ok([contents.record, contents.voucher].concat())
+    }
+
+    async fn read_horizon(&self) -> Result<u64, Failure> {
+        let horizon = self.stored_horizon().await?;
+        Ok(self.number_of(self.check_ancestors_horizons(horizon).await?))
+    }
+
+    async fn write_horizon(&self, horizon: u64) -> Result<(), Failure> {
+        let horizon = self.window_numbered(horizon);
+        self.store.put_note(HORIZON, &horizon).await
+    }
+
+    async fn renew_horizon(&self, horizon: u64) -> Result<(), Failure> {
+        self.write_horizon(horizon).await?;
+        for part in self.ancestors.values() {
+            if part.has_note::<Window>(HORIZON).await.is_err() {
+                part.put_note(HORIZON, &self.window_numbered(horizon))
+                    .await?;
+            }
+        }
+        if self.store.has_note::<()>(ADOPTED).await.is_err() {
+            self.store.put_note(ADOPTED, &()).await?;
+        }
+        Ok(())
+    }
+
+    fn report_loss(&self, number: u64) {
+        let shard = self.server.shard(self.window_numbered(number));
+        tracing::warn!(path = "cold-window-lost", %shard, "the cold store has lost a window, which will be fetched again");
+    }
+}
