@@ -5,9 +5,9 @@
 //! operator can crowd out another.
 //!
 //! Operators that are merely [slow](AnswerTimes) are given their time, and one that has answered is not
-//! asked again for the sake of those that have not.
+//! asked again for the sake of those that have not. While they are [overloaded](Overload), repeats are held back.
 
-use crate::answer_times::AnswerTimes;
+use crate::answer_times::{AnswerTimes, Overload};
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
 use bulkhead_primitives::{Committee, Instant, OperatorId, Window, codec};
 use bulkhead_protocol::timing;
@@ -46,6 +46,7 @@ struct State<Reply> {
     reminded: BTreeSet<OperatorId>,
     round_trips: timing::RoundTrips,
     answer_times: AnswerTimes,
+    overload: Overload,
     /// It follows from the round trips, and every step of bidding asks for it.
     to_quorum: Duration,
     /// The longest pause before a sheet is sent again. A question is small, and waits half as long.
@@ -64,6 +65,8 @@ struct Question<Reply> {
     unread: Vec<(OperatorId, Arc<Reply>)>,
     room: UnreadRoom<Reply>,
     has_reconnected: bool,
+    /// See [`Inquiry::timed`].
+    is_timed: bool,
     /// An answer is due once this window has closed.
     due_after: Option<Window>,
     answered: Arc<Notify>,
@@ -108,6 +111,7 @@ impl<Reply> QuorumRpc<Reply> {
             reminded: BTreeSet::new(),
             round_trips: Default::default(),
             answer_times: AnswerTimes::default(),
+            overload: Overload::default(),
             to_quorum: Duration::ZERO,
             resend_max: timing::RESEND_MAX,
             random: host.rng(),
@@ -224,6 +228,27 @@ impl<Reply> QuorumRpc<Reply> {
         timing::timeout(least, self.answer_time())
     }
 
+    /// See [`Overload`]. What is unanswered then most likely waits in a queue, and a repeat would make
+    /// that longer.
+    pub fn is_overloaded(&self) -> bool {
+        let state = self.state.lock();
+        let now = self.host.now();
+        let mut overdue = BTreeSet::new();
+        for probe in state.questions.values().filter(|it| it.is_timed) {
+            for (operator, asked) in &probe.silent {
+                if is_late(now.since(*asked), state.round_trips.to(*operator))
+                    && state
+                        .links
+                        .get(operator)
+                        .is_some_and(Sender::is_acknowledged)
+                {
+                    overdue.insert(*operator);
+                }
+            }
+        }
+        state.overload.is_on(overdue, now, self.committee)
+    }
+
     pub fn reachable(&self) -> Vec<OperatorId> {
         self.state.lock().links.keys().copied().collect()
     }
@@ -294,7 +319,7 @@ impl<Reply> QuorumRpc<Reply> {
     ) -> Inquiry<Reply> {
         let inquiry = self.ask(operators, request, is_answer);
         self.state.lock().probes += 1;
-        inquiry
+        inquiry.timed()
     }
 
     /// Hands a reply to those who wait for it. If nobody does, it is dropped.
@@ -308,6 +333,10 @@ impl<Reply> QuorumRpc<Reply> {
                 {
                     let now = self.host.now();
                     state.answer_times.add(from, asked, now, self.committee);
+                    if question.is_timed {
+                        let is_late = is_late(now.since(asked), state.round_trips.to(from));
+                        state.overload.note_probe(from, is_late, now);
+                    }
                 }
                 question.keep(from, reply.clone());
                 question.answered.notify_one();
@@ -344,6 +373,7 @@ impl<Reply> QuorumRpc<Reply> {
                 bytes_of: |_| 0,
             },
             has_reconnected: false,
+            is_timed: false,
             due_after: None,
             answered: answered.clone(),
         };
@@ -362,11 +392,18 @@ impl<Reply> QuorumRpc<Reply> {
             pauses: pause..=self.resend_max() / 2,
             pause,
             quiet_until: Instant::LONG_AGO,
+            end_of_quiet: Box::new(|| None),
             rest: Range::default(),
             pause_cap: None,
+            held_since: None,
             reminder,
         }
     }
+}
+
+/// A probe may wait for a beat of the gateway's, and no longer.
+fn is_late(waited: Duration, round_trip: Duration) -> bool {
+    waited >= timing::timeout(timing::HEDGE, round_trip)
 }
 
 impl<Reply> State<Reply> {
@@ -415,9 +452,13 @@ pub(crate) struct Inquiry<Reply> {
     /// See [`Self::capping_pauses`].
     pause_cap: Option<Box<dyn Fn() -> Duration + Send + Sync>>,
     quiet_until: Instant,
+    /// See [`Self::quiet_until`].
+    end_of_quiet: Box<dyn Fn() -> Option<Instant> + Send + Sync>,
     /// See [`Self::resting`].
     rest: Range<Instant>,
     reminder: Sleep,
+    /// When the repeat fell due that is being held back.
+    held_since: Option<Instant>,
 }
 
 impl<Reply> Inquiry<Reply> {
@@ -441,11 +482,27 @@ impl<Reply> Inquiry<Reply> {
                         self.reminder = self.rpc.host.sleep_until(self.rest.end);
                         continue;
                     }
+                    if self.fall_quiet() {
+                        continue;
+                    }
+                    if self.is_held() {
+                        self.reminder = self.rpc.host.sleep(timing::HEDGE);
+                        continue;
+                    }
+                    self.held_since = None;
                     self.remind();
                     self.remind_in(self.pause * 2);
                 }
             }
         }
+    }
+
+    /// A question whose pauses are being capped may have to move a close, and is never held.
+    fn is_held(&mut self) -> bool {
+        let now = self.rpc.host.now();
+        let held = now.since(*self.held_since.get_or_insert(now));
+        let is_capped = (self.pause_cap.as_ref()).is_some_and(|cap| cap() < *self.pauses.end());
+        !is_capped && held < self.rpc.resend_max() && self.rpc.is_overloaded()
     }
 
     fn remind(&self) {
@@ -480,13 +537,34 @@ impl<Reply> Inquiry<Reply> {
         self
     }
 
-    /// Until then the question is put only once on each link. It is repeated at that moment, and then at the
-    /// longest interval.
-    pub fn quiet_until(mut self, moment: Instant) -> Self {
+    /// Says that a gateway answers this as soon as it reads it, so that a delay shows [`Overload`].
+    pub fn timed(self) -> Self {
+        if let Some(question) = self.rpc.state.lock().questions.get_mut(&self.number) {
+            question.is_timed = true;
+        }
+        self
+    }
+
+    /// `moment` is asked now and before each repeat. Until the time that it gives, the question is put only
+    /// once on each link. It is repeated then, and after that at the longest interval.
+    pub fn quiet_until(
+        mut self,
+        moment: impl Fn() -> Option<Instant> + Send + Sync + 'static,
+    ) -> Self {
+        self.end_of_quiet = Box::new(moment);
+        self.fall_quiet();
+        self
+    }
+
+    /// False if there is no time for that.
+    fn fall_quiet(&mut self) -> bool {
+        let Some(moment) = (self.end_of_quiet)() else {
+            return false;
+        };
         self.quiet_until = moment;
         self.pause = *self.pauses.end();
         self.reminder = self.rpc.host.sleep_until(moment);
-        self
+        true
     }
 
     /// A repeat that falls due in this span waits for its end.
