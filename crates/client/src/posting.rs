@@ -48,6 +48,9 @@ impl Post {
     /// No row can replace one with this version.
     pub const TRANSFER_VERSION: u64 = u64::MAX;
 
+    /// Why no other post is signed under a reference that has a [transfer](Self::transfer).
+    pub const TRANSFERRED: &str = "this reference is a load under a later version of the rule";
+
     /// Withdraws a reference whatever else is signed under it in this round, before or after: rule D9.
     pub fn transfer(reference: u64) -> Self {
         Self {

@@ -252,6 +252,16 @@ fn a_worker_is_not_called_drained_by_a_control_node_that_has_yet_to_hear_of_its_
 
 #[test]
 fn an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before() {
+    post_one_reference_before_and_in_an_outage(1, 2);
+}
+
+#[test]
+#[should_panic(expected = "it would be posted unasked")]
+fn an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_after() {
+    post_one_reference_before_and_in_an_outage(2, 1);
+}
+
+fn post_one_reference_before_and_in_an_outage(first_round: u64, second_round: u64) {
     let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
     let dir = dir.path();
     let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
@@ -266,22 +276,35 @@ fn an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before()
         agent.ask(&request, r#"{"parameters": {"miles": 5}}"#).0
     };
     // Either may still be reserving its versions.
-    assert!((0..9).any(|_| post(&second, 2, "1") == 200));
-    assert!((0..9).any(|_| post(&first, 1, "7") == 200));
+    assert!((0..9).any(|_| post(&second, second_round, "1") == 200));
+    assert!((0..9).any(|_| post(&first, first_round, "7") == 200));
 
     let paused = pause_three_workers(dir, 0);
     second.until("/v1/status", |status| status["cluster"] != "connected");
-    let in_outage = post(&second, 2, "7?dry_run=true");
+    let in_outage = post(&second, second_round, "7?dry_run=true");
     for worker in paused {
         kill_process(worker, Signal::CONT).unwrap();
     }
-    assert!([409, 503].contains(&in_outage), "{in_outage}");
+    assert!(
+        [409, 503].contains(&in_outage),
+        "it would be posted unasked: {in_outage}"
+    );
     second.until("/v1/status", |status| status["cluster"] == "connected");
-    assert_eq!(post(&second, 2, "7"), 409);
+    assert_eq!(post(&second, second_round, "7"), 409);
 }
 
 #[test]
 fn a_successor_that_stands_still_stops_no_posting_under_the_old_version() {
+    post_while_the_other_version_stands_still("lane", 1);
+}
+
+#[test]
+#[should_panic(expected = "the load is held up")]
+fn an_old_version_that_stands_still_stops_no_load_under_its_successor() {
+    post_while_the_other_version_stands_still("lane-2", 0);
+}
+
+fn post_while_the_other_version_stands_still(version: &str, worker_of_other: u16) {
     let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
     let dir = dir.path();
     let _up = Running::up(bulkhead(
@@ -300,6 +323,8 @@ fn a_successor_that_stands_still_stops_no_posting_under_the_old_version() {
         .succeeds();
     admin("succeed lane lane-2").succeeds();
     let shipper = Agent::at(dir.join("bidders/shipper-0"));
+    let init = "bidder {} init --deployment {} --cluster {}";
+    bulkhead(init, &[&shipper.home, &version, &dir.join("cluster.toml")]).succeeds();
     let _running = shipper.start();
     let post = |reference: u64| {
         let request = format!("PUT /v1/rounds/1/postings/{reference}?wait_ms=300000");
@@ -307,16 +332,19 @@ fn a_successor_that_stands_still_stops_no_posting_under_the_old_version() {
     };
     assert_eq!(post(1), 200);
 
-    let paused = pause_three_workers(dir, 1);
+    let paused = pause_three_workers(dir, worker_of_other);
     let by_hand = post(2);
     let added = shipper
         .upload("POST /v1/loads?last_round=9", "reference,miles\n3,3\n")
         .0;
-    if added == 200 {
-        crate::loads::await_saved(&shipper, 1, 3);
-    }
+    let is_posted = || shipper.ask("GET /v1/rounds/1/postings", "").1[2]["status"] == "saved";
+    shipper.until("/v1/loads", |it| {
+        added != 200 || is_posted() || it["hindrance"].to_string().contains("what ran under")
+    });
+    let was_posted = is_posted();
     for worker in paused {
         kill_process(worker, Signal::CONT).unwrap();
     }
     assert_eq!([by_hand, added], [200, 200]);
+    assert!(was_posted, "the load is held up");
 }

@@ -296,12 +296,14 @@ impl Bidder {
     }
 }
 
-/// Whether another process of the party has come between, with the postings or with their inputs.
+/// Whether another process of the party has come between, with higher versions or with a transfer.
 fn is_contest(error: &anyhow::Error) -> bool {
     let Some(Error::Orders(complaints)) = error.downcast_ref() else {
         return false;
     };
-    complaints.iter().all(|(_, reason)| reason == CONTESTED)
+    complaints
+        .iter()
+        .all(|(_, reason)| reason == CONTESTED || reason == Post::TRANSFERRED)
 }
 
 /// Whether the client would not sign the rows, as beyond the quota.

@@ -192,6 +192,29 @@ fn a_file_does_not_bring_back_what_was_cancelled_in_its_round() {
 }
 
 #[test]
+#[should_panic(expected = "an expired load's reference was posted unasked")]
+fn another_folder_knows_of_more_expired_loads_than_the_quota_has_rows() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    market.admin("limit lane shipper-0 --postings 1").succeeds();
+    let other = Agent::at(market.back_up("other"));
+    let running = market.shipper.start();
+    for reference in [1, 2] {
+        assert_eq!(market.add(reference, "first_round=2&last_round=2").0, 200);
+    }
+    drop(running);
+    market.clear(0..2);
+    let _running = [market.shipper.start(), other.start()];
+    market.await_states(&["expired"; 2]);
+    market.clear(2..3);
+    let status = &post(&other, 4, "2")[0];
+    assert_ne!(
+        status, 200,
+        "an expired load's reference was posted unasked"
+    );
+}
+
+#[test]
 fn another_folder_knows_of_a_load_that_expired_without_ever_running() {
     let _turn = Turn::take();
     let market = Market::open();

@@ -47,9 +47,8 @@ pub(in crate::bidding) fn give_versions(
                     .highest_posting_version(window, post.reference)
             });
         // A lower version would be saved, and never count.
-        if *highest == Post::TRANSFER_VERSION && post.parameters.is_some() {
-            let reason = "this reference is a load under a later version of the rule";
-            return Err(Rejection::of([index], reason));
+        if *highest == Post::TRANSFER_VERSION && post.version != Some(*highest) {
+            return Err(Rejection::of([index], Post::TRANSFERRED));
         }
         let mut version = post.version;
         if version.is_none() {
