@@ -17,4 +17,4 @@
 **A load that expires without running** had no trace at the exchange, so another folder posted its reference unasked. The agent now withdraws the reference before it calls such a load expired, with a version too low to replace a posting.
 That takes a row of the quota, but none that a live load could use. The test is `another_folder_knows_of_a_load_that_expired_without_ever_running`.
 
-**What is left.** With no spare row, or under a rule that is retired, the load expires without a trace. To wait for a row would let dead loads keep live ones from running.
+**What is left.** With no spare row, or under a rule that is retired, the load expires without a trace. To wait for a row would let dead loads keep live ones from running. `another_folder_knows_of_more_expired_loads_than_the_quota_has_rows` is expected to fail.

@@ -12,4 +12,4 @@
 
 **What is left.** In an outage, a posting by hand for the next round is not compared with another folder's for the round after it. To refuse it would stop all posting in the rush that an outage interrupts. Loads are never signed on a folder's own word.
 
-**Test.** `paused::an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before` (cli).
+**Test.** `paused::an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before` (cli). Its twin for the round after is expected to fail.

@@ -318,7 +318,7 @@ fn post_while_the_other_version_stands_still(version: &str, worker_of_other: u16
         )
     };
     // Each has one shard, so they go to different workers.
-    admin("deploy --shards 1 --name lane-2")
+    admin("deploy --any-network --shards 1 --name lane-2")
         .arg(example("lane"))
         .succeeds();
     admin("succeed lane lane-2").succeeds();
