@@ -6,13 +6,17 @@
 //! *probe*, whose answer then shows what is lost. This is TCP's RACK-TLP (RFC 8985). A worker says nothing of
 //! a sheet that too few of its peers have, so each probe has one sheet more than the last.
 //!
+//! A probe waits for twice as long as the operator has lately taken to answer a sheet. That delays nothing
+//! that is known to be lost, and a cheater can put off only the probes that go to itself.
+//!
 //! An operator that is recovering or suspended *puts off* every sheet. Only the latest of those is sent again
 //! soon, and the others follow once the operator gives any other answer in that window.
 //!
 //! Every pause doubles with each repeat, since a cheater can ask for ever.
 //!
 //! While the operators are busy, none is sent a sheet again if that would leave more unanswered than they
-//! allow. Such a sheet is *deferred* until answers make room. A probe always goes.
+//! allow. Such a sheet is *deferred* until answers make room. A probe needs no room, but while
+//! the operators are [overloaded](crate::answer_times::Overload) it is held back for up to the longest pause.
 
 use super::context::Context;
 use bulkhead_primitives::{Instant, OperatorId, Window};
@@ -40,23 +44,45 @@ pub(super) enum Repeat {
 #[derive(Clone)]
 pub(super) struct Resends {
     lines: BTreeMap<(Window, OperatorId), Line>,
-    pause_max: Duration,
+    pace: Pace,
     /// How many sheets each line may have on their way.
     unanswered_max: usize,
     /// Nothing is due before this.
     next_due: Instant,
 }
 
+/// What the pauses depend on.
+#[derive(Clone)]
+struct Pace {
+    is_overloaded: bool,
+    pause_max: Duration,
+    answers: BTreeMap<OperatorId, TimedAnswer>,
+}
+
+/// An operator's latest answer to a sheet that was sent after the previous such answer had come.
+#[derive(Default, Clone)]
+struct TimedAnswer {
+    came: Instant,
+    took: Duration,
+    /// The least that any answer has taken since that previous one was timed. So one stall, or one
+    /// loss, does not count as slowness.
+    least: Duration,
+}
+
 /// The sheets of one window that one operator has been sent. Some may have been settled since.
 #[derive(Default, Clone)]
 struct Line {
     unanswered: BTreeSet<Position>,
+    /// When those were first sent that have had no answer at all.
+    first_sent: BTreeMap<Position, Instant>,
     put_off: BTreeSet<Position>,
     due: BTreeMap<Position, Instant>,
     deferred: BTreeSet<Position>,
     /// How often each has been sent again.
     repeats: BTreeMap<Position, u32>,
     probe_due: Option<Instant>,
+    /// When the probe fell due that is being held back.
+    held_since: Option<Instant>,
     /// How many there have been since the last answer.
     probes: u32,
 }
@@ -66,6 +92,38 @@ struct Line {
 struct Clock<'a> {
     context: &'a Context,
     pause_max: Duration,
+    /// How long the line's operator may be expected to take.
+    answer_time: Duration,
+    is_overloaded: bool,
+}
+
+impl Pace {
+    fn time_answer(&mut self, operator: OperatorId, sent: Instant, now: Instant) {
+        let took = now.since(sent);
+        let latest = self.answers.entry(operator).or_default();
+        if sent < latest.came {
+            latest.least = took.min(latest.least);
+        } else {
+            let least = took.min(latest.took);
+            *latest = TimedAnswer {
+                came: now,
+                took,
+                least,
+            };
+        }
+    }
+
+    fn clock<'a>(&self, operator: OperatorId, context: &'a Context) -> Clock<'a> {
+        let latest = self.answers.get(&operator);
+        // One rush says nothing of the next.
+        let recent = latest.filter(|it| context.now.since(it.came) < timing::NEAR_CLOSE);
+        Clock {
+            context,
+            pause_max: self.pause_max,
+            is_overloaded: self.is_overloaded,
+            answer_time: recent.map_or(Duration::ZERO, |it| it.least),
+        }
+    }
 }
 
 impl Clock<'_> {
@@ -75,7 +133,8 @@ impl Clock<'_> {
     }
 
     fn probe_after(self, probes: u32) -> Instant {
-        self.after(self.context.timeout(timing::RESEND_MIN), probes)
+        let least = (2 * self.answer_time).clamp(timing::RESEND_MIN, timing::RESEND_MAX);
+        self.after(self.context.timeout(least), probes)
     }
 }
 
@@ -83,7 +142,11 @@ impl Default for Resends {
     fn default() -> Self {
         Self {
             lines: BTreeMap::new(),
-            pause_max: timing::RESEND_MAX,
+            pace: Pace {
+                is_overloaded: false,
+                pause_max: timing::RESEND_MAX,
+                answers: BTreeMap::new(),
+            },
             unanswered_max: usize::MAX,
             next_due: Instant::NEVER,
         }
@@ -92,7 +155,11 @@ impl Default for Resends {
 
 impl Resends {
     pub fn set_pause_max(&mut self, pause: Duration) {
-        self.pause_max = pause;
+        self.pace.pause_max = pause;
+    }
+
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.pace.is_overloaded = is_overloaded;
     }
 
     pub fn set_unanswered_max(&mut self, sheets: usize) {
@@ -106,16 +173,15 @@ impl Resends {
         context: &Context,
         change: impl FnOnce(&mut Line, Clock) -> Instant,
     ) {
-        let pause_max = self.pause_max;
+        let clock = self.pace.clock(operator, context);
         let line = self.lines.entry((window, operator)).or_default();
-        self.next_due = self
-            .next_due
-            .min(change(line, Clock { context, pause_max }));
+        self.next_due = self.next_due.min(change(line, clock));
     }
 
     pub fn note_sent(&mut self, to: (Window, OperatorId), position: Position, context: &Context) {
         self.change(to, context, |line, clock| {
             line.unanswered.insert(position);
+            line.first_sent.insert(position, context.now);
             line.probe_by(clock.probe_after(0))
         });
     }
@@ -147,7 +213,10 @@ impl Resends {
         repeat: Repeat,
         context: &Context,
     ) {
-        if self.lines.contains_key(&from) {
+        if let Some(line) = self.lines.get_mut(&from) {
+            if let Some(sent) = line.first_sent.remove(&position) {
+                self.pace.time_answer(from.1, sent, context.now);
+            }
             self.change(from, context, |line, clock| {
                 line.note_answer(position, repeat, clock)
             });
@@ -156,15 +225,11 @@ impl Resends {
 
     /// The operator has said that our sheets wait in its queue.
     pub fn note_busy(&mut self, operator: OperatorId, context: &Context) {
-        let clock = Clock {
-            context,
-            pause_max: self.pause_max,
-        };
         for ((_, of), line) in &mut self.lines {
             if *of == operator
                 && let Some(due) = &mut line.probe_due
             {
-                *due = clock.probe_after(0).max(*due);
+                *due = self.pace.clock(operator, context).probe_after(0).max(*due);
             }
         }
     }
@@ -189,12 +254,13 @@ impl Resends {
     }
 
     pub fn note_settled(&mut self, window: Window, position: Position, context: &Context) {
-        let clock = Clock {
-            context,
-            pause_max: self.pause_max,
-        };
-        for ((of, _), line) in &mut self.lines {
+        for ((of, operator), line) in &mut self.lines {
             if *of == window {
+                // The line may be gone when the slowest answer, and they take at least so long.
+                if let Some(sent) = line.first_sent.get(&position) {
+                    self.pace.time_answer(*operator, *sent, context.now);
+                }
+                let clock = self.pace.clock(*operator, context);
                 self.next_due = self.next_due.min(line.note_settled(position, clock));
             }
         }
@@ -219,12 +285,9 @@ impl Resends {
         if context.now < self.next_due {
             return all;
         }
-        let clock = Clock {
-            context,
-            pause_max: self.pause_max,
-        };
         let mut earliest = Instant::NEVER;
         for ((_, operator), line) in &mut self.lines {
+            let clock = self.pace.clock(*operator, context);
             all.push((
                 *operator,
                 line.take_due(&is_pending, self.unanswered_max, clock),
@@ -273,6 +336,7 @@ impl Line {
             if !self.repeats.contains_key(&position) || self.unanswered.is_empty() {
                 self.probes = 0;
                 self.probe_due = None;
+                self.held_since = None;
                 if !self.unanswered.is_empty() {
                     earliest = earliest.min(self.probe_by(clock.probe_after(0)));
                 }
@@ -317,6 +381,21 @@ impl Line {
         Instant::NEVER
     }
 
+    /// Whether a probe is to go now.
+    fn take_probe(&mut self, clock: Clock) -> bool {
+        let now = clock.context.now;
+        if self.probe_due.take_if(|due| *due <= now).is_none() {
+            return false;
+        }
+        let held_since = self.held_since.take().unwrap_or(now);
+        if clock.is_overloaded && now.since(held_since) < clock.pause_max {
+            self.held_since = Some(held_since);
+            self.probe_due = Some(now + timing::HEDGE);
+            return false;
+        }
+        true
+    }
+
     fn take_due(
         &mut self,
         is_pending: impl Fn(&Position) -> bool,
@@ -333,17 +412,15 @@ impl Line {
             let deferred = std::iter::from_fn(|| self.deferred.pop_first());
             sheets.extend(deferred.filter(&is_pending).take(room));
         }
-        if self.probe_due.take_if(|due| *due <= now).is_some() {
+        if self.take_probe(clock) {
             let put_off = self
                 .put_off
                 .iter()
                 .filter(|it| !self.unanswered.contains(it));
+            // Under overload, a probe without an answer says nothing of its sheet.
+            let earlier = if clock.is_overloaded { 0 } else { self.probes };
             let latest_first = put_off.chain(&self.unanswered).rev().copied();
-            sheets.extend(
-                latest_first
-                    .filter(&is_pending)
-                    .take(self.probes as usize + 1),
-            );
+            sheets.extend(latest_first.filter(&is_pending).take(earlier as usize + 1));
             self.probes = if sheets.is_empty() {
                 0
             } else {

@@ -9,10 +9,10 @@
 //! does not listen runs out of [room](crate::gateway::Room).
 
 use crate::gateway::{Account, Room, Submission};
-use bulkhead_primitives::{Instant, Party};
-use bulkhead_protocol::{bidder::Reply, sheet::Sheet};
+use bulkhead_primitives::{Instant, Party, Signature};
+use bulkhead_protocol::{bidder::Reply, sheet::Sheet, timing};
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     sync::Arc,
     time::Duration,
     vec,
@@ -22,6 +22,9 @@ use std::{
 /// wait for a batch, so between these it has what we take in a tenth of a second.
 const BATCH_SHEETS_MIN: usize = 256;
 const BATCH_SHEETS_MAX: usize = 1024;
+/// On a machine that is short of cores even the smallest of those would silence us for as long as an
+/// outage does. So no batch has more than the last one's pace allows in this time.
+const BATCH_TIME_MAX: Duration = timing::INTAKE_TICK;
 const BATCH_TURNS_MIN: usize = 8;
 const BATCH_BYTES: u64 = 1 << 20;
 /// The sheets of one turn share a receipt and a packet.
@@ -48,12 +51,15 @@ pub struct Backlog {
     batches: VecDeque<(Instant, usize)>,
     /// What a party should have on its way, as of the last batch. `None` if we were not busy.
     credit: Option<usize>,
+    /// How many sheets fit in [`BATCH_TIME_MAX`]. `None` while no batch has come near that.
+    sheets_in_time: Option<usize>,
 }
 
 struct Queue {
     account: Arc<Account>,
     waiting: VecDeque<Waiting>,
-    sheets: usize,
+    /// Of the sheets that wait.
+    signatures: BTreeSet<Signature>,
     last_turn: Instant,
     /// When it was last told that we are busy: beside a receipt, and at once.
     reminded: Instant,
@@ -98,20 +104,26 @@ impl Backlog {
             account,
             waiting: VecDeque::new(),
             last_turn: Instant::LONG_AGO,
-            sheets: 0,
+            signatures: BTreeSet::new(),
             reminded: Instant::LONG_AGO,
             warned: Instant::LONG_AGO,
         })
     }
 
-    pub fn add(&mut self, submission: Submission, now: Instant) {
+    pub fn add(&mut self, mut submission: Submission, now: Instant) {
         let party = submission.account.party;
         let credit = self.credit;
         let queue = self.queue(submission.account);
-        queue.sheets += submission.sheets.len();
+        // The answer to the one that waits serves for its copies too.
+        submission
+            .sheets
+            .retain(|sheet| queue.signatures.insert(sheet.signature));
+        if submission.sheets.is_empty() {
+            return;
+        }
         // When a burst begins, the party's turn may be far off. After the close there are no receipts.
         if let Some(credit) = credit
-            && queue.sheets > 2 * credit
+            && queue.signatures.len() > 2 * credit
             && queue.is_overdue(now)
             && now.since(queue.warned) >= 2 * CREDIT_SPAN
         {
@@ -137,7 +149,7 @@ impl Backlog {
     pub fn drop_sheets_of(&mut self, party: Party) {
         if let Some(queue) = self.queues.get_mut(&party) {
             queue.waiting.clear();
-            queue.sheets = 0;
+            queue.signatures.clear();
         }
         self.rested.retain(|other| *other != party);
         self.others.retain(|other| *other != party);
@@ -148,11 +160,14 @@ impl Backlog {
         let lately_taken: usize = self.batches.iter().map(|(_, sheets)| sheets).sum();
         let parties = self.rested.len() + self.others.len();
         // Sheets also wait while the process stands still, which says nothing of the load.
-        let is_busy = lately_taken >= BATCH_SHEETS_MIN;
+        let sheets_in_time = self.sheets_in_time.unwrap_or(usize::MAX);
+        let is_busy = lately_taken >= BATCH_SHEETS_MIN.min(sheets_in_time);
         let credit = CREDIT_SHEETS_MIN.max(lately_taken / parties.max(1));
         self.credit = is_busy.then_some(credit);
 
-        let by_speed = (lately_taken / 5).clamp(BATCH_SHEETS_MIN, BATCH_SHEETS_MAX);
+        let by_speed = (lately_taken / 5)
+            .clamp(BATCH_SHEETS_MIN, BATCH_SHEETS_MAX)
+            .min(sheets_in_time);
         // A few parties that flood must not make everybody wait for long batches.
         let sheets_max = by_speed.min(TURN_SHEETS * parties.max(BATCH_TURNS_MIN));
         let mut batch = Vec::new();
@@ -174,6 +189,13 @@ impl Backlog {
         }
         self.batches.push_back((now, batch.len()));
         batch
+    }
+
+    /// A batch of so many sheets has taken so long.
+    pub fn note_pace(&mut self, sheets: usize, time: Duration) {
+        let is_slow = time >= BATCH_TIME_MAX / 4;
+        let fitting = || (sheets as f64 * BATCH_TIME_MAX.div_duration_f64(time)) as usize;
+        self.sheets_in_time = is_slow.then(|| fitting().max(TURN_SHEETS));
     }
 }
 
@@ -200,11 +222,46 @@ impl Queue {
         {
             if let Some(sheet) = first.sheets.next() {
                 weight_bytes += sheet.weight_bytes();
+                self.signatures.remove(&sheet.signature);
                 batch.push(sheet);
-                self.sheets -= 1;
             }
             self.waiting.pop_front_if(|it| it.sheets.len() == 0);
         }
         weight_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::Window;
+    use bulkhead_protocol::fixtures;
+    use bulkhead_simulator::Simulation;
+    use tokio::sync::Semaphore;
+
+    #[test]
+    fn a_copy_of_a_sheet_is_dropped_only_while_that_waits() {
+        Simulation::new(0).run(async |world| {
+            let host = world.machine("worker").boot();
+            let party = Party { role: 0, number: 0 };
+            let room = Arc::new(Semaphore::new(100));
+            let account = Arc::new(Account::new(host.clone(), 0, party, room));
+            let ledger = fixtures::ledger(1);
+            let header = |version| fixtures::header(Window::first(0).shard(0), party, version);
+            let sheets = [1, 2].map(|version| fixtures::sheet(&ledger, header(version)));
+            let first = |count: usize| Submission {
+                account: account.clone(),
+                sheets: sheets[..count].to_vec(),
+                room: account.try_room(1).unwrap(),
+            };
+            let mut backlog = Backlog::default();
+            for _ in 0..2 {
+                for count in [1, 1, 2] {
+                    backlog.add(first(count), host.now());
+                }
+                assert_eq!(backlog.next_batch(host.now()), sheets);
+                assert!(backlog.is_empty());
+            }
+        });
     }
 }
