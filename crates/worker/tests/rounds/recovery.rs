@@ -342,8 +342,16 @@ fn a_false_record_is_never_adopted_and_a_damaged_one_is_fetched_again() {
             replace_first_record(site, operator, codec::encode(&record)).await;
         }
         replace_first_record(site, 4, codec::encode(&genuine).slice(..100)).await;
+        // Otherwise the true copy may be offered first, and no false one is ever looked at.
+        for holder in [4, 6] {
+            site.world.cut(&site.worker(holder, 0), &site.worker(5, 0));
+        }
         site.worker(5, 0).wipe();
         site.start_worker(5, 0);
+        site.world.sleep(Duration::from_secs(2)).await;
+        for holder in [4, 6] {
+            site.world.mend(&site.worker(holder, 0), &site.worker(5, 0));
+        }
         site.serving(5).await;
         site.serving(4).await;
         for operator in [4, 5] {

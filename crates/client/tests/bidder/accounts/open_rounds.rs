@@ -2,6 +2,7 @@
 
 use super::*;
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
+use bulkhead_protocol::sheet::Sheet;
 
 /// Makes `new` the only device.
 async fn recover(
@@ -23,6 +24,42 @@ fn withdrawal(auction: u32) -> Order {
     }
 }
 
+/// No client signs that for a real party, so one is given the sheet to take back and send.
+async fn send_highest_version(
+    exchange: &Exchange,
+    thief: &Client,
+    record: &AccountRecord,
+) -> Option<Fate> {
+    let keys = AccountKeys::open(record, &key_of("phone")).unwrap();
+    let key = keys.working_key("carrier");
+    let mut sheets = thief.sheets(0).await.unwrap().into_iter();
+    let first = sheets.find(|it| it.sheet.sheet.header.bids[0].auction == 0);
+    let Sheet {
+        mut header, sealed, ..
+    } = first.unwrap().sheet.sheet.clone();
+    header.bids[0].version = u64::MAX;
+    let highest = Sheet::sign(header, sealed, thief.roster().genesis(), &key);
+    let id = highest.id_in(thief.roster());
+    let show = move |_, mut reply| {
+        if let Reply::MySheets { sheets, .. } = &mut reply {
+            *sheets = vec![highest.clone()];
+        }
+        vec![reply]
+    };
+    let machine = exchange.world.machine("forger");
+    let config = Config {
+        key,
+        ..exchange.config(CARRIER)
+    };
+    let sender = Client::start(boot_lied_to(&machine, vec![Arc::new(show)]), config);
+    let sender = sender.await.unwrap();
+    sender.catch_up(0).await.unwrap();
+    exchange.world.sleep(A_WHILE).await;
+    let sent = sender.sheets(0).await.unwrap();
+    machine.crash();
+    sent.iter().find(|it| it.sheet.id == id).unwrap().fate
+}
+
 #[test]
 fn after_a_removal_the_owner_can_take_back_what_the_thief_has_saved() {
     test_with_four_shards_too(Setup::default(), async |exchange| {
@@ -34,18 +71,7 @@ fn after_a_removal_the_owner_can_take_back_what_the_thief_has_saved() {
             assert_eq!(send(&rival, offer(auction, 100)).await, Fate::Saved);
             assert_eq!(send(&thief, offer(auction, 200)).await, Fate::Saved);
         }
-        let highest = Order {
-            version: Some(u64::MAX),
-            ..offer(0, 1)
-        };
-        assert_eq!(
-            exchange
-                .world
-                .host()
-                .timeout(A_WHILE, replay(&thief, highest))
-                .await,
-            None
-        );
+        assert_eq!(send_highest_version(&exchange, &thief, &record).await, None);
 
         let laptop = recover(&exchange, &code, &mut record, "laptop").await;
         assert_eq!(send(&laptop, withdrawal(0)).await, Fate::Saved);
