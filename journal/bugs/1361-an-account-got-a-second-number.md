@@ -14,3 +14,12 @@ An account that has two numbers already has one again in the next version.
 **Cost.** It is part of [protocol 13](1360-a-revoked-account-came-back.md).
 
 **Test.** `an_adopted_party_gets_no_second_number_for_a_further_role`, `an_account_cannot_deny_its_adoption_and_so_take_its_number_in_another_role` and `no_number_is_given_twice_and_an_account_keeps_its_own` (protocol), and `a_successors_registrar_gives_no_number_twice_and_lets_nobody_back_in` (cli).
+
+## A further role after all, and a succession that split a broker
+**An adopted party** now gets a further role under its own number, if nobody else has had that in the line and it is not below the registrar's `--first-number`. That option has always meant that those numbers are the registrar's, with any state or outputs that they have.
+If a stranger has the number in the other role, no mend exists: P130 keeps both parties' numbers, and rules compare numbers.
+
+**A succession** renumbered a bare `carrier-5` whose name was taken, and left its owner's `shipper-5`, so the broker could win its own load. An independent test of accounts gave that lead.
+The ledger does not know who owns a bare key. So `admin succeed` now moves all members of families that shared a number that the administrators chose. That can rename a party whose own name was free.
+
+**Tests.** `an_adopted_party_gets_a_further_role_once_its_number_is_the_registrars` and `a_succession_gives_bare_keys_that_shared_a_number_one_new_number` (protocol).

@@ -11,3 +11,6 @@
 **Test.** The first two of `late_listing` in `client`. Both fail without the mend. On four real operators with 36,001 postings, 8ac24a05 refuses the bid, and this code saves it.
 
 **Not mended: `admin list` is quadratic.** By reading, each motion carries 50,000 words, and `Deployment::list` copies the round's whole listing whenever an older ledger shares it. The 36,000 auctions had 1,000 words each, which makes 720 motions that each copy up to 288 MB. No answer is wrong. Rows that ledgers share would mend it.
+
+The command's patience is now for each motion and no longer for the whole file, so a listing within the limits ends. The copying stays: the listing's type is in the hashed code of both sets of circuits.
+`a_listing_that_goes_on_outlasts_the_patience` (cli) shows it.

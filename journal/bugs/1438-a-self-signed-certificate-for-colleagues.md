@@ -5,9 +5,10 @@
 ## The connections, which are mended
 **Cause.** A new connection displaced the oldest that had shown no token, whoever had made it. So 512 from one machine ended every colleague's handshake.
 
-**Mend.** The address that has the most loses its oldest. It costs a count of at most 512 for each connection while the port is full. A stranger who has 512 addresses, or shares the colleague's, is for a firewall.
+**Mend.** The address that has the most loses its oldest. It costs a count of at most 512 for each connection while the port is full. The last 256 addresses that have shown a token to this process each keep six more.
+Until its handshake has ended, a colleague at a new address looks like any stranger. So one who has 512 addresses, or shares the colleague's, is then for a firewall.
 
-**Test.** `one_machines_connections_keep_no_other_machine_out` (agent).
+**Test.** `one_machines_connections_keep_no_other_machine_out` and `no_number_of_addresses_keeps_a_colleague_from_coming_back` (agent).
 
 ## The certificate, which stays
 The agent signs its own certificate by default, and a colleague may pass the browser's warning without comparing the fingerprint.

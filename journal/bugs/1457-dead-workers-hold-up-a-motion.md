@@ -4,7 +4,10 @@
 
 **Cause.** A dead worker cannot be told from one that is cut off and takes bids by an old ledger.
 
-**Mend.** None has been tried yet.
+**Mend, for revocations.** `admin revoke` and a dismissal waited both for all workers and for five party seals. The seals alone strike whatever a worker that lags may sight, and the removal of a device has always relied on just those. So the first wait is gone.
+`a_revocation_ends_although_three_operators_have_a_dead_worker` (cli) shows it.
+
+**Still open.** A schedule has no such seals. Three workers that are only cut off can sight a sheet after the new close, and look just like dead ones. So a report of success could be false. Draining them ends the wait.
+No mend of `admin replace` has been tried.
 
 **Test.** `a_schedule_comes_into_force_although_three_operators_have_a_dead_worker`, in `control`, is expected to fail.
-After two minutes the schedule is in force with two dead workers, and not with three. `admin revoke` and `admin replace` have no test.

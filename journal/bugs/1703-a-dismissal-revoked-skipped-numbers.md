@@ -4,10 +4,12 @@
 
 **Cause.** All numbers below the highest `next_number` of any version counted as given out, but an appointment moves that too.
 
-**Mend.** A dismissal reaches up to the last account below the version's own `next_number`. Above that it takes only accounts, and none that has its number from a bare key. Under protocol 12, whose rule must stay, the command refuses a dismissal that would reach further.
+**Mend.** A dismissal takes only accounts, and none that has its number from a bare key or from `admin admit`. The ledger notes the latter from protocol 13 on. Under protocol 12, whose rule must stay, the command refuses a dismissal that would reach a bare key.
 
-**What else we looked at.** Noting who gave out each number would be exact, but the ledgers of protocol 12 lack it. So an account's key that the administrators admit under a skipped number still passes for a registrar's. Sparing every bare key would have changed what the documented command does.
+**What failed.** The first mend still reached every party up to the version's own last account, and took any account's key for a registrar's.
 
-**Cost.** A dismissal decodes the record of each party above the last of its own.
+**What remains.** An account's key that administrators admitted under protocol 12, with a number that a registrar could have given. That ledger is the same as if a registrar had given it.
 
-**Test.** `a_dismissal_spares_the_numbers_that_an_appointment_has_skipped` (cli).
+**Cost.** A dismissal decodes the record of each party from its number on. A bare key among those now takes `admin revoke`.
+
+**Test.** `a_dismissal_spares_the_numbers_that_an_appointment_has_skipped` (cli), and `a_dismissal_revokes_no_key_that_the_administrators_admitted` (protocol).

@@ -13,3 +13,5 @@
 **Cost.** A folder that was moved under the previous release has its tokens held at the upgrade. In a backup by hard links, that one file changes afterwards. The test of format 12 unpacks an archive in the place of an upgraded folder, so it now touches `tokens.json`.
 
 **Test.** `a_backup_by_hard_links_brings_no_revoked_token_back` and `a_backup_of_the_previous_release_that_keeps_times_brings_no_revoked_token_back` (cli). Its twin `..._keeps_no_times_...` is expected to fail.
+
+No mend can keep both promises there. A folder whose token was never revoked, and one that was restored in that way, can be the same in every byte and time. The first must keep its colleagues through an upgrade.

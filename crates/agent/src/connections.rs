@@ -4,14 +4,15 @@
 //! As on the page's port, a new connection displaces the oldest. If it were turned away instead, a
 //! program that leaks streams would keep every later bid out. A connection to the TLS port is a
 //! stranger's until it has shown a token, and a stranger displaces only strangers. Those lose
-//! theirs from the address that has the most, so one machine cannot keep the others out.
+//! theirs from the address that has the most, so one machine cannot keep the others out. An address
+//! that has shown a token keeps a few, so no number of machines keeps a colleague from coming back.
 
 use crate::arrivals::next_serial;
 use bulkhead_host::open_file_limit;
 use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     io,
     net::IpAddr,
     pin::Pin,
@@ -21,6 +22,9 @@ use std::{
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 const STRANGERS_MAX: usize = 512;
+const FAMILIAR_ADDRESSES_MAX: usize = 256;
+/// As many as a browser opens at once.
+const KEPT_FOR_A_FAMILIAR_ADDRESS: usize = 6;
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + 'static {}
 
@@ -44,6 +48,8 @@ struct Groups {
 struct Group {
     /// By serial number, and so from the oldest.
     open: BTreeMap<u64, Open>,
+    /// The peers that have shown a token, with the latest last.
+    familiar: VecDeque<Peer>,
     /// Asked each time, since the limit on open files can be lowered while the agent runs.
     count_max: fn() -> usize,
     next_displaced: fn(&Self) -> Option<u64>,
@@ -87,6 +93,11 @@ impl Group {
         for open in self.open.values() {
             *counts.entry(open.peer).or_default() += 1;
         }
+        for peer in &self.familiar {
+            if let Some(count) = counts.get_mut(peer) {
+                *count = count.saturating_sub(KEPT_FOR_A_FAMILIAR_ADDRESS);
+            }
+        }
         let open = self.open.iter();
         let (serial, _) = open.min_by_key(|(_, open)| Reverse(counts[&open.peer]))?;
         Some(*serial)
@@ -108,6 +119,7 @@ impl Connections {
     pub fn new(known_max: fn() -> usize, strangers_max: fn() -> usize) -> Self {
         let group = |count_max, next_displaced: fn(&Group) -> Option<u64>| Group {
             open: BTreeMap::new(),
+            familiar: VecDeque::new(),
             count_max,
             next_displaced,
         };
@@ -141,6 +153,12 @@ impl Handle {
     pub fn mark_known(&self) {
         let mut groups = self.connections.0.lock();
         if let Some(open) = groups.strangers.open.remove(&self.serial) {
+            let familiar = &mut groups.strangers.familiar;
+            familiar.retain(|it| *it != open.peer);
+            familiar.push_back(open.peer);
+            if familiar.len() > FAMILIAR_ADDRESSES_MAX {
+                familiar.pop_front();
+            }
             groups.known.insert(self.serial, open);
         }
     }
@@ -218,6 +236,16 @@ mod tests {
 
     async fn is_open(connection: &mut Connection) -> bool {
         connection.write_u8(0).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn no_number_of_addresses_keeps_a_colleague_from_coming_back() {
+        let connections = Connections::new(|| 2, || 4);
+        let from = |last| connect(&connections, Peer::Stranger(Some([192, 0, 2, last].into())));
+        from(0).0.handle().mark_known();
+        let mut colleague = from(0);
+        let _strangers = Vec::from_iter((1..9).map(from));
+        assert!(is_open(&mut colleague.0).await);
     }
 
     /// Finding 279.

@@ -312,8 +312,7 @@ impl Admin {
         parameters: impl IntoIterator<Item = Vec<u64>>,
     ) -> Result<(), NotEnacted> {
         let parameters: Vec<_> = parameters.into_iter().collect();
-        let auction_words = 1 + parameters.first().map_or(0, Vec::len);
-        let at_once = WORDS_IN_A_MOTION.div_ceil(auction_words);
+        let at_once = Self::auctions_in_a_motion(parameters.first().map_or(0, Vec::len));
         for (chunk, some) in parameters.chunks(at_once).enumerate() {
             let first = first.saturating_add((chunk * at_once) as AuctionId);
             self.change(Change::List {
@@ -325,6 +324,11 @@ impl Admin {
             .await?;
         }
         Ok(())
+    }
+
+    /// How many [`Self::list`] lists at once, if each has so many words of parameters.
+    pub fn auctions_in_a_motion(words: usize) -> usize {
+        WORDS_IN_A_MOTION.div_ceil(1 + words)
     }
 
     /// Has the operators close a window now, and returns once a quorum (or all of ours, if they are
@@ -363,8 +367,8 @@ impl Admin {
 
     /// Waits until the workers of a quorum of operators act on the log's first `motions` motions.
     ///
-    /// A worker that is cut off from its control node takes bids by the ledger that it has. So a
-    /// revocation or an earlier close stops bids only from here on, when the operators that may lack
+    /// A worker that is cut off from its control node takes bids by the ledger that it has. So
+    /// an earlier close stops bids only from here on, when the operators that may lack
     /// it are too few to sight a sheet.
     pub async fn until_in_force(&self, deployment: DeploymentId, motions: u64) {
         let is_in_force = |status: &Status| {

@@ -159,7 +159,7 @@ pub struct Appointment {
     pub serial: u64,
     /// `None` leaves it without one.
     pub mandate: Option<Mandate>,
-    /// Also revokes every party from this number up to the last that any version of the rule has given out.
+    /// Also revokes the parties from this number on that a registrar of any version of the rule has numbered.
     pub revoke_from: Option<u32>,
 }
 

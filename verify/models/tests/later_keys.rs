@@ -4,7 +4,7 @@
 //! sights, books, lists and gives receipts for whatever suits it. A key has one sheet here, and its version
 //! is the height with which it begins. Restarts and the close are left to the model of receipts.
 
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const HONEST: usize = 3;
 const KEYS: usize = 3;
@@ -206,7 +206,11 @@ fn each_safeguard_is_needed() {
         (Safeguard::PadsByKey, "no earlier key has the pads"),
     ] {
         let without = Some(safeguard);
-        let search = LaterKeys { without }.checker().spawn_bfs().join();
+        let search = LaterKeys { without }
+            .checker()
+            .finish_when(HasDiscoveries::AnyOf([broken].into()))
+            .spawn_bfs()
+            .join();
         search.assert_any_discovery(broken);
     }
 }

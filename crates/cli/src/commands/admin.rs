@@ -471,7 +471,6 @@ impl AdminSession {
                 "{name} is revoked, but its key is admitted to `{}`, which that did not cover; revoke it there too",
                 version.program.name
             );
-            self.until_in_force(id).await?;
         }
         self.until_party_is_sealed(deployment.id, party).await?;
         Ok(format!("revoked {name}"))
@@ -675,8 +674,7 @@ impl AdminSession {
         }
     }
 
-    /// For the changes that stop bids in a round that is open. Under any other, a worker that lags
-    /// takes no bid that it should not.
+    /// For a schedule, which stops bids in a round that is open. A revocation has party seals for that.
     async fn until_in_force(&self, deployment: DeploymentId) -> Result<()> {
         let motions = self.ledger().await?.motions_enacted();
         let in_force = || self.admin.until_in_force(deployment, motions);

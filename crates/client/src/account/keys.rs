@@ -139,7 +139,9 @@ fn working_key(recovery_key: &KeyBytes, secret: &Secret, role: &str) -> SecretKe
 
 fn sealing_context(record: &AccountRecord) -> Digest {
     let name = (record.recovery_key, record.revision);
-    let devices = Vec::from_iter(record.devices.iter().map(|it| (&it.name, it.key)));
+    let mut devices = Vec::from_iter(record.devices.iter().map(|it| (it.name.as_str(), it.key)));
+    // As a device of protocol 12 sees it, which must find the same pad.
+    devices.extend(record.new_recovery_key.map(|key| ("", key)));
     let content = (&record.profile, devices, &record.keyring.earlier_secrets);
     Digest::of("secret of an account", &(name, content))
 }
@@ -455,5 +457,34 @@ mod tests {
         ] {
             assert!(slip.parse::<RecoveryCode>().is_err());
         }
+    }
+
+    #[test]
+    fn a_device_that_takes_a_new_recovery_key_for_a_device_still_opens_its_record() {
+        let random = &mut rand::rng();
+        let [code, new_code] = [(); 2].map(|()| RecoveryCode::generate(random));
+        let device = SecretKey::generate(random);
+        let content = Amendment {
+            profile: Some(Profile {
+                company: "Acme".into(),
+                ..Profile::default()
+            }),
+            new_roles: vec!["carrier".into()],
+            new_device: Some(("phone".into(), device.public().clone())),
+            ..Amendment::default()
+        };
+        let first = code.open_account(content, None, random).unwrap().record;
+        let renewal = Amendment {
+            new_code: Some(new_code),
+            ..Amendment::default()
+        };
+        let mut record = code.amend(&first, renewal, random).unwrap().record;
+        assert!(AccountKeys::open(&record, &code.key()).is_none());
+        record.devices.push(Device {
+            name: String::new(),
+            key: record.new_recovery_key.take().unwrap(),
+            secret: Sealed::default(),
+        });
+        assert!(AccountKeys::open(&record, &device).is_some());
     }
 }

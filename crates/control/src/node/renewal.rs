@@ -25,18 +25,20 @@ use bulkhead_protocol::{
 };
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-/// How long all operators are waited for, which is enough for one to reboot. That is worth it, since
+/// How long all operators are waited for when the seeds are merely old, which is enough for one to reboot. That is worth it, since
 /// a seed that a quorum has made is on fewer disks at first.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(600);
-/// The same while nobody can bid for want of seeds, or a retired key has had the present ones.
-const WAIT_WITHOUT_SEEDS: Duration = Duration::from_secs(10);
+/// The same while nobody can bid for want of seeds, or somebody else may have the present ones.
+const WAIT_IF_URGENT: Duration = Duration::from_secs(10);
 
 pub(super) struct Renewal {
     /// When this process first saw the log's epoch.
     began: Instant,
     /// The epoch that has been called for.
     called: Option<SeedEpoch>,
-    /// Since when that has been the next one.
+    /// The same, but only if administrators have done that.
+    asked_for: Option<SeedEpoch>,
+    /// Since when the called one has been the next one.
     due_since: Option<Instant>,
     /// The last attempt among all operators in which we saw each peer take part.
     callers: BTreeMap<OperatorId, Digest>,
@@ -65,6 +67,7 @@ impl Renewal {
         Self {
             began: now,
             called: None,
+            asked_for: None,
             due_since: None,
             callers: BTreeMap::new(),
             attempts: BTreeMap::new(),
@@ -129,6 +132,7 @@ impl ControlNode {
 
     pub(super) fn call_for_epoch(&mut self, epoch: SeedEpoch) {
         self.renewal.called = Some(epoch);
+        self.renewal.asked_for = Some(epoch);
         self.begin_attempts();
     }
 
@@ -157,10 +161,15 @@ impl ControlNode {
         let among_all = name_of_attempt(&self.ledger, &Vec::from_iter(committee.operators()));
         let callers = renewal.callers.values().filter(|it| **it == among_all);
         // One of t + 1 callers is honest, so cheaters alone cannot start a ceremony.
+        let have_peers_begun = callers.count() >= committee.one_honest();
+        // Their seeds are about as young as ours, so it is not for their age.
+        if have_peers_begun && age + WAIT_FOR_ALL < lifetime {
+            renewal.asked_for = Some(next);
+        }
         if self.ledger.awaits_seeds()
             || self.ledger.roster_history().awaits_confirmation()
             || age >= lifetime
-            || callers.count() >= committee.one_honest()
+            || have_peers_begun
         {
             renewal.called = Some(next);
         }
@@ -206,8 +215,9 @@ impl ControlNode {
         let me = self.context.me;
         let mut groups = vec![Vec::from_iter(committee.operators())];
         let is_new_roster = self.ledger.roster_history().awaits_confirmation();
-        let wait = if self.ledger.awaits_seeds() || is_new_roster {
-            WAIT_WITHOUT_SEEDS
+        let is_asked_for = self.renewal.asked_for == Some(epoch);
+        let wait = if self.ledger.awaits_seeds() || is_new_roster || is_asked_for {
+            WAIT_IF_URGENT
         } else {
             WAIT_FOR_ALL
         };

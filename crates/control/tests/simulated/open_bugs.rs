@@ -48,24 +48,6 @@ fn a_schedule_comes_into_force_although_three_operators_have_a_dead_worker() {
     }
 }
 
-#[test]
-#[should_panic(expected = "one silent operator holds up the renewal")]
-fn six_operators_renew_the_seeds_within_five_minutes() {
-    simulate(1, async |cluster| {
-        cluster.start().await;
-        cluster.control(6).crash();
-        for operator in 0..6 {
-            cluster.ask(operator, Request::Renew { epoch: 1 }).await;
-        }
-        cluster.pass(300).await;
-        assert_eq!(
-            cluster.status(0).epoch,
-            1,
-            "one silent operator holds up the renewal"
-        );
-    });
-}
-
 /// Three admissions of so many parties each.
 fn admissions(deployment: DeploymentId, quota: Quota, parties: u32) -> [Change; 3] {
     let bidder = |party| Bidder {

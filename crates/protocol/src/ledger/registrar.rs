@@ -1,7 +1,10 @@
 //! A deployment's registrar: what it may still admit, and the numbers that its parties get.
 
 use super::{
-    Deployment, Ledger, Line, Rejection, accounts::Accounts, line::LINES_SINCE, require, successors,
+    Deployment, Ledger, Line, Rejection,
+    accounts::{Accounts, ChosenNumbers},
+    line::LINES_SINCE,
+    require, successors,
 };
 use crate::{
     account::{Appointment, Mandate, RoleBudget, WorkingKey},
@@ -134,6 +137,7 @@ impl Ledger {
         revoked_from(
             self.deployments(),
             &self.state.accounts,
+            &self.state.additions.chosen_numbers,
             deployment,
             first,
             self.protocol(),
@@ -142,9 +146,12 @@ impl Ledger {
 
     /// Those that it is meant to revoke. They are the same from protocol 13 on.
     pub fn given_from(&self, deployment: &Deployment, first: u32) -> Vec<Party> {
-        self.state
-            .accounts
-            .given_from(self.deployments(), deployment, first)
+        self.state.accounts.given_from(
+            &self.state.additions.chosen_numbers,
+            self.deployments(),
+            deployment,
+            first,
+        )
     }
 
     /// Whether an appointment was enacted without the approval of any of these operators. The same
@@ -176,6 +183,7 @@ pub(crate) fn appointer_digest(operator: OperatorId, motion: Digest) -> Digest {
 fn revoked_from(
     deployments: &[Deployment],
     accounts: &Accounts,
+    chosen: &ChosenNumbers,
     deployment: &Deployment,
     first: u32,
     protocol: ProtocolVersion,
@@ -183,12 +191,13 @@ fn revoked_from(
     if protocol < LINES_SINCE {
         return deployment.parties_numbered(first..deployment.registrar.next_number);
     }
-    accounts.given_from(deployments, deployment, first)
+    accounts.given_from(chosen, deployments, deployment, first)
 }
 
 pub(super) fn appoint(
     deployments: &mut [Deployment],
     accounts: &Accounts,
+    chosen: &ChosenNumbers,
     id: DeploymentId,
     appointment: &Appointment,
     protocol: ProtocolVersion,
@@ -198,6 +207,7 @@ pub(super) fn appoint(
         revoked = revoked_from(
             deployments,
             accounts,
+            chosen,
             &deployments[id as usize],
             first,
             protocol,

@@ -6,6 +6,7 @@
 use super::AdminSession;
 use crate::tables;
 use anyhow::{Context, Result, ensure};
+use bulkhead_client::Admin;
 use bulkhead_deployment::time::Windows;
 use bulkhead_language::interface::Interface;
 use bulkhead_protocol::{ledger::Deployment, motion::Change};
@@ -52,7 +53,10 @@ impl AdminSession {
             .context("nothing was listed")?;
 
         let approver = self.approver().await;
-        for run in auctions.chunk_by(is_next) {
+        let at_once = Admin::auctions_in_a_motion(deployment.program.form.parameters);
+        for run in auctions.chunk_by(is_next).flat_map(|it| it.chunks(at_once)) {
+            // The patience is for each motion, since a listing within the limits may take hundreds.
+            self.progress.notify_one();
             let parameters = run.iter().map(|listing| listing.parameters.clone());
             approver
                 .list(deployment.id, run[0].round, run[0].auction, parameters)

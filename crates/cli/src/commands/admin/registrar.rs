@@ -35,7 +35,7 @@ pub struct Options {
     /// Leave the deployment without a registrar. Its accounts stay
     #[arg(long, conflicts_with = "key")]
     dismiss: bool,
-    /// Also revoke every party from this number up to the last that this version's registrars have given out, and the later accounts that another version has numbered
+    /// Also revoke the parties from this number on that a registrar of any version has numbered
     #[arg(long, value_name = "N", requires = "dismiss")]
     revoke_from: Option<u32>,
     #[command(flatten)]
@@ -170,7 +170,6 @@ impl AdminSession {
             self.enact_revocation(deployment, party).await?;
         }
         let mut lines = self.revoke_escaped(id).await?;
-        self.until_in_force(id).await?;
         self.until_all_revoked_are_sealed(id).await?;
         lines.insert(
             0,

@@ -50,7 +50,9 @@ impl AdminSession {
             }
             bidders.push(Bidder { party, key, quota });
         }
-        let numbers = ledger.numbers_in_successor(&old, &new, &bidders);
+        // Only the members of a family can have another number.
+        let is_member = |party: Party| new_interface.roles[usize::from(party.role)].family;
+        let numbers = ledger.numbers_in_successor(&old, &new, &bidders, is_member);
         let mut stuck = Vec::new();
         for (mut bidder, number) in std::mem::take(&mut bidders).into_iter().zip(numbers) {
             let name = new_interface.party_name(bidder.party);

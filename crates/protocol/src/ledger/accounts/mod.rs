@@ -6,6 +6,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub(super) use numbers::ChosenNumbers;
 pub(super) use store::Accounts;
 
 use super::{
@@ -226,8 +227,10 @@ impl Ledger {
             let mut keys = keys.chain([record.recovery_key]).chain(adopted);
             require(keys.all(|key| claimed.insert(key)), KEY_IN_USE)?;
             let newcomers = &record.keys[usize::from(adopted.is_some())..];
+            let keys = Vec::from_iter(record.keys.iter().map(|it| it.key).chain(adopted));
             let number = if self.has_lines() {
                 self.number_of_applicant(&line, deployment, newcomers, &bidders)
+                    .or_else(|| numbers::number_left_to_registrar(&line, deployment, &keys))
             } else {
                 registrar.number_in_range(deployment, newcomers)
             };
@@ -237,7 +240,6 @@ impl Ledger {
                     number.is_none_or(|number| admitted.iter().all(|it| it.party.number == number)),
                     "another party has the account's number in that role",
                 )?;
-                let keys = Vec::from_iter(record.keys.iter().map(|it| it.key).chain(adopted));
                 if admitted.is_empty() {
                     require_a_party(&line, deployment, &keys)?;
                 }

@@ -5,10 +5,14 @@ use super::store::{Accounts, KeyUse};
 use crate::{
     account::{AccountEntry, AccountRecord, FIRST_NUMBER, KeyBytes, WorkingKey},
     ledger::{Deployment, Ledger, Line, Rejection, require, require_now},
-    motion::Bidder,
+    motion::{Bidder, Change},
 };
-use bulkhead_primitives::Party;
-use std::collections::{BTreeMap, BTreeSet};
+use bulkhead_primitives::{DeploymentId, Party};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// The parties of a succession that must have one number.
 struct Mover {
@@ -17,6 +21,19 @@ struct Mover {
     /// Their places among the motion's bidders, the account's oldest role first.
     places: Vec<usize>,
 }
+
+/// What a mover's parties have in common.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Bond {
+    /// An account's last key, or that of a party that goes alone.
+    Key(KeyBytes),
+    /// The administrators chose it, and may have given it to one owner in several roles.
+    Number(u32),
+}
+
+/// The numbers under which administrators have admitted keys of accounts, each with the account's name.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::ledger) struct ChosenNumbers(Arc<BTreeSet<(DeploymentId, KeyBytes, u32)>>);
 
 impl Accounts {
     /// Whether this party has the number under which its account took over a bare key.
@@ -31,39 +48,73 @@ impl Accounts {
         })
     }
 
-    fn was_admitted_as_an_account(&self, line: &Line, version: &Deployment, party: Party) -> bool {
-        version.admission(party).is_some_and(|admission| {
-            let key = admission.key.to_bytes();
-            let record = self
-                .with_key(&key, KeyUse::Working)
-                .and_then(|it| it.record());
-            record.is_some_and(|it| !Self::is_adopted(line, &it, &key, party))
-        })
-    }
-
-    /// A version's parties from this number up to the last that its own registrars have given out,
-    /// and the later ones that another version has numbered.
+    /// A version's parties from this number on that a registrar of its line has numbered.
     pub(in crate::ledger) fn given_from(
         &self,
+        chosen: &ChosenNumbers,
         deployments: &[Deployment],
         version: &Deployment,
         first: u32,
     ) -> Vec<Party> {
         let line = Line::of(deployments, &[version.id]);
-        let is_given = |party: &Party| self.was_admitted_as_an_account(&line, version, *party);
-        // An appointment moves a registrar's next number too, past any that the administrators chose.
         let mut parties =
             version.parties_numbered(first..line.end_of_given_numbers().unwrap_or(first));
-        let mut own = parties
-            .iter()
-            .filter(|it| it.number < version.registrar.next_number);
-        let last_own = own.rfind(|it| is_given(it)).map(|it| it.number);
-        parties.retain(|it| Some(it.number) <= last_own || is_given(it));
+        parties.retain(|&party| {
+            let Some(key) = version.admission(party).map(|it| it.key.to_bytes()) else {
+                return false;
+            };
+            let record = self
+                .with_key(&key, KeyUse::Working)
+                .and_then(|it| it.record());
+            record.is_some_and(|record| {
+                let is_chosen = |it: &Deployment| {
+                    chosen
+                        .0
+                        .contains(&(it.id, record.recovery_key, party.number))
+                };
+                !Self::is_adopted(&line, &record, &key, party) && !line.versions().any(is_chosen)
+            })
+        });
         parties
     }
 }
 
 impl Ledger {
+    /// For a change that is about to be enacted.
+    pub(in crate::ledger) fn note_chosen_numbers(&mut self, change: &Change) {
+        let (
+            Change::Admit {
+                deployment,
+                bidders,
+            },
+            true,
+        ) = (change, self.has_lines())
+        else {
+            return;
+        };
+        let line = Line::of(self.deployments(), &[*deployment]);
+        let mut chosen = Vec::new();
+        for Bidder { party, key, .. } in bidders {
+            let Some((_, record)) = self.account_with(&key.to_bytes(), KeyUse::Working) else {
+                continue;
+            };
+            // A number that a registrar gave stays the registrar's in a further role or version.
+            let is_own = |version: &Deployment| {
+                let mut parties = record
+                    .keys
+                    .iter()
+                    .filter_map(|it| version.admissions.with_key_bytes(&it.key));
+                parties.any(|it| it.number == party.number)
+            };
+            if !line.versions().any(is_own) {
+                chosen.push((*deployment, record.recovery_key, party.number));
+            }
+        }
+        if !chosen.is_empty() {
+            Arc::make_mut(&mut self.state.additions.chosen_numbers.0).extend(chosen);
+        }
+    }
+
     /// The keys of the account whose number this party has. `None` if the administrators chose the
     /// number: in another role it may then be meant for somebody else, and have outputs or state.
     fn number_holder(
@@ -134,11 +185,13 @@ impl Ledger {
     /// The number under which each of these parties of `old` can go on in `new`. That is the one
     /// which it is given with, unless that is another's there, or its account has another.
     /// `None` if its account has a number there that is another party's in this role.
+    /// Those that `follows_namesakes` picks go on sharing a number that the administrators gave them.
     pub fn numbers_in_successor(
         &self,
         old: &Deployment,
         new: &Deployment,
         bidders: &[Bidder],
+        follows_namesakes: impl Fn(Party) -> bool,
     ) -> Vec<Option<u32>> {
         let line = Line::of(self.deployments(), &[old.id, new.id]);
         let names = BTreeSet::from_iter(bidders.iter().map(|it| it.party));
@@ -155,7 +208,7 @@ impl Ledger {
         let mut numbers = vec![None; bidders.len()];
         let mut of_accounts = BTreeSet::new();
         let mut next_new = line.end_of_given_numbers().unwrap_or(FIRST_NUMBER);
-        for Mover { keys, places } in self.movers(&line, old, bidders) {
+        for Mover { keys, places } in self.movers(&line, old, bidders, follows_namesakes) {
             let is_free = |&number: &u32| {
                 let is_shared = is_an_accounts(number) || of_accounts.contains(&number);
                 places.iter().all(|it| is_vacant(*it, number)) && (keys.is_empty() || !is_shared)
@@ -177,19 +230,34 @@ impl Ledger {
     }
 
     /// In the order of their first bidders.
-    fn movers(&self, line: &Line, old: &Deployment, bidders: &[Bidder]) -> Vec<Mover> {
-        let mut by_key = BTreeMap::new();
-        for (place, Bidder { key, .. }) in bidders.iter().enumerate() {
-            let party = old.party_with_key(key);
-            let holder = party.and_then(|party| self.number_holder(line, old, party));
+    fn movers(
+        &self,
+        line: &Line,
+        old: &Deployment,
+        bidders: &[Bidder],
+        follows_namesakes: impl Fn(Party) -> bool,
+    ) -> Vec<Mover> {
+        let mut by_bond = BTreeMap::new();
+        for (place, Bidder { party, key, .. }) in bidders.iter().enumerate() {
+            let number = old.party_with_key(key).unwrap_or(*party).number;
+            // An adopted party goes with the further roles that its account has under that number.
+            let namesakes = old.admissions.with_number(number);
+            let mut holders = namesakes.filter_map(|it| self.number_holder(line, old, it));
+            let holder = holders.find(|keys| keys.iter().any(|it| it.key == key.to_bytes()));
             let keys = holder.unwrap_or_default();
-            // The first key of an account may be that of an adopted party, which goes by itself.
-            let name = keys.last().map_or(key.to_bytes(), |it| it.key);
+            let bond = match keys.last() {
+                Some(last) => Bond::Key(last.key),
+                None if follows_namesakes(*party) => Bond::Number(number),
+                None => Bond::Key(key.to_bytes()),
+            };
             let places = Vec::new();
-            let mover = by_key.entry(name).or_insert(Mover { keys, places });
-            mover.places.push(place);
+            by_bond
+                .entry(bond)
+                .or_insert(Mover { keys, places })
+                .places
+                .push(place);
         }
-        let mut movers = Vec::from_iter(by_key.into_values());
+        let mut movers = Vec::from_iter(by_bond.into_values());
         movers.sort_by_key(|it| it.places[0]);
         for Mover { keys, places } in &mut movers {
             let key_at = |place: usize| bidders[place].key.to_bytes();
@@ -207,13 +275,38 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         let named = bidders.iter().map(|it| Some(it.party.number));
         require_now(
-            named.eq(self.numbers_in_successor(old, new, bidders)),
+            named.eq(self.numbers_in_successor(old, new, bidders, |_| false)),
             "an account would have two numbers, or share one with another",
         )
     }
 }
 
-/// A number that the administrators chose is not the registrar's to give in a further role. With
+/// The number that the administrators chose for a party with one of these keys, if they have left it to the
+/// registrar since, and nobody else has had it.
+pub(super) fn number_left_to_registrar(
+    line: &Line,
+    deployment: &Deployment,
+    keys: &[KeyBytes],
+) -> Option<u32> {
+    let number = keys
+        .iter()
+        .find_map(|it| deployment.admissions.with_key_bytes(it))?
+        .number;
+    // In another role, a lower one may be meant for somebody else, and have outputs or state.
+    if number < deployment.registrar.mandate.as_ref()?.first_number {
+        return None;
+    }
+    let is_only_ours = |version: &Deployment| {
+        let mut namesakes = version
+            .admissions
+            .with_number(number)
+            .filter_map(|it| version.admission(it));
+        namesakes.all(|it| keys.contains(&it.key.to_bytes()))
+    };
+    line.versions().all(is_only_ours).then_some(number)
+}
+
+/// Any other number that the administrators chose is not the registrar's to give in a further role. With
 /// another number the account could win its own load, so it gets none.
 pub(super) fn require_one_number(
     deployment: &Deployment,
@@ -226,6 +319,6 @@ pub(super) fn require_one_number(
     let numbers = BTreeSet::from_iter(trading.map(|party| party.number));
     require_now(
         numbers.is_empty() || admitted.iter().all(|it| numbers.contains(&it.party.number)),
-        "the account would have two numbers, since the administrators chose its first; for several roles, open a new account",
+        "the account would have two numbers, since the administrators chose its first. If nobody else has that one, they can leave it to the registrar with --first-number; otherwise, open a new account",
     )
 }

@@ -74,7 +74,7 @@ impl Market {
     fn acceptance(&self, id: DeploymentId, owner: &Owner) -> AccountEntry {
         let declaration = owner.declare(Some(Application {
             deployment: self.version(id).program.name.clone(),
-            adopts: None,
+            adopts: owner.adopts.as_ref().map(|it| it.public().to_bytes()),
         }));
         let genesis = self.0.roster().genesis();
         AccountEntry::Accepted(Acceptance::new(
@@ -103,6 +103,19 @@ impl Market {
             .collect()
     }
 
+    fn admit(&mut self, deployment: DeploymentId, number: u32, role: u8, name: &str) {
+        let bidders = vec![Bidder {
+            party: Party { number, role },
+            key: key(name).public().clone(),
+            quota: SMALL,
+        }];
+        self.enact(Change::Admit {
+            deployment,
+            bidders,
+        })
+        .unwrap();
+    }
+
     fn revoke(&mut self, deployment: DeploymentId, number: u32) {
         let party = party(number);
         self.enact(Change::Revoke { deployment, party }).unwrap();
@@ -117,7 +130,7 @@ impl Market {
             bidders.push(Bidder { party, key, quota });
         }
         bidders.retain(|it| new.party_with_key(&it.key).is_none());
-        let numbers = self.0.numbers_in_successor(old, new, &bidders);
+        let numbers = self.0.numbers_in_successor(old, new, &bidders, |_| true);
         for (bidder, number) in bidders.iter_mut().zip(numbers) {
             bidder.party.number = number.unwrap();
         }
@@ -258,6 +271,63 @@ fn a_log_of_protocol_12_keeps_its_meaning_and_its_clashes_can_be_mended() {
     market.revoke(NEW, 1002);
     market.succeed(NEW, NEWEST);
     assert_eq!(market.numbers(NEWEST, &broker), [1001; 2]);
+}
+
+#[test]
+fn a_succession_gives_bare_keys_that_shared_a_number_one_new_number() {
+    let mut market = Market::new();
+    market.admit(OLD, 5, 0, "Broker carrier");
+    market.admit(OLD, 5, 1, "Broker shipper");
+    market.admit(NEW, 5, 0, "a stranger");
+    market.succeed(OLD, NEW);
+    assert_eq!(
+        market.numbers(NEW, &in_both_roles("Broker")),
+        [FIRST_NUMBER; 2]
+    );
+}
+
+#[test]
+fn an_adopted_party_gets_a_further_role_once_its_number_is_the_registrars() {
+    let mut market = Market::new();
+    let mut adopting = |number, company| {
+        let bare = format!("bare key of {company}");
+        market.admit(OLD, number, 0, &bare);
+        Owner {
+            adopts: Some(key(&bare)),
+            adopted_seed: Some([0; 32]),
+            ..Owner::new(company, &ROLES)
+        }
+    };
+    let broker = adopting(5, "Broker");
+    let namesake = adopting(6, "Namesake");
+    market.admit(OLD, 6, 1, "another shipper");
+    assert_refused(market.join(OLD, &broker), "--first-number");
+    market.appoint(OLD, Some(5), None);
+    assert_eq!(market.join(OLD, &broker), Ok(vec![5; 2]));
+    assert_refused(market.join(OLD, &namesake), "two numbers");
+
+    market.admit(NEW, 5, 0, "a stranger");
+    market.succeed(OLD, NEW);
+    assert_eq!(market.numbers(NEW, &broker), [FIRST_NUMBER; 2]);
+}
+
+#[test]
+fn a_dismissal_revokes_no_key_that_the_administrators_admitted() {
+    let mut market = Market::new();
+    market.appoint(NEWEST, Some(FIRST_NUMBER), None);
+    market.join(NEWEST, &carrier("Guest")).unwrap();
+    market.admit(OLD, 1500, 0, "Guest carrier");
+    market.admit(OLD, 1501, 0, "a bare key");
+    market.appoint(OLD, Some(2000), None);
+    market.join(OLD, &carrier("Fake")).unwrap();
+    market.succeed(OLD, NEW);
+    for version in [NEW, OLD] {
+        market.appoint(version, None, Some(FIRST_NUMBER));
+        assert_eq!(
+            Vec::from_iter(market.version(version).admissions().revoked()),
+            [party(2000)]
+        );
+    }
 }
 
 /// Whether an administrator who signed an appointment of protocol 12, and one who did not, pass for late.
