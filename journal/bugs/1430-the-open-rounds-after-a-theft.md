@@ -21,6 +21,7 @@ The commands, the page and the phone needed no new action: they bid, withdraw an
 **Cost.** New circuits, which differ only for such sheets, so a deployed rule needs protocol 13 and no switch. A new kind of entry. An account that changes its key can send a second allowance of withdrawals in the two open rounds, for which the capacity does not pay.
 
 **What a thief can still do** before it is removed, and only in the two open rounds: use up the quota of bids, equivocate, or, with a rewritten client, take all draws or get more bids counted than one quota of withdrawals covers. Those are signed acts of the party, and P127 keeps them.
+`a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid` (client) is expected to fail.
 
 **Tests.** `accounts::open_rounds` (client), `accounts::theft` (cli), `accounts::tests::later_keys` (protocol) and the model `later_keys`.
 

@@ -8,7 +8,7 @@
 **Mend.** The address that has the most loses its oldest. It costs a count of at most 512 for each connection while the port is full. The last 256 addresses that have shown a token to this process each keep six more.
 Until its handshake has ended, a colleague at a new address looks like any stranger. So one who has 512 addresses, or shares the colleague's, is then for a firewall.
 
-**Test.** `one_machines_connections_keep_no_other_machine_out` and `no_number_of_addresses_keeps_a_colleague_from_coming_back` (agent).
+**Test.** `one_machines_connections_keep_no_other_machine_out` and `no_number_of_addresses_keeps_a_colleague_from_coming_back` (agent). `no_number_of_addresses_keeps_out_a_colleague_at_a_new_one` is expected to fail.
 
 ## The certificate, which stays
 The agent signs its own certificate by default, and a colleague may pass the browser's warning without comparing the fingerprint.

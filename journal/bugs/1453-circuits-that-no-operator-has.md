@@ -6,7 +6,7 @@
 
 **Mend.** It refuses if more than two operators have logged a release without that hash, and says which release to use.
 
-**What it does not cover.** The players of workloads (`run --cluster` and `load`) still deploy their own build's circuits. `verify/upgrades/upkeep.py` relies on that, and moves the rule with `admin circuits`.
+The players of workloads (`run --cluster` and `load`) choose in the same way. That became due with the first release that has new circuits.
 
 **Cost.** None.
 

@@ -201,8 +201,6 @@ class Upkeep:
         status = self.upgrade(REPLACED)
         assert status["protocol"] == self.first_protocol + 1, "all seven have the next protocol, and it was not raised"
         assert status["deployments"][0]["circuits"]["serial"] == 1, "all seven have the next circuits, and they are not used"
-        # The log does not return by itself to the circuits that the load's deployment has left.
-        self.site.say("admin", "release")
 
     def rotate_a_key(self) -> None:
         site = self.site
@@ -251,9 +249,7 @@ def play(upkeep: Upkeep, market: Market) -> None:
     with open(site.folder / "log", "ab") as log:
         player = subprocess.Popen(words, cwd=site.folder, stdout=log, stderr=log)
     try:
-        # The player deploys its own build's circuits, which no operator has yet.
-        status = site.await_status("the load is deployed", lambda status: len(status["deployments"]) == 2)
-        site.say("admin", "circuits", status["deployments"][1]["name"])
+        site.await_status("the load is deployed", lambda status: len(status["deployments"]) == 2)
         for number, step in enumerate(upkeep.steps()):
             if number % market.steps_a_round == 0:
                 upkeep.await_the_rush()

@@ -248,6 +248,18 @@ mod tests {
         assert!(is_open(&mut colleague.0).await);
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "strangers have ended a colleague's handshake")]
+    async fn no_number_of_addresses_keeps_out_a_colleague_at_a_new_one() {
+        let connections = Connections::new(|| 2, || 4);
+        let from = |last| connect(&connections, Peer::Stranger(Some([192, 0, 2, last].into())));
+        let mut all = Vec::from_iter((0..9).map(from));
+        assert!(
+            is_open(&mut all[0].0).await,
+            "strangers have ended a colleague's handshake"
+        );
+    }
+
     /// Finding 279.
     #[tokio::test]
     async fn only_the_oldest_is_closed_and_its_task_ends() {

@@ -345,8 +345,15 @@ impl Run {
             timeout: self.timeout,
             listener,
         };
+        let rounds = async {
+            let play = match scene.local {
+                Some(_) => play,
+                None => play.with_circuits_of_cluster().await?,
+            };
+            play_workload(play, self.workload.clone()).await
+        };
         let playing = async {
-            let outcome = match play_workload(play, self.workload.clone()).await {
+            let outcome = match rounds.await {
                 Ok(outcome) => outcome,
                 Err(error) => return Err(with_stall(&scene.admin, error).await),
             };

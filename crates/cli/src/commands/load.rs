@@ -239,6 +239,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         );
         rounds.push(round);
     };
+    let setting = runtime.block_on(setting.with_circuits_of_cluster())?;
     let played = runtime.block_on(play(setting, script.clone(), keep))?;
     let report = SliceReport {
         load,

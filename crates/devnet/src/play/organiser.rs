@@ -3,6 +3,7 @@
 use super::{Company, Happening, Play, Script, first_window};
 use anyhow::{Context, Result};
 use bulkhead_client::Client;
+use bulkhead_deployment::{first_circuits, this_release};
 use bulkhead_language::interface::SLOTS_MAX;
 use bulkhead_primitives::{DeploymentId, Party, SecretKey, Window};
 use bulkhead_protocol::{
@@ -25,6 +26,18 @@ const LEAD_IN_COMPANY: Duration = Duration::from_secs(10);
 const SERVING_TIMEOUT: [Duration; 2] = [Duration::from_secs(20), Duration::from_millis(200)];
 
 impl Play {
+    /// For a cluster that may be on another release, or in mid-upgrade.
+    pub async fn with_circuits_of_cluster(mut self) -> Result<Self> {
+        let reading = bulkhead_audit::fetch_ledger(&self.admin);
+        let ledger = self
+            .by(self.host.wall_clock(), reading)
+            .await
+            .context("while deploying the program")?;
+        self.program.first_circuits.hash =
+            first_circuits(this_release(), &ledger, &self.program.name)?;
+        Ok(self)
+    }
+
     pub(super) async fn deploy(&self, script: &dyn Script) -> Result<DeploymentId> {
         let mut program = Box::new(self.program.clone());
         program.capacity = Capacity::UNLIMITED;

@@ -178,3 +178,28 @@ fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_withdrawal() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "the thief has used up the owner's bids")]
+fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid() {
+    test(|exchange| async move {
+        let quota = Quota {
+            bids: 1,
+            ..Quota::UNLIMITED
+        };
+        let (code, mut record) = open_account_with(&exchange, quota).await;
+        let (thief, _) = start(&exchange, "phone", &record).await.unwrap();
+        assert_eq!(send(&thief, offer(0, 1)).await, Fate::Saved);
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        let fate = exchange
+            .world
+            .host()
+            .timeout(A_WHILE, send(&laptop, offer(1, 300)))
+            .await;
+        assert_eq!(
+            fate,
+            Some(Fate::Saved),
+            "the thief has used up the owner's bids"
+        );
+    });
+}
