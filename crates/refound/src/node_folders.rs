@@ -18,6 +18,7 @@ pub struct NodeFolders<'a> {
     pub workers: BTreeMap<String, DataFolder<'a>>,
     /// How many of them are to have no shard.
     spares: usize,
+    pub has_cold_store: bool,
 }
 
 /// Whether the operator's control node is in format 11, or is on its way from there.
@@ -43,6 +44,7 @@ impl<'a> NodeFolders<'a> {
             runtime,
             owner: owner.clone(),
             spares: operator.policy.spares,
+            has_cold_store: operator.cold_store.is_some(),
             control: folder(&operator.control.folder),
             workers: workers
                 .map(|it| (it.address.clone(), folder(&it.folder)))

@@ -8,12 +8,13 @@ use super::kept_rounds::KeptRounds;
 use crate::{data_folder::DataFolder, node_folders::NodeFolders};
 use anyhow::{Context, Result};
 use bulkhead_control::refounding::Homes;
+use bulkhead_host::Host;
 use bulkhead_intake::{IntakeContext, refounding::items_to_inherit};
 use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Shard, Window};
 use bulkhead_protocol::{incarnation::Scope, ledger::Ledger};
 use bulkhead_worker::refounding::{
-    AllHoldings, Holdings, intake_journal, read_holdings, record_journal, voucher_journal,
-    write_horizon,
+    AllHoldings, has_whole_record, has_whole_voucher, intake_journal, read_holdings,
+    record_journal, voucher_journal, write_horizon,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,15 +36,9 @@ impl WorkerDisk<'_> {
         holdings.is_some_and(|it| it.records.contains(&window))
     }
 
-    fn records_from(&self, Shard { window, index }: Shard) -> usize {
-        let holdings = self.holdings.get(&(window.deployment, index));
-        holdings.map_or(0, |it| it.records.range(window..).count())
+    fn count_records(&self, shard: &(DeploymentId, u16)) -> usize {
+        self.holdings.get(shard).map_or(0, |it| it.records.len())
     }
-}
-
-/// The first window that is not in the cold store.
-fn first_on_disk(deployment: DeploymentId, holdings: &Holdings) -> Window {
-    holdings.horizon.unwrap_or(Window::first(deployment))
 }
 
 impl<'a> Inventory<'a> {
@@ -57,6 +52,10 @@ impl<'a> Inventory<'a> {
             for (&(deployment, _), of_shard) in &mut holdings {
                 // A void round must not pass for the one that has opened again.
                 of_shard.cut_at(kept.end(deployment));
+                // The note of a horizon outlives a cold store that its operator has given up.
+                if !folders.has_cold_store {
+                    of_shard.horizon = None;
+                }
             }
             let disk = WorkerDisk {
                 folder,
@@ -80,10 +79,12 @@ impl<'a> Inventory<'a> {
     /// `named`. Gathering adds records only there, so a repeat chooses the same.
     pub fn homes(&self, named: &Homes) -> Homes {
         let mut homes = named.clone();
-        for (shard @ (deployment, index), total) in self.total() {
-            let first = first_on_disk(deployment, &total).shard(index);
+        for shard in self.total().into_keys() {
             let best = self.disks.iter().max_by_key(|(address, disk)| {
-                (disk.records_from(first), named.get(&shard) == Some(address))
+                (
+                    disk.count_records(&shard),
+                    named.get(&shard) == Some(address),
+                )
             });
             homes.extend(best.map(|(address, _)| (shard, address.to_string())));
         }
@@ -113,13 +114,14 @@ impl<'a> Inventory<'a> {
             if homes.get(&(id, index)) != Some(address) {
                 continue;
             }
-            let mut window = first_on_disk(id, &total);
+            // Whatever is still on a disk may be what the cold store lacks.
+            let mut window = Window::first(id);
             while window < deployment.first_open() {
                 let shard = window.shard(index);
                 self.gather_voucher(home, shard)?;
                 if total.records.contains(&window) {
                     self.gather_record(home, shard)?;
-                } else if window >= deployment.first_remembered() {
+                } else if window >= deployment.first_remembered() && !total.has_record(window) {
                     let seat = IntakeContext {
                         shard,
                         me,
@@ -134,20 +136,41 @@ impl<'a> Inventory<'a> {
         Ok(())
     }
 
+    /// The sibling from which `home` should copy something. Copies are read only if there are several to choose from.
+    fn source(
+        &self,
+        home: &WorkerDisk,
+        has: impl Fn(&WorkerDisk) -> bool,
+        is_whole: impl AsyncFn(&Host) -> Result<bool, bulkhead_worker::Error>,
+    ) -> Result<Option<&WorkerDisk<'a>>> {
+        let is_sibling = |disk: &&WorkerDisk| !std::ptr::addr_eq(*disk, home);
+        let mut holders = Vec::from_iter(self.disks.values().filter(|it| has(it)));
+        holders.sort_by_key(is_sibling);
+        for holder in &holders {
+            if holders.len() == 1
+                || self
+                    .folders
+                    .runtime
+                    .block_on(is_whole(&holder.folder.host()))?
+            {
+                return Ok(Some(*holder).filter(is_sibling));
+            }
+        }
+        Ok(None)
+    }
+
     fn gather_voucher(&self, home: &WorkerDisk, shard: Shard) -> Result<()> {
         let name = voucher_journal(shard);
-        match self.disks.values().find(|it| it.journals.contains(&name)) {
-            Some(holder) if !home.journals.contains(&name) => {
-                home.folder.copy_journal(holder.folder, &name)
-            }
-            _ => Ok(()),
+        let is_whole = async |host: &Host| has_whole_voucher(host, shard).await;
+        match self.source(home, |it| it.journals.contains(&name), is_whole)? {
+            Some(holder) => home.folder.copy_journal(holder.folder, &name),
+            None => Ok(()),
         }
     }
 
     fn gather_record(&self, home: &WorkerDisk, shard: Shard) -> Result<()> {
-        if !home.has_record(shard)
-            && let Some(holder) = self.disks.values().find(|it| it.has_record(shard))
-        {
+        let is_whole = async |host: &Host| has_whole_record(host, shard).await;
+        if let Some(holder) = self.source(home, |it| it.has_record(shard), is_whole)? {
             home.folder
                 .copy_journal(holder.folder, &record_journal(shard))?;
             // A record counts only once the window's books are gone.

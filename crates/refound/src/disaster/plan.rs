@@ -106,6 +106,21 @@ impl Plan {
         !of_roster.is_empty() && of_roster.all(|it| self.erased.contains(it))
     }
 
+    /// The last kept rounds that the log has no voucher of, and whose seeds are gone.
+    fn unvouched_rounds(&self, deployment: &Deployment, first_void: u64) -> BTreeSet<u64> {
+        let is_unvouched = |window: &Window| {
+            let mut shards = deployment.sharding(window.round).shards_of(*window);
+            window.round < first_void
+                && self.erased.contains(deployment.epoch_of(window.round))
+                && shards.any(|it| deployment.takes_voucher_of(it))
+        };
+        deployment
+            .windows()
+            .filter(is_unvouched)
+            .map(|it| it.round)
+            .collect()
+    }
+
     /// That of the new genesis, which covers the losses.
     pub fn id(&self) -> Digest {
         *self.ledger.roster().genesis()
@@ -270,6 +285,14 @@ impl fmt::Display for Plan {
         )?;
         for (deployment, salvage) in self.old.deployments().iter().zip(&self.salvaged) {
             describe(to, deployment, salvage)?;
+            let unvouched = self.unvouched_rounds(deployment, salvage.first_void);
+            if !unvouched.is_empty() {
+                writeln!(
+                    to,
+                    "  LOST: proofs of rounds {}, unless a survivor has their vouchers",
+                    listed(unvouched)
+                )?;
+            }
         }
         if self.loses_early_output_keys() {
             writeln!(

@@ -17,7 +17,9 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_cold_store::Retention;
 use bulkhead_consensus::{ColdLog, refounding::read_whole_log};
-use bulkhead_control::refounding::{Contents, Remains, copy_results, read_log_end, read_vault};
+use bulkhead_control::refounding::{
+    Contents, Homes, Remains, copy_results, read_log_end, read_vault,
+};
 use bulkhead_host::Runtime;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Signed, Statement};
 use bulkhead_protocol::{
@@ -227,37 +229,22 @@ impl<'a> Site<'a> {
         let genesis = certify(plan, consents)?;
         self.check_may_join(plan)?;
         let NodeFolders {
-            runtime,
-            control,
-            workers,
-            ..
+            runtime, control, ..
         } = &self.folders;
         if control.membership()? == Some(plan.id()) {
-            return Ok(());
+            // A worker's disk may have been mounted since.
+            if !self.unfinished_workers(plan)?.is_empty() {
+                self.finish_workers(plan)?;
+            }
+            return self
+                .folders
+                .all()
+                .try_for_each(DataFolder::shelve_originals);
         }
         // The vault is replaced where it is, so no copy of a seed is left that nobody would erase.
         let is_vault = |journal: &str| journal.starts_with("vault-");
         prepare(control, plan, is_vault)?;
-        let mut unfinished = Vec::new();
-        for (address, folder) in workers {
-            if folder.membership()? != Some(plan.id()) {
-                let kept = KeptRounds::of(folder, plan.ledger.roster())?;
-                let stays = |journal: &str| {
-                    outlasts_disaster(journal, &plan.ledger, |it| kept.contains(it))
-                };
-                prepare(folder, plan, stays)?;
-                unfinished.push(address);
-            }
-        }
-
-        let inventory = Inventory::of(&self.folders, plan.ledger.roster())?;
-        let former = inventory.homes(&self.vault.homes);
-        let homes = self.folders.homes(&plan.ledger, &former)?;
-        for address in unfinished {
-            inventory.gather(address, &homes, &plan.ledger, (self.me, &self.key))?;
-            self.folders
-                .commit_worker(address, &homes, &plan.ledger, self.me)?;
-        }
+        let homes = self.finish_workers(plan)?;
         let (old, new) = (control.old_host(), control.host());
         let cold = self.cold_store_of(plan.old.roster().genesis());
         let kept = KeptRounds::of(control, plan.ledger.roster())?;
@@ -273,6 +260,42 @@ impl<'a> Site<'a> {
         self.folders
             .all()
             .try_for_each(DataFolder::shelve_originals)
+    }
+
+    fn unfinished_workers(&self, plan: &Plan) -> Result<Vec<&String>> {
+        let mut unfinished = Vec::new();
+        for (address, folder) in &self.folders.workers {
+            if folder.membership()? != Some(plan.id()) {
+                unfinished.push(address);
+            }
+        }
+        Ok(unfinished)
+    }
+
+    fn finish_workers(&self, plan: &Plan) -> Result<Homes> {
+        let unfinished = self.unfinished_workers(plan)?;
+        for address in &unfinished {
+            let folder = &self.folders.workers[*address];
+            let kept = KeptRounds::of(folder, plan.ledger.roster())?;
+            let stays =
+                |journal: &str| outlasts_disaster(journal, &plan.ledger, |it| kept.contains(it));
+            prepare(folder, plan, stays)?;
+        }
+        let inventory = Inventory::of(&self.folders, plan.ledger.roster())?;
+        let mut former = self.vault.homes.clone();
+        // Once the control node has joined, it alone moves shards.
+        if self.folders.control.membership()? != Some(plan.id()) {
+            former = inventory.homes(&former);
+        }
+        let homes = self.folders.homes(&plan.ledger, &former)?;
+        for address in self.folders.workers.keys() {
+            inventory.gather(address, &homes, &plan.ledger, (self.me, &self.key))?;
+        }
+        for address in unfinished {
+            self.folders
+                .commit_worker(address, &homes, &plan.ledger, self.me)?;
+        }
+        Ok(homes)
     }
 }
 

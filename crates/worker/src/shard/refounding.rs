@@ -7,7 +7,7 @@ pub use super::records::{
 };
 
 use super::{
-    records::archive::shard_named,
+    records::{archive::shard_named, voucher_store::page_in},
     seat::{disk_check::check_disk, incarnation},
 };
 use crate::Error;
@@ -89,6 +89,21 @@ pub async fn read_holdings(host: &Host, roster: &Roster) -> Result<AllHoldings, 
         }
     }
     Ok(all)
+}
+
+/// A crash leaves a voucher's journal sound, but short.
+pub async fn has_whole_voucher(host: &Host, shard: Shard) -> Result<bool, Error> {
+    let name = voucher_journal(shard);
+    if host.check_journal(&name).await? != Condition::Whole {
+        return Ok(false);
+    }
+    let (_, records) = host.open_journal(&name).await?;
+    let first = records.first().and_then(|it| page_in(it));
+    Ok(first.is_some_and(|page| page.pages() as usize == records.len()))
+}
+
+pub async fn has_whole_record(host: &Host, shard: Shard) -> Result<bool, Error> {
+    Ok(host.check_journal(&record_journal(shard)).await? == Condition::Whole)
 }
 
 fn horizon_journal(deployment: DeploymentId, index: u16) -> String {

@@ -174,6 +174,28 @@ fn a_load_whose_results_are_lost_runs_no_more() {
 }
 
 #[test]
+#[should_panic(expected = "a reference that has run is taken for new")]
+fn an_empty_folder_knows_a_lost_posting_that_had_no_terms() {
+    let (mut exchange, agent) = with_a_shipper();
+    let post = |round: u64| {
+        let _running = agent.start();
+        agent.until("/v1/status", |it| it["has_all_awards"] == true);
+        agent
+            .ask(
+                &format!("PUT /v1/rounds/{round}/postings/17"),
+                r#"{"parameters": {"miles": 5}}"#,
+            )
+            .0
+    };
+    assert_eq!(post(1), 200);
+    exchange.pass("lane", 0..7);
+    exchange.refound_without(0);
+    agent.lose_folder();
+    let status = (0..5).map(|_| post(8)).find(|it| *it != 503).unwrap();
+    assert_ne!(status, 200, "a reference that has run is taken for new");
+}
+
+#[test]
 fn a_load_whose_posting_is_lost_runs_no_more() {
     assert_runs_no_more_without(0, "held");
 }

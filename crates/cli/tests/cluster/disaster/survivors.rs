@@ -1,6 +1,7 @@
 //! Whatever is on any disk of an honest survivor is kept. Operators 0 to 2 survive.
 
 mod absences;
+mod siblings;
 
 use super::{ALL, Exchange, once};
 use crate::{Expect, example, files_in, processes::until, refounding::killed_and_repeated};

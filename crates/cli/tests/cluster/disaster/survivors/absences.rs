@@ -104,6 +104,23 @@ fn a_published_round_that_nobody_can_finish_does_not_run_again() {
 }
 
 #[test]
+#[should_panic(expected = "a kept award has no proof")]
+fn an_award_can_be_proved_although_the_disaster_came_before_its_voucher() {
+    let mut exchange = with_a_survivor_that_missed_the_seeds_of_round_2();
+    exchange.nodes.clear();
+    for operator in 0..2 {
+        let voucher = format!("operator-{operator}/worker-0/journal-voucher-d0-r2-s0-0");
+        fs::remove_dir_all(exchange.path(&voucher)).unwrap();
+    }
+    exchange.refound(3, once);
+    exchange.ok("bidder member-0 --round 1 prove award 0");
+    let proof = exchange
+        .run("bidder member-0 --round 2 --patience 10 prove award 0")
+        .output();
+    assert!(proof.unwrap().status.success(), "a kept award has no proof");
+}
+
+#[test]
 fn a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds() {
     let mut exchange = with_a_survivor_that_missed_the_seeds_of_round_2();
     let plan = exchange.refound(3, once);
