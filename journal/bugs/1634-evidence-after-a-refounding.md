@@ -6,7 +6,7 @@
 
 | cause | mend |
 | --- | --- |
-| The successor carries the blame, but the evidence is in the old log, which no node serves | `refound report` writes it to a file that `bulkhead evidence` checks. `--fetch` takes it from the exchange folder into its own file, or says that it is missing |
+| The successor carries the blame, but the evidence is in the old log, which no node serves | `refound report` writes it to a file that `bulkhead evidence` checks. `finish` puts a copy beside the cluster's file. `--fetch` takes it from there into its own file, or says that it is missing |
 | `--fetch` checked a successor's evidence under the founders' keys, although its log begins under the rotated ones | It starts from those |
 | The lab's liar did not lie. It could not read a greeting that ends with a successor's mark, and so left those links alone | It reads past the mark. The product was not at fault |
 

@@ -39,7 +39,7 @@ for n in {0..6}; do refound $n finish "$plan" >/dev/null || exit 2; done
 up || exit 2
 
 $B evidence refounding/0.evidence | grep -q "operator-1 cheated" || bug "the evidence from before the refounding is lost"
-$B evidence --fetch evidence.json >/dev/null && mv refounding elsewhere
+$B evidence --fetch evidence.json >/dev/null && rm before-*.evidence
 $B evidence evidence.json | grep -q "operator-1 cheated" || bug "the fetched file lacks the evidence from before the refounding"
 [[ $($B evidence --fetch evidence.json 2>&1) == *"from before a refounding"* ]] || bug "it is denied that there is evidence"
 lie 2

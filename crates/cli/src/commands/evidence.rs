@@ -28,9 +28,6 @@ pub struct Arguments {
     /// Write the file first, from the running cluster's log
     #[arg(long)]
     fetch: bool,
-    /// With --fetch, the folder that has the `.evidence` files of earlier refoundings
-    #[arg(long, value_name = "FOLDER", default_value = "refounding")]
-    exchange: PathBuf,
     /// Print one JSON object for each operator that cheated
     #[arg(long)]
     json: bool,
@@ -56,7 +53,6 @@ pub fn run(
     Arguments {
         file,
         fetch,
-        exchange,
         json,
         access,
     }: Arguments,
@@ -72,7 +68,7 @@ pub fn run(
         let entries = encoded.filter_map(|it| codec::decode(it).ok());
         let ledger = record.ledger()?;
         let mut contents = collect(record.genesis.clone(), &ledger, entries)?;
-        add_earlier(&mut contents, &exchange, &ledger, &access.cluster()?);
+        add_earlier(&mut contents, &access.cluster_file().with_file_name("."), &ledger, &access.cluster()?);
         files::write(&file, serde_json::to_vec(&contents)?)?;
     }
     check(&file, &access.cluster()?, json)
@@ -88,8 +84,8 @@ pub(super) fn write(
 }
 
 /// No node serves an ancestor's log. The files may come from other operators, so unsound ones are passed over.
-fn add_earlier(contents: &mut EvidenceFile, exchange: &Path, ledger: &Ledger, cluster: &Cluster) {
-    let found = std::fs::read_dir(exchange).into_iter().flatten().flatten();
+fn add_earlier(contents: &mut EvidenceFile, folder: &Path, ledger: &Ledger, cluster: &Cluster) {
+    let found = std::fs::read_dir(folder).into_iter().flatten().flatten();
     for path in BTreeSet::from_iter(found.map(|it| it.path())) {
         if path.extension().is_some_and(|it| it == "evidence")
             && let Ok(earlier) = read(&path)
@@ -166,7 +162,7 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
     if !contents.blamed_earlier.is_empty() {
         // Anybody could have written those names, so they are not shown.
         eprintln!(
-            "note: this file lacks the evidence from before a refounding. That is in the `.evidence` files which `bulkhead refound report` wrote. Name their folder with `--fetch --exchange`"
+            "note: this file lacks the evidence from before a refounding. That is in the `.evidence` files which `bulkhead refound report` wrote. `--fetch` looks for them beside the cluster's file"
         );
     } else if lines.is_empty() && !json {
         print_line("there is no evidence against anyone")?;

@@ -10,9 +10,11 @@ use bulkhead_refound::{
     Consent,
     disaster::{DisasterReport, Plan, Site},
 };
+use std::{fs, path::PathBuf};
 
 pub struct Disaster<'a> {
     cluster: Cluster,
+    cluster_file: PathBuf,
     site: Site<'a>,
 }
 
@@ -21,7 +23,7 @@ impl<'a> Disaster<'a> {
         let cluster = files::read_toml(&operator.cluster)?;
         let cold = cold_store::retention(operator, &operator.control.folder)?;
         let site = Site::open(runtime, operator, &cluster, key, cold)?;
-        Ok(Self { cluster, site })
+        Ok(Self { cluster, cluster_file: operator.cluster.clone(), site })
     }
 
     /// No node serves the old log again.
@@ -35,6 +37,18 @@ impl<'a> Disaster<'a> {
                 "note: keep {}, which is for `bulkhead evidence`",
                 file.display()
             );
+        }
+        Ok(())
+    }
+
+    /// The exchange folder serves only one refounding, and the successor goes on naming the cheaters.
+    fn keep_evidence(&self, place: &Place, plan: &Plan) -> Result<()> {
+        for operator in 0..self.cluster.operators.len() {
+            let file = place.exchange.join(format!("{operator}.evidence"));
+            if file.exists() {
+                let name = format!("before-{:.16}-{operator}.evidence", plan.id().to_string());
+                files::write(&self.cluster_file.with_file_name(name), fs::read(file)?)?;
+            }
         }
         Ok(())
     }
@@ -100,6 +114,9 @@ impl Procedure for Disaster<'_> {
             .past_plan(chosen)
             .or_else(|_| self.chosen_plan(chosen))?;
         self.site.finish(&plan, consents)?;
+        if let Err(error) = self.keep_evidence(&chosen.place, &plan) {
+            eprintln!("warning: cannot copy the `.evidence` files to beside the cluster's file: {error:#}");
+        }
         Ok(format!(
             "operator {}'s nodes can start",
             self.site.operator().0
