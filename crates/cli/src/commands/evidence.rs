@@ -68,7 +68,12 @@ pub fn run(
         let entries = encoded.filter_map(|it| codec::decode(it).ok());
         let ledger = record.ledger()?;
         let mut contents = collect(record.genesis.clone(), &ledger, entries)?;
-        add_earlier(&mut contents, &access.cluster_file().with_file_name("."), &ledger, &access.cluster()?);
+        add_earlier(
+            &mut contents,
+            &access.cluster_file().with_file_name("."),
+            &ledger,
+            &access.cluster()?,
+        );
         files::write(&file, serde_json::to_vec(&contents)?)?;
     }
     check(&file, &access.cluster()?, json)

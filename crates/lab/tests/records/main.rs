@@ -13,6 +13,7 @@ mod recut;
 mod slow_audit;
 mod slow_sibling;
 mod swollen;
+mod unstored;
 
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, LANE, Member};

@@ -23,7 +23,11 @@ impl<'a> Disaster<'a> {
         let cluster = files::read_toml(&operator.cluster)?;
         let cold = cold_store::retention(operator, &operator.control.folder)?;
         let site = Site::open(runtime, operator, &cluster, key, cold)?;
-        Ok(Self { cluster, cluster_file: operator.cluster.clone(), site })
+        Ok(Self {
+            cluster,
+            cluster_file: operator.cluster.clone(),
+            site,
+        })
     }
 
     /// No node serves the old log again.
@@ -115,7 +119,9 @@ impl Procedure for Disaster<'_> {
             .or_else(|_| self.chosen_plan(chosen))?;
         self.site.finish(&plan, consents)?;
         if let Err(error) = self.keep_evidence(&chosen.place, &plan) {
-            eprintln!("warning: cannot copy the `.evidence` files to beside the cluster's file: {error:#}");
+            eprintln!(
+                "warning: cannot copy the `.evidence` files to beside the cluster's file: {error:#}"
+            );
         }
         Ok(format!(
             "operator {}'s nodes can start",
