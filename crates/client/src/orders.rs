@@ -72,7 +72,7 @@ impl Client {
     pub async fn take_stock(&self, window: Window) {
         // This waits for the round to open.
         self.listing(window.round, &[]).await;
-        if window.round < self.first_round_of_key() {
+        if self.check_key_signs_in(window.round).await.is_err() {
             return;
         }
         let driver = &self.0.driver;
@@ -104,12 +104,6 @@ impl Client {
             return Err(Error::Orders((0..orders.len()).map(complaint).collect()));
         }
         Ok(())
-    }
-
-    /// The first round in which our key can sign. That is 0 unless it has replaced another.
-    pub fn first_round_of_key(&self) -> u64 {
-        let former = self.0.welcome.former_keys.last();
-        former.map_or(0, |it| it.until_round)
     }
 
     /// Whether this process has reserved versions for the window, and has not had to give them up since.
@@ -189,7 +183,8 @@ impl Client {
 
     /// Whether one of the party's sheets comes of [`Self::submit_standing`].
     pub fn is_standing(&self, sheet: &Sheet) -> bool {
-        NameMark::of_standing_bids(&self.0.key).is_on(sheet.header.salt)
+        let mut keys = self.0.former_keys.iter().chain([&self.0.key]);
+        keys.any(|key| NameMark::of_standing_bids(key).is_on(sheet.header.salt))
     }
 
     /// Gives a [submission](Self::submit) up after so long, with [`Error::Unanswered`]. It has then signed nothing.
@@ -226,6 +221,10 @@ impl Client {
     /// guess at the values that another has signed. Under a rule in which a sender draws lots, no guess holds.
     pub async fn has_signed(&self, sheet: &Sheet, orders: Vec<Order>) -> Result<Vec<bool>, Error> {
         let header = &sheet.header;
+        // Under other pads, a short value could match by chance.
+        if !self.is_under_our_key(header) {
+            return Ok(vec![false; orders.len()]);
+        }
         let window = header.shard.window;
         let (epoch, listing) = self.listing_for(window.round, &orders).await;
         let keys = self.window_keys(window, epoch, false).await?;
@@ -295,9 +294,8 @@ impl Client {
         if self.is_key_replaced() {
             return Err(Error::KeyReplaced);
         }
-        if window.round < self.first_round_of_key() {
-            return Err(Error::KeyFromRound(self.first_round_of_key()));
-        }
+        self.unless_key_replaced(self.check_key_signs_in(window.round))
+            .await??;
         // Terms go into a sheet of another round than their call names.
         self.sharding(window.round).await;
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();

@@ -162,6 +162,14 @@ impl Request {
         }
     }
 
+    /// Likewise, this asks for [`Reply::Protocol`].
+    pub fn protocol() -> Self {
+        Self::Hello {
+            deployment: "\0protocol".into(),
+            wants_code: false,
+        }
+    }
+
     /// Whether an [auditor] may make it.
     pub fn is_public(&self) -> bool {
         matches!(
@@ -365,6 +373,8 @@ pub enum Reply {
     /// To a [`LOSS_PROBE`](crate::record::LOSS_PROBE): the window is from before a refounding, the operator lacks
     /// this shard's record, and no peer gives it.
     Lost(Shard),
+    /// To [`Request::protocol`]: that of the gateway's ledger.
+    Protocol(crate::release::ProtocolVersion),
 }
 
 /// All honest operators give the same page, however far each has got in the log.

@@ -391,14 +391,10 @@ impl IntakeDriver {
     }
 
     fn tick(&mut self) {
-        if let Some(watcher) = self.watcher()
-            && let Some(span) = self.intake.unable_for(&self.view.ledger)
-        {
-            let server = &self.live.server;
-            server
-                .worker
-                .tell_of_new_shard(server.shard(self.live.window), watcher, span);
-        }
+        self.intake.set_watched(self.watcher().is_some());
+        let unable_for = self.intake.quorum_unable_for(&self.view.ledger);
+        self.new_shards.tell(&self.live, &self.view, unable_for);
+        self.new_shards.pass_on(&self.live, &self.view.ledger);
         let now = self.live.server.worker.host.now();
         if self.backlog.is_overdue(now, self.intake.pace().tick() / 2) {
             self.intake.note_backlog();
@@ -600,9 +596,7 @@ impl IntakeDriver {
                 Effect::MoveClose(wanted) => server
                     .worker
                     .report(&Report::Submit(Entry::MoveClose(wanted))),
-                Effect::PartySeal(seal) => server
-                    .worker
-                    .report(&Report::Submit(Entry::PartySeal(seal))),
+                Effect::PartySeal(seal) => server.worker.report(&Report::Submit(*seal)),
                 Effect::Recovered => mailbox.handle(Event::Recovered),
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
