@@ -23,9 +23,13 @@ To choose the best folder would have passed the script. It fails if a shard has 
 
 **Cost.** `finish` copies the records that the best folder lacks. `plan` and `sign` read the open rounds' books once more. Reports keep their format.
 
-**Still open.** If only the lost operators have stored a round by the time four more are agreed, the ledger has forgotten its seals, and the survivors' books are of no use. The round is declared lost, and never runs again.
-To hold back a worker's acks until it has stored that round would mend it, but two cheaters and one slow disk could then stop every close. We found this by reading, and did not build that.
-`a_round_that_no_survivor_has_stored_within_four_more_is_finished` stages it with copies of the books, and is expected to fail.
+**A round that no survivor had stored.** The ledger forgets a round's seals once four more are agreed, and a worker that was behind acked those all the same. With three slow disks on real processes, the plan called round 0 lost.
+A worker now acks no seal until it has stored the round four before. So five operators have each forgotten round, and one of any three. In the same run, the successor then finished round 0.
+
+That costs availability: beside two operators that are down or cheat, a worker that is four rounds behind holds up the close until it has that record. To carry old seals in the reports would cost none,
+but a snapshot leaves them out, and the successor's ledger would have to remember more than its image does.
+
+The test is `no_round_is_forgotten_on_the_word_of_a_worker_that_has_not_stored_it`, in the lab. It replaces one that deleted the survivors' records afterwards, and so staged a state that they can no longer reach.
 
 **Tests.** The first four of `disaster::survivors` in the command's cluster tests, which all fail with the binary of 8ac24a05. Also `nobody_signs_a_plan_that_lacks_a_disk_which_it_has_mounted_since_its_report` in `refound`,
 `one_journal_gets_the_sealed_books_that_were_spread_over_several` in `intake`, and the safeguard `ReportsEveryFolder` in the model.
