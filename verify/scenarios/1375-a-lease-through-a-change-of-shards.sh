@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A shipper borrows postings in round 2. Round 4 has another number of shards, and six others empty the pool there.
 # CONTROL=1 keeps the number of shards.
-# Open: a flood has taken the lease
 . "$(dirname "$0")/lib.sh"
 site
 up || exit 2

@@ -6,7 +6,7 @@
 //! The first to come must not get it all. So parts of the pool are kept for small loans, and what a party has
 //! borrowed in one round is *leased* to it in a later one: kept for it, whether or not it comes.
 
-use crate::{Intake, Summary, hashing::KeyedMap};
+use crate::{Intake, Leases, Summary, hashing::KeyedMap};
 use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 
 /// The kinds of room are numbered. Those after these are the bids of each clearing shard.
 const SHEETS: usize = 0;
-const POSTINGS: usize = 1;
-const FIRST_BIDS: usize = 2;
+pub(crate) const POSTINGS: usize = 1;
+pub(crate) const FIRST_BIDS: usize = 2;
 
 fn size_of_kind(pool: Pool, kind: usize) -> u64 {
     match kind {
@@ -73,9 +73,6 @@ impl Balance {
         }
     }
 }
-
-/// What the parties have used in a window, for a later one to keep for them.
-pub struct Leases(BTreeMap<Party, Vec<Balance>>);
 
 fn amounts(sheet: &Summary) -> impl Iterator<Item = (usize, u32)> {
     let bids =
@@ -204,12 +201,12 @@ impl Loans {
 
     /// A lease that no longer fits the pool lapses.
     fn renew(&mut self, leases: Leases, quota_of: impl Fn(Party) -> Option<Quota>) {
-        for (party, balances) in leases.0 {
+        for (party, by_kind) in leases.0 {
             let Some(quota) = quota_of(party) else {
                 continue;
             };
-            for (kind, earlier) in balances.into_iter().enumerate() {
-                let wanted = excess(earlier.used, quota, kind);
+            for (kind, used) in by_kind.into_iter().enumerate() {
+                let wanted = excess(used, quota, kind);
                 if wanted > 0 && self.can_grant(kind, self.balance(party, kind).granted, wanted) {
                     self.grant(party, kind, wanted);
                 }
@@ -225,12 +222,16 @@ fn growth_above(floor: u64, granted: u32, wanted: u32) -> u64 {
 impl Intake {
     /// For a window that is agreed, and so lends no more.
     pub fn take_leases(&mut self) -> Option<Leases> {
-        self.loans.take().map(|loans| Leases(loans.borrowers))
+        let borrowers = self.loans.take()?.borrowers.into_iter();
+        let used = |balances: Vec<Balance>| balances.iter().map(|it| it.used).collect();
+        Some(Leases(
+            borrowers.map(|(party, it)| (party, used(it))).collect(),
+        ))
     }
 
     /// Keeps for each party what it has borrowed in an earlier window.
     pub fn renew(&mut self, leases: Leases) {
-        self.leases = Some(leases);
+        self.leases.get_or_insert_default().add(leases);
     }
 
     /// Whether we may sight a sheet that is within its party's ceiling. If so, it has been counted.

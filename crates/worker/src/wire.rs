@@ -218,6 +218,8 @@ pub enum SiblingMessage {
     OutputKeys(PassedKeys),
     /// From a shard that the round before lacks: for how long it has known of no quorum that is able to take a sheet.
     NewShardUnableFor(Shard, Duration),
+    /// For this shard, from one that took some of its parties' sheets before the number of shards changed.
+    Leases(Shard, bulkhead_intake::Leases),
 }
 
 /// This operator's part of some parties' output keys. It is secret, so it cannot be printed.

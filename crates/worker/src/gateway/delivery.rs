@@ -143,6 +143,7 @@ impl Gateway {
             SiblingMessage::Certified(head) => watches.lock().certify(head),
             SiblingMessage::Subscribe(..)
             | SiblingMessage::OutputKeys(_)
+            | SiblingMessage::Leases(..)
             | SiblingMessage::NewShardUnableFor(..) => return,
         };
         self.send_replies(replies, claim);

@@ -228,6 +228,7 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
                     .worker
                     .hear_new_shard(gateway.worker.me, shard, span);
             }
+            Ok(SiblingMessage::Leases(shard, leases)) => gateway.worker.take_leases(shard, leases),
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
                     let subscriber = Subscriber::new(gateway, Some(link.sender.clone()));

@@ -344,14 +344,7 @@ impl IntakeDriver {
         self.intake.set_new_shards_able(new_shards_able);
         self.intake
             .set_time(host.now(), host.wall_clock(), &self.view.ledger);
-        if let Some(leases) = self
-            .live
-            .server
-            .intake
-            .leases
-            .lock()
-            .remove(&self.live.window)
-        {
+        if let Some(leases) = self.live.server.intake.leases.take(self.live.window) {
             self.intake.renew(leases);
         }
         if before.ledger.height() != self.view.ledger.height() {
@@ -606,7 +599,7 @@ impl IntakeDriver {
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
                     if let Some(leases) = self.intake.take_leases() {
-                        server.intake.pass_on_leases(window, leases);
+                        server.pass_on_leases(window, leases);
                     }
                     // The sheets go first, since the clearing takes no more once it has the set.
                     self.hand_over_sheets();

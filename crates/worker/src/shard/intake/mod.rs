@@ -5,6 +5,7 @@ mod backlog;
 pub mod driver;
 pub mod grant_journal;
 pub mod grant_recovery;
+mod leases;
 mod new_shards;
 pub mod postings;
 pub mod role;

@@ -2,25 +2,23 @@
 
 use super::{
     appeals::SignedAnswers, driver::IntakeEvent, grant_journal::KnownGrants,
-    grant_recovery::GrantRecovery, new_shards,
+    grant_recovery::GrantRecovery, leases::PassedLeases, new_shards,
 };
 use crate::{
     gateway::{Account, Submission},
     shard::{ShardServer, records::record_reader::Query},
 };
 use bulkhead_intake::Granting;
-use bulkhead_intake::Leases;
 use bulkhead_primitives::{Instant, Signed, Window};
 use bulkhead_protocol::{
     feed::Report,
     incarnation::NewIncarnation,
     ledger::Entry,
-    ledger::OPEN_ROUNDS,
     sheet::Refusal,
     versions::{Grants, Reservation, Reserved, VersionRange},
 };
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 /// What a party is charged for an announcement that it makes us check.
 const SIGNATURE_CHECK_BYTES: usize = 16 << 10;
@@ -32,7 +30,7 @@ pub struct IntakeRole {
     pub grant_recovery: GrantRecovery,
     pub(super) signed_answers: Mutex<SignedAnswers>,
     /// What agreed windows have left for those that open in their place.
-    pub(super) leases: Mutex<BTreeMap<Window, Leases>>,
+    pub(super) leases: PassedLeases,
     pub(super) new_shards: new_shards::Words,
     /// When some window last gave no receipts for that reason. This decides only what the worker reports.
     pub suspended_by_fast_clock: Mutex<Instant>,
@@ -45,19 +43,10 @@ impl Default for IntakeRole {
             known_grants: Arc::default(),
             grant_recovery: GrantRecovery::default(),
             signed_answers: Mutex::default(),
-            leases: Mutex::default(),
+            leases: PassedLeases::default(),
             new_shards: new_shards::Words::default(),
             suspended_by_fast_clock: Mutex::new(Instant::LONG_AGO),
         }
-    }
-}
-
-impl IntakeRole {
-    pub(super) fn pass_on_leases(&self, agreed: Window, leases: Leases) {
-        let mut waiting = self.leases.lock();
-        waiting.retain(|window, _| *window > agreed);
-        let round = agreed.round + OPEN_ROUNDS;
-        waiting.insert(Window { round, ..agreed }, leases);
     }
 }
 
