@@ -2,6 +2,7 @@
 
 mod absences;
 mod dead_spares;
+mod siblings;
 
 use super::{ALL, Exchange, once};
 use crate::{Expect, example, files_in, processes::until, refounding::killed_and_repeated};
@@ -262,48 +263,4 @@ fn the_cold_records_of_a_shard_that_has_ended_are_not_called_lost() {
     }
     let plan = exchange.found_successor(3, once);
     assert!(!plan.contains("LOST"), "{plan}");
-}
-
-#[test]
-#[should_panic(expected = "a round is lost although its books are there")]
-fn a_round_that_no_survivor_has_stored_within_four_more_is_finished() {
-    let mut exchange = Exchange::new();
-    let copy = |operator| format!("worker-of-{operator}");
-    for operator in SURVIVORS {
-        let paths = [format!("operator-{operator}/worker-0"), copy(operator)];
-        let paths = paths.map(|it| exchange.path(&it));
-        fs::create_dir(&paths[1]).unwrap();
-        let books = SHARDS.map(|it| paths[0].join(format!("journal-intake-d0-r0-s0-{it}")));
-        let books = Vec::from_iter(books);
-        until(|| {
-            books
-                .iter()
-                .all(|it| it.is_dir() && !files_in(it).is_empty())
-        });
-        Command::new("cp")
-            .arg("-al")
-            .args(books)
-            .arg(&paths[1])
-            .succeeds();
-    }
-    exchange.trade(0..5);
-    exchange.nodes.clear();
-    for (operator, shard) in every_shard() {
-        let books = exchange.journal(operator, 0, &format!("intake-d0-r0-s0-{shard}"));
-        let links = exchange
-            .path(&copy(operator))
-            .join(books.file_name().unwrap());
-        fs::rename(links, books).unwrap();
-        for name in [
-            format!("record-d0-r0-s0-{shard}"),
-            format!("horizon-d0-{shard}"),
-        ] {
-            fs::remove_dir_all(exchange.journal(operator, 0, &name)).ok();
-        }
-    }
-    let plan = exchange.found_successor(3, once);
-    assert!(
-        !plan.contains("LOST"),
-        "a round is lost although its books are there"
-    );
 }
