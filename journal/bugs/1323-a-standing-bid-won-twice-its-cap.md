@@ -22,28 +22,25 @@ Folders may also hold different standing bids, or follow different auctions. One
 
 These were weighed on paper, and only the last was built.
 
-## Folders with different standing bids
+**Still open.** If two folders differ in their overlapping standing bids or in what they follow, and neither sees the other's sheet before the close, their bids can still add up.
+`folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet` shows it, and is expected to fail.
 
-Two folders with the same standing bid still passed its cap if other standing bids made them choose differently, and one's sheet stayed hidden until the close.
-No way of choosing can prevent that: one folder may be kept off just the auctions that the other takes. So one of them must save something before it bids.
+**Cost.** Under a rule without postings, all parties' standing bids start from the listing's first match. A rival can work out a party's order, though where it bids was public already. A bid by hand from another device can push out a standing bid.
 
-**Mend** (`standing::hidden_bids`). A standing bid is allotted the first auctions within its limits, as many as it may win. A folder that bids elsewhere first saves a sheet of withdrawals:
-in its new slots, as a record for later readers, and in as many allotted or recorded ones as the cap needs, which outranks any hidden bid there. It trusts only the withdrawals of its own process.
+**Test.** `folders_that_see_none_of_each_others_sheets_bid_in_the_same_auctions` (agent) and `two_folders_with_the_same_standing_bids_win_each_cap_once` (cli). The planted bug `standing-bids-mix-later-auctions` guards the order.
+
+## A second mend, which was undone
+
+No way of choosing can close the open case: one folder may be kept off just the auctions that the other takes. So one of them must save something before it bids.
+
+A standing bid was allotted the first auctions within its limits, as many as it may win. A folder that bid elsewhere first saved a sheet of withdrawals:
+in its new slots, as a record for later readers, and in as many allotted or recorded ones as the cap needed, which outranked any hidden bid there.
+That kept the cap in 3,000 orders of turns, unless the folders followed different auctions. The code is in commit 11713455.
 
 | option | against it |
 | --- | --- |
 | Never bid beyond the allotment | A standing bid beside a full one would skip most rounds |
 | Draw the rows from the operators, as under a strict quota | A draw does not say where, so two devices that draw at once would both lose the round |
-| **Save withdrawals, but only on leaving the allotment** | One more sheet in such a round, with about two rows for each bid that moves. They count against the quota for withdrawals, and show in `bidder sheets` but in no list of bids |
+| Save withdrawals, but only on leaving the allotment (built) | It spent the quota for withdrawals, even of a party with one folder: [1891](1891-standing-bids-spent-the-quota-for-withdrawals.md), [1892](1892-overlapping-standing-bids-placed-nothing.md) |
 
-Again only the last was built. A folder that does not hold a standing bid cannot keep its cap, any more than a person who bids by hand.
-
-**Still open.** A folder knows only the auctions that it follows. If two follow different parts of one standing bid's auctions, their allotments differ, and a hidden sheet can still add up.
-A mend would have every folder fetch the whole listing, which following is there to avoid. `folders_that_follow_other_auctions_keep_a_cap_beside_hidden_sheets` is expected to fail.
-
-## For both
-
-**Cost.** Under a rule without postings, all parties' standing bids start from the listing's first match. A rival can work out a party's order, though where it bids was public already. A bid by hand from another device can push out a standing bid.
-
-**Test.** `folders_that_see_none_of_each_others_sheets_bid_in_the_same_auctions` (agent) and `two_folders_with_the_same_standing_bids_win_each_cap_once` (cli). `folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet` tries 3,000 orders of turns, and
-`a_folder_that_must_pass_over_the_first_auctions_outranks_the_bids_that_are_hidden_there` runs two agents. The planted bug `standing-bids-mix-later-auctions` guards the order.
+Left to try: give such records an allowance of their own at the operators.

@@ -53,9 +53,6 @@ pub struct Bid {
     pub sheet: Option<SheetId>,
     #[serde(skip)]
     pub author: Author,
-    /// Its slot has had nothing but withdrawals by standing bids, so no list shows it.
-    #[serde(skip)]
-    pub is_blank: bool,
 }
 
 /// Who has signed a bid.
@@ -73,10 +70,6 @@ pub enum Author {
 }
 
 impl Author {
-    pub fn is_hand(self) -> bool {
-        matches!(self, Self::Hand | Self::OtherHand)
-    }
-
     /// Whether the bid was taken back from the operators.
     pub fn is_other_folder(self) -> bool {
         matches!(self, Self::OtherHand | Self::OtherStandingBid)
@@ -185,14 +178,11 @@ impl Bid {
         value.map_or(self.content.withdrawn, |it| self.content.value == *it)
     }
 
-    pub fn has_receipts(&self) -> bool {
-        matches!(self.status, BidStatus::Saved | BidStatus::Contested)
-    }
-
     /// For a window that is agreed, and whose sheets have been read since. A contested bid has then stood, or
     /// its rival would be the last in its slot.
     pub fn has_counted_as(&self, value: &Value) -> bool {
-        self.has_receipts() && self.content.value == *value
+        matches!(self.status, BidStatus::Saved | BidStatus::Contested)
+            && self.content.value == *value
     }
 
     /// Whether it may count, and is for its auction. What is given for a whole group only travels there.
@@ -253,13 +243,6 @@ impl Bidder {
     pub async fn bids_in_folder(&self, round: u64) -> Result<Vec<Bid>> {
         self.bids_with(round, &self.known_own_auctions(round).await)
             .await
-    }
-
-    /// The same with the blank slots.
-    pub async fn slots_in_folder(&self, round: u64) -> Result<Vec<Bid>> {
-        let own = self.known_own_auctions(round).await;
-        let sheets = self.client.sheets(round).await?;
-        Ok(self.latest_rows(&sheets, &own))
     }
 
     async fn bids_with(&self, round: u64, own: &OwnAuctions) -> Result<Vec<Bid>> {
@@ -325,12 +308,6 @@ impl Bidder {
 
     /// Inputs that were saved with a posting are among them, once that very version is listed.
     pub fn latest_bids(&self, sheets: &[Progress], own: &OwnAuctions) -> Vec<Bid> {
-        let mut bids = self.latest_rows(sheets, own);
-        bids.retain(|it| !it.is_blank);
-        bids
-    }
-
-    fn latest_rows(&self, sheets: &[Progress], own: &OwnAuctions) -> Vec<Bid> {
         let by_posting = own
             .iter()
             .map(|(auction, it)| ((it.reference, it.version), *auction));
@@ -345,12 +322,10 @@ impl Bidder {
                 withdrawn: false,
             })
         };
-        let mut authors = BTreeMap::new();
         let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for progress in sheets {
             let filled = &progress.sheet;
             let header = &filled.sheet.header;
-            authors.insert(filled.id, self.author_of(filled));
             let rows = header
                 .bids
                 .iter()
@@ -380,9 +355,6 @@ impl Bidder {
                 continue;
             };
             versions.sort_by_key(|(content, _)| content.version);
-            let is_blank = versions
-                .iter()
-                .all(|(content, it)| content.withdrawn && !authors[&it.sheet.id].is_hand());
             let Some((content, progress)) = versions.pop() else {
                 continue;
             };
@@ -406,8 +378,7 @@ impl Bidder {
                 earlier,
                 undecided,
                 sheet: Some(progress.sheet.id),
-                author: authors[&progress.sheet.id],
-                is_blank,
+                author: self.author_of(&progress.sheet),
                 is_objected_to: progress.objection.is_some_and(Refusal::is_objection),
             });
         }

@@ -162,7 +162,7 @@ impl Market {
         self.order(bid.auction, &bid.input, value)
     }
 
-    pub fn order(&self, auction: AuctionId, input: &str, value: Option<Value>) -> Option<Order> {
+    fn order(&self, auction: AuctionId, input: &str, value: Option<Value>) -> Option<Order> {
         Some(Order {
             auction,
             input: self.interface.input_named(input).ok()?,

@@ -114,10 +114,6 @@ impl Market {
         Some(&self.lots[*self.places.get(&auction)?])
     }
 
-    pub fn place_of(&self, lot: &Lot) -> usize {
-        self.places[&lot.auction.auction]
-    }
-
     /// The standing bids whose limits it meets, by their places and the oldest first.
     pub fn covering<'a>(&self, lot: &'a Lot) -> &'a [usize] {
         lot.covering.get_or_init(|| {

@@ -8,8 +8,8 @@
 //! 3. Every folder of the party takes a round's auctions in the same order (`market`). So two that
 //!    cannot see each other's sheets bid in the same slots, where one bid replaces the other.
 //!
-//! A folder whose other standing bids make it depart from that order first saves withdrawals (`hidden_bids`).
-//! One that sees another's bids withdraws those of its own that are beyond a cap (`placing`). A change to
+//! Folders that hold other standing bids, or follow other auctions, may choose differently. One that
+//! then sees the other's bids withdraws those of its own that are beyond a cap (`placing`). A change to
 //! a standing bid is kept only once the open bids agree with it (`changing`).
 //!
 //! Only the party's own sheets record what was placed. Those are durable before they are sent, and come
@@ -19,7 +19,6 @@ mod changing;
 mod choosing;
 mod confirming;
 mod counting;
-mod hidden_bids;
 mod market;
 mod placing;
 mod preview;
@@ -36,13 +35,8 @@ pub use terms::winning_output;
 use crate::files;
 use anyhow::Result;
 use bulkhead_primitives::Time;
-use bulkhead_protocol::sheet::SheetId;
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 use terms::StandingTerms;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 use utoipa::ToSchema;
@@ -78,8 +72,6 @@ pub struct StandingBids {
     placing: Mutex<()>,
     changed: Notify,
     hindrances: parking_lot::Mutex<Hindrances>,
-    /// The latest round in which this process has signed for them, and those sheets.
-    own_sheets: parking_lot::Mutex<(u64, BTreeSet<SheetId>)>,
 }
 
 impl StandingBids {
@@ -92,7 +84,6 @@ impl StandingBids {
             placing: Mutex::default(),
             changed: Notify::new(),
             hindrances: Default::default(),
-            own_sheets: Default::default(),
         })
     }
 
@@ -104,14 +95,6 @@ impl StandingBids {
     /// It withdraws nothing that they have placed.
     pub async fn remove_all(&self) -> Result<()> {
         self.replace(self.lock().await, Vec::new()).await.map(drop)
-    }
-
-    fn note_signed(&self, round: u64, sheets: impl Iterator<Item = SheetId>) {
-        let mut own = self.own_sheets.lock();
-        if own.0 != round {
-            *own = (round, BTreeSet::new());
-        }
-        own.1.extend(sheets);
     }
 
     async fn lock(&self) -> Locked {

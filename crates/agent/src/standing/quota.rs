@@ -70,12 +70,3 @@ pub(super) fn cut_to_fit(
     }
     hindrance
 }
-
-pub(super) fn objection_to_withdrawals(sheets: &[Progress]) -> Option<Refusal> {
-    let withdrawals = sheets
-        .iter()
-        .filter(|it| it.sheet.sheet.header.only_withdraws());
-    withdrawals
-        .filter_map(|it| it.objection)
-        .find(|it| it.is_objection())
-}

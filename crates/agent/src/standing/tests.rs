@@ -1,5 +1,3 @@
-mod hidden_bids;
-
 use super::{market::Market, *};
 use crate::{
     bids::{Author, Bid},
@@ -376,6 +374,16 @@ fn a_folder_that_has_missed_later_auctions_or_a_higher_cap_bids_in_the_same_slot
     }
     let of_all = BTreeSet::from_iter((0..40).flat_map(|party| drawn(&capped(1), party, 10)));
     assert_eq!(of_all, BTreeSet::from_iter(0..6));
+}
+
+#[test]
+#[should_panic(expected = "4 bids may count under a cap of 2")]
+fn folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet() {
+    let full = standing(json!({"wins_max": 0, "limits": {"origin": {"contains": "Norfolk"}}}));
+    let all = [standing(json!({"wins_max": 2})), full];
+    let both = &drawn(&all, 0, 10) | &drawn(&all[..1], 0, 10);
+    let count = both.len();
+    assert!(count <= 2, "{count} bids may count under a cap of 2");
 }
 
 #[test]

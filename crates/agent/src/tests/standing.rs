@@ -15,30 +15,24 @@ use bulkhead_protocol::{
 use futures::FutureExt;
 use serde_json::Value;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     io::{self, Write},
     os::unix::net::UnixStream,
 };
 
-/// Starts an agent of the carrier that has one standing bid or an array of them, and hears only what `hearing` leaves of each reply.
+/// Starts an agent of the carrier that has one standing bid, and hears only what `hearing` leaves of each reply.
 async fn standing_on(
     exchange: &Exchange,
     machine: &Machine,
     home: &Path,
-    terms: Value,
+    mut terms: Value,
     hearing: fn(Reply) -> Option<Reply>,
 ) -> Arc<Bidder> {
     let boot = || start_hearing(exchange, machine, home, hearing);
-    let stored = |(number, terms): (usize, &Value)| {
-        let mut terms = terms.clone();
-        if terms["limits"].is_null() {
-            terms["limits"] = json!({});
-        }
-        terms["expires"] = "2999-01-01T00:00:00Z".into();
-        json!({"name": number.to_string(), "terms": terms, "won": 0, "uncounted_round": 0, "refoundings": 0})
-    };
-    let all = terms.as_array().cloned().unwrap_or_else(|| vec![terms]);
-    let all = Value::from_iter(all.iter().enumerate().map(stored));
+    terms["limits"] = json!({});
+    terms["expires"] = "2999-01-01T00:00:00Z".into();
+    let all =
+        json!([{"name": "all", "terms": terms, "won": 0, "uncounted_round": 0, "refoundings": 0}]);
     let file = boot().await.archive.standing_bids_file();
     let real_disk = tokio::runtime::Builder::new_current_thread().build();
     let writing = files::write_checked(file, &all);
@@ -84,44 +78,6 @@ fn folders_that_see_none_of_each_others_sheets_bid_in_the_same_auctions() {
                 machine.crash();
             }
             assert_eq!(all.len(), 2);
-        });
-}
-
-/// Only the first folder's sheet of bids is hidden, as one that was never saved can be.
-#[test]
-fn a_folder_that_must_pass_over_the_first_auctions_outranks_the_bids_that_are_hidden_there() {
-    Simulation::new(1)
-        .time_limit(Duration::from_secs(600))
-        .run(|world| async {
-            let setup = Setup {
-                auctions: Vec::from_iter((0..6).map(|miles| vec![SHIPPER.to_word(), miles])),
-                ..Setup::default()
-            };
-            let exchange = Exchange::set_up(world, setup).await;
-            let hide_bids = |mut reply| {
-                if let Reply::MySheets { sheets, .. } = &mut reply {
-                    sheets.retain(|it| it.header.only_withdraws());
-                }
-                Some(reply)
-            };
-            let mut full = offers(0);
-            full["limits"] = json!({"miles": {"max": 3}});
-            for (name, all) in [("first", offers(2)), ("second", json!([offers(2), full]))] {
-                let home = tempfile::tempdir().unwrap();
-                let machine = exchange.world.machine(name);
-                let agent = standing_on(&exchange, &machine, home.path(), all, hide_bids).await;
-                exchange.world.sleep(TIMEOUT).await;
-                assert_eq!(agent.bids_in_folder(0).await.unwrap().len(), 2);
-                machine.crash();
-            }
-            let reader = exchange.client(CARRIER).await;
-            reader.catch_up(0).await.unwrap();
-            let sheets = reader.sheets(0).await.unwrap();
-            let rows =
-                BTreeSet::from_iter(sheets.iter().flat_map(|it| &it.sheet.sheet.header.bids));
-            let mut last = BTreeMap::from_iter(rows.iter().map(|it| (it.auction, it.withdrawn)));
-            last.retain(|_, withdrawn| !*withdrawn);
-            assert_eq!(Vec::from_iter(last.into_keys()), [4, 5]);
         });
 }
 
