@@ -7,7 +7,7 @@
 **Cause.** Each round numbers its auctions afresh, and such a file says nothing of the round or the loads that it means.
 
 **Mend.** A folder keeps a sample of each of its last 200 files, with what their numbers stood for (`bid_files.rs`). Files that came too late count too.
-The agent, the phone and `bidder upload` refuse a file that names neither round nor load if most rows of it, or of the earlier file, were for other auctions before. That holds for withdrawals too.
+The agent, the phone and `bidder upload` refuse a file that names neither round nor load if most rows of it, or of the earlier file, were for other auctions before.
 
 | option | against it |
 | --- | --- |
@@ -15,7 +15,7 @@ The agent, the phone and `bidder upload` refuse a file that names neither round 
 | Doubt each row that repeats an earlier one | In a file of thousands, some do by chance |
 | **Doubt a file that mostly repeats one** | See below |
 
-**Still open.** A file that this folder has never had, or whose prices were mostly changed, cannot be told from a new one. The page warns of a file that is older than the round.
+**Still open.** A file that this folder has never had, or whose prices were mostly changed, cannot be told from a new one. Nor can withdrawals, or a single old bid in a longer file ([1894](1894-new-files-were-refused-as-old.md)). The page warns of a file that is older than the round.
 `an_old_file_is_known_on_another_folder` (cli) is expected to fail.
 
 **Cost.** One small synced write for each new file. A program that sends the same prices under the same numbers in every round needs the column `round`.

@@ -127,10 +127,6 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await page.reload();
     await see("#bidding h2", "30 open auctions");
     await offerFile(file);
-    await see("#bidding .outcome", "these rows were sent to round 1 before");
-    writeFileSync(file, [OFFERS, offerRow(0, 1234)].join("\n"));
-    utimesSync(file, new Date("2020-01-01"), new Date("2020-01-01"));
-    await offerFile(file);
     await see("dialog", "This file may be older than round 2.");
     assert.deepEqual(await ask("rounds/2/bids"), []);
   });

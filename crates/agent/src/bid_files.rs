@@ -51,10 +51,11 @@ async fn sketches(home: &Path) -> VecDeque<Sketch> {
 }
 
 impl BidFile {
+    /// Withdrawals are left out. They have no price, so a new one looks just like any old one with its number.
     pub fn new(round: u64, orders: &[Order], listing: &Listing) -> Self {
         let row = |it: &Order| {
             let parameters = &listing.get(&it.auction)?[..];
-            let row = (it.auction, it.input, it.slot, &it.value);
+            let row = (it.auction, it.input, it.slot, it.value.as_ref()?);
             Some((hash(&row), hash(&parameters)))
         };
         let rows = orders.iter().filter_map(row).collect();
@@ -77,8 +78,9 @@ impl BidFile {
         let has_moved =
             |(row, meant): &&(u64, u64)| self.rows.get(row).is_some_and(|it| it != meant);
         let moved = old.sample.iter().filter(has_moved).count();
+        let may_be_chance = moved == 1 && old.rows.max(self.rows.len()) > 2;
         // By the sample, that goes for most rows of the shorter file.
-        2 * moved * old.rows > old.sample.len() * old.rows.min(self.rows.len())
+        !may_be_chance && 2 * moved * old.rows > old.sample.len() * old.rows.min(self.rows.len())
     }
 
     /// One that has come too late is noted too, since that is the likeliest to be sent to the next round.
@@ -92,7 +94,7 @@ impl BidFile {
         };
         let _writing = WRITING.lock().await;
         let mut all = sketches(home).await;
-        if all.contains(&sketch) {
+        if self.rows.is_empty() || all.contains(&sketch) {
             return;
         }
         all.push_front(sketch);

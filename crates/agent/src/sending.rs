@@ -45,6 +45,13 @@ pub struct Upload<'a> {
     pub may_revive: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Run {
+    /// The folder keeps no note of the file.
+    Dry,
+    Real,
+}
+
 /// One row of a request, as the agent has understood it.
 #[derive(Serialize, ToSchema)]
 pub struct ReadBid {
@@ -126,13 +133,17 @@ impl Bidder {
     }
 
     /// The request's orders, and whether it is a repeat. Or else all that is wrong with it.
-    async fn check_request(&self, request: &BidRequest<'_>) -> Result<(Vec<Order>, bool), Problem> {
+    async fn check_request(
+        &self,
+        request: &BidRequest<'_>,
+        run: Run,
+    ) -> Result<(Vec<Order>, bool), Problem> {
         let window = self.window_of(request.round, request.input);
         let unchecked = || orders::unchecked(&request.rows, request.input);
         if self.is_repeat(window, request.name).await? {
             return Ok((unchecked()?, true));
         }
-        let problem = match self.check_new_request(window, request).await {
+        let problem = match self.check_new_request(window, request, run).await {
             Ok(orders) => return Ok((orders, false)),
             Err(problem) => problem,
         };
@@ -163,6 +174,7 @@ impl Bidder {
         &self,
         window: Window,
         request: &BidRequest<'_>,
+        run: Run,
     ) -> Result<Vec<Order>, Problem> {
         let BidRequest {
             round,
@@ -179,6 +191,7 @@ impl Bidder {
             listing.map(|listing| BidFile::new(round, orders, &listing))
         };
         if checked.is_err()
+            && run == Run::Real
             && window < self.calendar().open
             && let Ok(orders) = orders::unchecked(rows, input)
             && let Some(Ok(late)) = self
@@ -197,7 +210,9 @@ impl Bidder {
                 Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {why}"))
             })?;
         }
-        file.note(home).await;
+        if run == Run::Real {
+            file.note(home).await;
+        }
         if may_revive {
             return Ok(orders);
         }
@@ -243,7 +258,7 @@ impl Bidder {
         } = request;
         let numbers: Vec<_> = request.rows.iter().map(|row| row.0).collect();
         let window = self.window_of(round, input);
-        let (orders, is_repeat) = self.check_request(&request).await?;
+        let (orders, is_repeat) = self.check_request(&request, Run::Dry).await?;
         let orders = if is_repeat {
             // A repeat signs nothing, and is refused if its slots differ.
             let repeated = self.client.submit_named(window, name, orders.clone()).await;
@@ -294,7 +309,7 @@ impl Bidder {
         if arrival.is_click() {
             seen = Some(self.sheets_of_other_folders(round).await?);
         }
-        let (orders, is_repeat) = self.check_request(&request).await?;
+        let (orders, is_repeat) = self.check_request(&request, Run::Real).await?;
         drop(request);
         if !is_repeat {
             self.prepare_to_sign(window).await?;

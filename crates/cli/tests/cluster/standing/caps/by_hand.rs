@@ -1,6 +1,6 @@
 //! What a carrier sends by hand: old files, repeats, and taking things back at a full quota.
 
-use super::{Board, NORFOLK, offer};
+use super::{Board, NORFOLK, in_force, keep, offer, until_in_force, wins};
 use crate::{Expect, agent::Agent};
 use serde_json::json;
 use std::fs;
@@ -183,4 +183,69 @@ fn a_full_quota_of_bids_refuses_no_drop() {
 #[test]
 fn nor_does_a_full_quota_of_sheets() {
     drops_at_a_full_quota("--sheets 1");
+}
+
+/// What a file for round 1 is answered, after one for round 0 with this query.
+fn status_of_second_file(query: &str, first: &str, second: &str) -> u16 {
+    let board = Board::with_two_rounds();
+    let carrier = board.agent("carrier-0");
+    let _running = carrier.start();
+    let send = |round: u8, query: &str, rows: &str| {
+        let request = format!("POST /v1/rounds/{round}/bids/offers{query}");
+        carrier.upload(&request, &format!("{COLUMNS}\n{rows}\n")).0
+    };
+    assert_eq!(send(0, query, first), 200);
+    board.close();
+    send(1, "", second)
+}
+
+#[test]
+fn a_new_file_withdraws_the_same_numbers_as_an_old_one() {
+    let rows = "2,,,\n3,,,";
+    assert_eq!(status_of_second_file("", rows, rows), 200);
+}
+
+#[test]
+fn a_new_file_may_share_one_row_with_a_short_old_one() {
+    let rows = "0,500,1,9\n1,8000,1,9\n2,9000,1,9";
+    assert_eq!(status_of_second_file("", "0,500,1,9", rows), 200);
+}
+
+#[test]
+fn a_new_file_may_repeat_a_dry_run() {
+    let row = "0,500,1,9";
+    assert_eq!(status_of_second_file("?dry_run=true", row, row), 200);
+}
+
+/// The cap of 1 on short loads makes the wider standing bid pass over the first auctions.
+fn overlapping_standing_bids_are_placed_and_taken_back(quota: &str) {
+    let board = Board::new("lane");
+    let loads = "shipper-0,100\n".repeat(10) + &"shipper-0,2000\n".repeat(20);
+    board.list(&format!("shipper,miles\n{loads}"));
+    let carrier = board.admit_small(quota);
+    let _running = carrier.start();
+    let value = json!({"linehaul": 500, "fuel": 1, "transit": 9});
+    for (name, cap, miles) in [("short", 1, 100), ("all", 10, 2000)] {
+        let mut terms = json!({"input": "offers", "value": value, "wins_max": cap});
+        terms["limits"] = json!({"miles": {"max": miles}});
+        keep(&carrier, name, terms);
+    }
+    let bids = until_in_force(&carrier, 0, 10);
+    let rows = in_force(&bids).into_iter();
+    let rows = String::from_iter(rows.map(|it| format!("\n{},,,", it["auction"])));
+    let (status, answer) =
+        carrier.upload("POST /v1/rounds/0/bids/offers", &format!("{COLUMNS}{rows}"));
+    assert_eq!((status, &answer["saved"]), (200, &json!(10)), "{answer}");
+    board.close();
+    assert_eq!(wins(&carrier, 0), json!([0, 0]));
+}
+
+#[test]
+fn overlapping_standing_bids_leave_the_quota_for_withdrawals() {
+    overlapping_standing_bids_are_placed_and_taken_back("--bids 20");
+}
+
+#[test]
+fn overlapping_standing_bids_fill_a_short_quota() {
+    overlapping_standing_bids_are_placed_and_taken_back("--bids 10");
 }
