@@ -16,3 +16,5 @@ So for one of their two posters, the other's posting turns a tie between carrier
 The result is still the central program's on the listed auctions, and each carrier sees before it bids whom a tie favours.
 
 **Test.** `no_poster_changes_the_number_of_anothers_auction` (protocol) is expected to fail.
+
+[A second reading](../1272-a-second-review-of-changed-tests.md#three-arguments) agrees for numbers from 0. A random first number would be a mend, at the cost of programs that count from 0, and is left to try.

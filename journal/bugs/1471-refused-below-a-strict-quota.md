@@ -10,3 +10,5 @@ The agreed set does not show which sheets were saved, so the others cannot be dr
 
 **Test.** `bids_that_were_lost_with_a_disk_take_nothing_from_a_strict_quota`, in `client`, is expected to fail.
 After two quotas were signed and lost with their disks, the operators show no sheet, and one bid is refused. Crashes and colliding uploads have no such test.
+
+[A second reading](../1272-a-second-review-of-changed-tests.md#three-arguments) found that this argument does not hold. Earlier draws could be sealed as a revoked party's sheets are. That is left to try.

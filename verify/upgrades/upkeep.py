@@ -200,7 +200,7 @@ class Upkeep:
         self.site.tools = self.next_build
         status = self.upgrade(REPLACED)
         assert status["protocol"] == self.first_protocol + 1, "all seven have the next protocol, and it was not raised"
-        assert status["deployments"][0]["circuits"]["serial"] == 1, "all seven have the next circuits, and they are not used"
+        assert all(it["circuits"]["serial"] == 1 for it in status["deployments"]), "all seven have the next circuits, and they are not used"
 
     def rotate_a_key(self) -> None:
         site = self.site

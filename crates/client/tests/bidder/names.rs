@@ -407,6 +407,22 @@ fn nor_does_it_post_again() {
 }
 
 #[test]
+fn a_named_request_is_never_signed_while_the_partys_sheets_are_unknown() {
+    test(async |exchange| {
+        let never: Lie =
+            Arc::new(|_, reply| Some(reply).filter(|it| !matches!(it, Reply::MySheets { .. })));
+        let carrier = exchange.client_hearing(CARRIER, never).await;
+        let name = Some(RequestName::new("first"));
+        tokio::select! {
+            biased;
+            _ = carrier.submit_named(WINDOW, name, vec![offer(0, 400)]) => panic!("it did not wait"),
+            () = exchange.world.sleep(Duration::from_secs(120)) => {}
+        }
+        assert!(carrier.sheets(0).await.unwrap().is_empty());
+    });
+}
+
+#[test]
 fn a_repeat_after_a_lost_disk_is_known_although_the_sheets_come_late() {
     test(async |exchange| {
         let carrier = exchange.client(CARRIER).await;
