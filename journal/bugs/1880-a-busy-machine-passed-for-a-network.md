@@ -1,11 +1,11 @@
-# 1880: A busy machine passed for a distant network
+# 1880: Tests that deploy a rule failed on a busy machine
 
 **Found by** a developer's repeats of a test, of which three in ten failed.
 
 **How it showed.** `admin deploy` refused a cluster on loopback, since "the operators measure round trips of 19.8 ms".
 
-**Cause.** Those round trips were waits for the processor. The check let such a cluster declare a slower network than it measured, but not a faster one.
+**Cause.** Those round trips were waits for the processor.
 
-**Mend.** On loopback, any declared network passes.
+**What failed.** We let any network pass on loopback. But a rehearsal with delayed links is on loopback too, and the lab's test `network` needs the refusal there. That was undone.
 
-**Test.** `a_busy_machine_is_not_taken_for_a_distant_network` (cli).
+**Mend.** Tests that are not about the network deploy with `--any-network`.

@@ -98,7 +98,7 @@ class Exchange:
     def offer_successor(self) -> None:
         latest = list(self.open_rounds)[-1]
         version = f"lane-{len(self.open_rounds) + 1}"
-        self.run("admin", "deploy", RULE, "--name", version)
+        self.run("admin", "deploy", "--any-network", RULE, "--name", version)
         self.run("admin", "succeed", latest, version)
         self.observe(version)
 

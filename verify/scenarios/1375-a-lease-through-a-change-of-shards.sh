@@ -6,7 +6,7 @@ site
 up || exit 2
 # With two shards, these have that of shipper-0.
 flooders=(shipper-{2,4,6,8,10,12})
-$B admin deploy "$EXAMPLES/lane.bh" --shards 1 --memory 1GiB --disk 8GiB --for-rtt-ms 1 --for-mbit 10000 >/dev/null || exit 2
+$B admin deploy --any-network "$EXAMPLES/lane.bh" --shards 1 --memory 1GiB --disk 8GiB --for-rtt-ms 1 --for-mbit 10000 >/dev/null || exit 2
 admit lane shipper-0 "${flooders[@]}" >/dev/null || exit 2
 $B admin limit lane shipper-0 "${flooders[@]}" --postings 1 --sheets 100 --borrow yes >/dev/null || exit 2
 $B admin limit lane --pool 10 >/dev/null || exit 2

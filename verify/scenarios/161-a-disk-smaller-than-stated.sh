@@ -20,7 +20,7 @@ done
 # No worker starts without a folder, so no bid can be taken.
 [ $refusals = 7 ] && exit 0
 up || exit 2
-$B admin deploy "$EXAMPLES/business/netting.bh" 2>/dev/null || exit 2
+$B admin deploy --any-network "$EXAMPLES/business/netting.bh" 2>/dev/null || exit 2
 { echo auction; seq 0 39; } >netting.csv
 $B admin list netting netting.csv --round 0 || exit 2
 admit netting bank-0 >/dev/null

@@ -3,7 +3,7 @@
 . "$(dirname "$0")/lib.sh"
 site
 up || exit 2
-$B admin deploy "$EXAMPLES/lane.bh" --shards 4 &>/dev/null || exit 2
+$B admin deploy --any-network "$EXAMPLES/lane.bh" --shards 4 &>/dev/null || exit 2
 admit lane shipper-0 carrier-0 >/dev/null
 {
     echo round,auction,shipper,miles

@@ -12,10 +12,10 @@ for n in {0..6}; do
     cp -a disk-$n/. operator-$n/worker-0
 done
 up || exit 2
-if ! $B admin deploy "$EXAMPLES/business/netting.bh" 2>refusal.txt; then
+if ! $B admin deploy --any-network "$EXAMPLES/business/netting.bh" 2>refusal.txt; then
     grep -q 'a disk of 20 MiB .* may take [0-9]* MiB .*`disk_mib`' refusal.txt || bug "the refusal does not help: $(cat refusal.txt)"
     # The administrators cannot promise more than the operators have.
-    $B admin deploy "$EXAMPLES/business/netting.bh" --disk 1TiB 2>refusal.txt && bug "a capacity for a larger disk was approved"
+    $B admin deploy --any-network "$EXAMPLES/business/netting.bh" --disk 1TiB 2>refusal.txt && bug "a capacity for a larger disk was approved"
     grep -q '`disk_mib` leaves 20 MiB' refusal.txt || bug "the operators' refusal does not help: $(cat refusal.txt)"
     exit $STATUS
 fi

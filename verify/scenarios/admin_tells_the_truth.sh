@@ -40,7 +40,7 @@ admit lane carrier-5 || bug "an administrator who comes late cannot admit"
 $B admin revoke lane carrier-5 || exit 2
 admit lane carrier-5 && bug "it said 'admitted 1', and the party is still revoked"
 
-$B admin deploy "$EXAMPLES/lane.bh" || bug "an administrator who comes late cannot deploy"
+$B admin deploy --any-network "$EXAMPLES/lane.bh" || bug "an administrator who comes late cannot deploy"
 $B admin retire lane || exit 2
-$B admin deploy "$EXAMPLES/lane.bh" && bug "it said 'deployed', and the rule is still retired"
+$B admin deploy --any-network "$EXAMPLES/lane.bh" && bug "it said 'deployed', and the rule is still retired"
 exit $STATUS

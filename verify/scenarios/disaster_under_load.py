@@ -81,7 +81,7 @@ class Trial:
             for node in "", "--index 0", "--index 1":
                 self.run(f"folder {node} {config(n)}")
         self.start()
-        self.run(f"admin deploy {REPO}/examples/budget.bh --shards 2")
+        self.run(f"admin deploy --any-network {REPO}/examples/budget.bh --shards 2")
         parties = ["buyer-0", *(f"carrier-{n}" for n in range(self.options.carriers))]
         init = "init --cluster cluster.toml --deployment budget"
         self.run("admin admit budget " + " ".join(f"{it}={self.run(f'bidder {it} {init}')}" for it in parties))

@@ -20,7 +20,7 @@ for n in {0..6}; do
 done
 
 up || exit 2
-$B admin deploy "$EXAMPLES/lane.bh" &>/dev/null
+$B admin deploy --any-network "$EXAMPLES/lane.bh" &>/dev/null
 admit lane shipper-0 carrier-0 carrier-1 >/dev/null
 { echo round,auction,shipper,miles; seq -f 0,%g,shipper-0,100 0 1999; } >auctions.csv
 { echo auction,linehaul,fuel,transit; seq -f %g,700,1,9 0 1999; } >offers.csv

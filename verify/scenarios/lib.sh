@@ -126,7 +126,7 @@ admit() {
 
 # Deploys `lane`, with one auction in each of the first rounds: 100 miles in round 0, and 2,000 in the others.
 lane() {
-    $B admin deploy "$EXAMPLES/lane.bh" "$@" &>/dev/null
+    $B admin deploy --any-network "$EXAMPLES/lane.bh" "$@" &>/dev/null
     admit lane shipper-0 carrier-0 carrier-1 >/dev/null
     {
         echo round,auction,shipper,miles

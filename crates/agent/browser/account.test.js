@@ -217,7 +217,7 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
   await context.test("a new version is offered with what it releases, and used only once it is accepted", async () => {
     const source = readFileSync(join(here, "haul.bh"), "utf8").replace(/(read:|price to) winner/g, "$1 all");
     writeFileSync(join(folder, "haul.bh"), `// Prices are public now.\n${source}`);
-    await admin("deploy", join(folder, "haul.bh"), "--name", "haul-2");
+    await admin("deploy", "--any-network", join(folder, "haul.bh"), "--name", "haul-2");
     await admin("list", "haul-2", listing, "--round", "0");
     await admin("revoke", "haul", "carrier-2");
     assert.match((await admin("succeed", "haul", "haul-2")).stdout, /admitted 2 to it/);

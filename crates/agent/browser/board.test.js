@@ -291,7 +291,7 @@ test("on the demo's whole board a load can be won, and a read-only colleague is 
   assert.equal(results.auctions[0].public.winner, "carrier-0");
 
   // The award keeps its names and units under a new version of the rule.
-  await admin("deploy", join(root, "examples/freight.bh"), "--name", "freight-2");
+  await admin("deploy", "--any-network", join(root, "examples/freight.bh"), "--name", "freight-2");
   await admin("succeed", "freight", "freight-2");
   await page.getByText("See what changes").click();
   await page.getByText("Accept freight-2").click();

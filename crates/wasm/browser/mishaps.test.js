@@ -110,7 +110,7 @@ test("a phone whose clock is wrong shows the exchange's round and close", { time
 
 test("a phone keeps to its rule until its owner accepts the one that the site names", { timeout }, async (context) => {
   const { phone, admin, publish, proxy } = await carrier(context, "freight");
-  await admin(`deploy ${join(root, "examples/freight.bh")} --name freight-2`);
+  await admin(`deploy --any-network ${join(root, "examples/freight.bh")} --name freight-2`);
   await admin("succeed freight freight-2");
   publish("exchange.json", JSON.stringify({ deployment: "freight-2", proxies: { "127.0.0.1:*": `wss://${proxy.address}` } }));
   await phone.page.reload();

@@ -43,7 +43,7 @@ fn a_refused_motion_names_the_line_or_the_command_that_mends_it() {
     let file = folder.path().join("lowest.bh");
     let deploy = || {
         bulkhead(
-            "admin --cluster {} deploy {} --shards 1",
+            "admin --cluster {} deploy --any-network {} --shards 1",
             &[&cluster, &file],
         )
     };

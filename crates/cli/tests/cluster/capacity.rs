@@ -29,7 +29,8 @@ fn results_and_listings_that_do_not_fit_are_refused_until_the_memory_is_raised()
     let _up = Running::up(bulkhead("up {}", &[&home]));
     let cluster = home.join("cluster.toml");
 
-    let deploy = "admin --cluster {} deploy {} --shards 1 --auction-budget 64MiB --memory {}";
+    let deploy =
+        "admin --cluster {} deploy --any-network {} --shards 1 --auction-budget 64MiB --memory {}";
     let said = bulkhead(deploy, &[&cluster, &file, &"1MiB"]).fails();
     assert!(
         said.contains("the results of one auction may not fit the memory"),

@@ -85,7 +85,7 @@ impl Exchange {
     }
 
     fn deploy(&self) {
-        let mut deploy = self.run("admin deploy --shards 2");
+        let mut deploy = self.run("admin deploy --any-network --shards 2");
         deploy.arg(example("budget")).succeeds();
         let mut admit = String::from("admin admit budget");
         for party in ["buyer-0", "carrier-0", "carrier-1", "carrier-2"] {
@@ -550,7 +550,10 @@ fn a_refounding_takes_a_cluster_file_from_before_or_after_its_time() {
 fn a_restored_folder_cannot_resume_a_load_that_a_void_listing_has_cancelled() {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    exchange.run("admin deploy").arg(example("lane")).succeeds();
+    exchange
+        .run("admin deploy --any-network")
+        .arg(example("lane"))
+        .succeeds();
     let key = exchange.ok("bidder shipper init --cluster cluster.toml --deployment lane");
     exchange.ok(&format!("admin admit lane shipper-0={}", key.trim()));
     let agent = Agent::at(exchange.path("shipper"));
@@ -581,7 +584,7 @@ fn a_restored_folder_cannot_resume_a_load_that_a_void_listing_has_cancelled() {
 fn an_offer_whose_round_is_void_is_ended_before_that_round_makes_another() {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    let mut deploy = exchange.run("admin deploy --name board");
+    let mut deploy = exchange.run("admin deploy --any-network --name board");
     deploy.arg(example("freight_confirmed")).succeeds();
     let agents = ["shipper-0", "carrier-0"].map(|party| {
         let init = format!("bidder {party} init --cluster cluster.toml --deployment board");

@@ -10,7 +10,7 @@ pub fn at(rule: &str) -> String {
 
 impl Market {
     pub fn deploy(&self, rule: &str) {
-        self.admin(&format!("deploy --name {rule}"))
+        self.admin(&format!("deploy --any-network --name {rule}"))
             .arg(example("lane"))
             .succeeds();
     }

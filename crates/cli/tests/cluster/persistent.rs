@@ -280,7 +280,7 @@ fn six_hundred_and_forty_bidders_each_in_a_process_of_its_own() {
     let admin = |words: &str, path: &Path| {
         bulkhead(&format!("admin --cluster {{}} {words}"), &[&cluster, &path])
     };
-    admin("deploy {}", &lane).succeeds();
+    admin("deploy --any-network {}", &lane).succeeds();
     admin("list lane {}", &dir.join("workload/auctions.csv")).succeeds();
     let (parties, home) = (workload.parties().collect::<Vec<_>>(), |party| {
         dir.join(interface.party_name(party))

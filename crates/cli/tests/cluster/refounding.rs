@@ -203,7 +203,8 @@ fn a_shipper_of_the_old_release_can_post_under_a_successor() {
     site.refound(0..7, |command| drop(command.succeeds()));
     let _nodes = site.start(0..7);
     site.await_all_ready();
-    let mut deploy = site.run("admin deploy --name lane-2 --memory 1GiB --disk 20GiB");
+    let mut deploy =
+        site.run("admin deploy --any-network --name lane-2 --memory 1GiB --disk 20GiB");
     deploy.arg(crate::example("lane")).succeeds();
     site.run("admin succeed lane lane-2").succeeds();
     site.run("bidder bidders/lane/shipper-0 init --cluster cluster.toml --deployment lane-2")

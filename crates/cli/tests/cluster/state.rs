@@ -98,7 +98,11 @@ fn two_auctions_of_a_round_with_one_key_are_refused() {
     let cluster = home.join("cluster.toml");
     let auctions = folder.path().join("auctions.csv");
     let list = || bulkhead("admin --cluster {} list account {}", &[&cluster, &auctions]);
-    bulkhead("admin --cluster {} deploy {}", &[&cluster, &file]).succeeds();
+    bulkhead(
+        "admin --cluster {} deploy --any-network {}",
+        &[&cluster, &file],
+    )
+    .succeeds();
     is_refused(list());
     // Listing the same again is no clash, and one with what is listed already is.
     write(

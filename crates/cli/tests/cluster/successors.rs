@@ -16,7 +16,7 @@ fn a_revocation_reaches_the_successor_and_a_retirement_waits_for_no_poster() {
         bulkhead(&format!("bidder {{}} {words}"), &[&home])
     };
 
-    admin("deploy --name lane-2")
+    admin("deploy --any-network --name lane-2")
         .arg(example("lane"))
         .succeeds();
     let said = admin("succeed lane lane-2 --bids 1000000000").fails();

@@ -96,7 +96,7 @@ impl Market {
     }
 
     fn name_successor(&self) {
-        self.admin("deploy --name lane-2")
+        self.admin("deploy --any-network --name lane-2")
             .arg(example("lane"))
             .succeeds();
         self.admin("succeed lane lane-2").succeeds();

@@ -61,7 +61,7 @@ impl Parties {
 fn with_an_offer() -> (Exchange, Parties) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    let mut deploy = exchange.run("admin deploy --name board --shards 2");
+    let mut deploy = exchange.run("admin deploy --any-network --name board --shards 2");
     deploy.arg(example("freight_confirmed")).succeeds();
     let [shipper, carrier] = ["shipper-0", "carrier-0"].map(|party| {
         let init = format!("bidder {party} init --cluster cluster.toml --deployment board");

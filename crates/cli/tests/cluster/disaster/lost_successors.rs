@@ -12,7 +12,10 @@ const OFFER: &str = r#"{"linehaul": 600, "fuel": 0, "transit": 4}"#;
 fn refounded(loses_successor: bool) -> (Exchange, Agent) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    exchange.run("admin deploy").arg(example("lane")).succeeds();
+    exchange
+        .run("admin deploy --any-network")
+        .arg(example("lane"))
+        .succeeds();
     let key = exchange.ok("bidder carrier-0 init --cluster cluster.toml --deployment lane");
     exchange.ok(&format!("admin admit lane carrier-0={}", key.trim()));
     exchange.ok("admin close lane --round 0");
@@ -55,7 +58,7 @@ fn succeed(exchange: &Exchange, addition: &str) {
     assert!(source.contains(line));
     let source = source.replace(line, &format!("{line}{addition}"));
     fs::write(exchange.path("next.bh"), source).unwrap();
-    exchange.ok("admin deploy next.bh --name lane-2");
+    exchange.ok("admin deploy --any-network next.bh --name lane-2");
     exchange.ok("admin succeed lane lane-2");
 }
 

@@ -38,7 +38,7 @@ fn assert_the_published_stage_stands(declarations: &str) {
     let source = fs::read_to_string(example("best_and_final")).unwrap();
     let source = source.replace("stage opening;", &format!("{declarations} stage opening;"));
     fs::write(exchange.path("rule.bh"), source).unwrap();
-    exchange.ok("admin deploy --name rule rule.bh");
+    exchange.ok("admin deploy --any-network --name rule rule.bh");
     let key = exchange.ok("bidder carrier init --cluster cluster.toml --deployment rule");
     exchange.copy("carrier", "unused");
     exchange.ok(&format!("admin admit rule carrier-0={}", key.trim()));

@@ -12,7 +12,10 @@ use serde_json::json;
 pub(super) fn with_a_shipper() -> (Exchange, Agent) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    exchange.run("admin deploy").arg(example("lane")).succeeds();
+    exchange
+        .run("admin deploy --any-network")
+        .arg(example("lane"))
+        .succeeds();
     let key = exchange.ok("bidder shipper init --cluster cluster.toml --deployment lane");
     exchange.ok(&format!("admin admit lane shipper-0={}", key.trim()));
     let agent = Agent::at(exchange.path("shipper"));

@@ -250,7 +250,7 @@ fn the_cold_records_of_a_shard_that_has_ended_are_not_called_lost() {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
     exchange
-        .run("admin deploy --shards 2")
+        .run("admin deploy --any-network --shards 2")
         .arg(example("lane"))
         .succeeds();
     exchange.ok("admin shards lane 1");

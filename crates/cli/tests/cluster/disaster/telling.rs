@@ -56,7 +56,10 @@ fn a_void_award_stays_void_without_the_operators_and_a_reader_gets_the_true_resu
 fn agents_that_are_busy_with_a_result_outlive_a_refounding() {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    exchange.run("admin deploy").arg(example("lane")).succeeds();
+    exchange
+        .run("admin deploy --any-network")
+        .arg(example("lane"))
+        .succeeds();
     let mut admit = String::from("admin admit lane");
     let mut agents = Vec::new();
     for party in (0..12).map(|number| format!("carrier-{number}")) {

@@ -21,7 +21,7 @@ impl Exchange {
         let mut exchange = Self::configured();
         exchange.start(ALL);
         fs::write(exchange.path("gifts.bh"), GIFTS).unwrap();
-        exchange.ok("admin deploy gifts.bh --shards 1");
+        exchange.ok("admin deploy --any-network gifts.bh --shards 1");
         exchange.admit_member(0);
         fs::write(
             exchange.path("gifts.csv"),
