@@ -66,6 +66,23 @@ fn what_a_guard_or_a_width_rules_out_is_not() {
     assert!(warned.is_empty(), "these cannot wrap: {warned:#?}");
 }
 
+#[test]
+#[should_panic(expected = "it wraps in silence")]
+fn a_wrap_among_constants_is_told() {
+    let rule = "let rate: u16 = 300; output it to all = rate * 500;";
+    assert!(is_warned(rule), "it wraps in silence");
+}
+
+#[test]
+fn a_long_chain_of_casts_is_not_followed_to_its_end() {
+    let after = |turns| {
+        format!(
+            "let mut it = a; for _ in indices({turns}) {{ it = it as u16 as u8; }} output rest to all = a - it;"
+        )
+    };
+    assert!(!is_warned(&after(2)) && is_warned(&after(100)));
+}
+
 #[derive(Debug, Clone)]
 enum Tree {
     Name(usize),

@@ -8,6 +8,8 @@ use crate::{
 
 /// A question is followed through so many definitions, each of which can fork it.
 const DEPTH_MAX: u32 = 4;
+/// And through so many changes of label or width in a row.
+const RENAMINGS_MAX: u32 = 8;
 
 /// That `lower + gap <= higher`.
 #[derive(Clone, Copy)]
@@ -60,9 +62,9 @@ impl<'a> Knowledge<'a> {
         self.definitions[var.index()]
     }
 
-    /// The first variable with the same number, before its label or its width was changed.
+    /// An earlier variable with the same number, before its label or its width was changed.
     pub fn origin(&self, mut var: Var) -> Var {
-        loop {
+        for _ in 0..RENAMINGS_MAX {
             var = match self.definition(var) {
                 Some(
                     &(Op::Annotate { value, .. }
@@ -77,6 +79,7 @@ impl<'a> Knowledge<'a> {
                 _ => return var,
             }
         }
+        var
     }
 
     /// The orders that follow from these conditions.
