@@ -73,6 +73,12 @@ fn ending(uses: &[Use], round: u64) -> Option<&Use> {
     transfer.or(last_listed.filter(|it| it.fate == Fate::Cancelled))
 }
 
+/// Whether a withdrawal has yet to be listed. A transfer would replace it, and the load would run after all.
+fn is_being_cancelled(uses: &[Use], round: u64) -> bool {
+    uses.iter()
+        .any(|it| it.fate == Fate::Cancelled && it.round == round)
+}
+
 impl Entry {
     /// From then on it is only followed, since its values are not for that version.
     fn move_to(&mut self, version: &Bidder, life: Life) {
@@ -235,7 +241,10 @@ impl Bidder {
         let ended_with = self.last_listed_round().await.filter(|last| *last < round);
         let mut uses = self.uses_of_loads(entries).await?;
         let mut unended = Vec::from_iter(entries.iter().map(|it| it.load.reference));
-        unended.retain(|it| ending(uses_of(&uses, Some(*it)), round).is_none());
+        unended.retain(|it| {
+            let own = uses_of(&uses, Some(*it));
+            ending(own, round).is_none() && !is_being_cancelled(own, round)
+        });
         let mut obstacle = "the operators have not saved that yet".to_owned();
         if ended_with.is_none() && !unended.is_empty() {
             if let Err(error) = self.sign_transfers(round, unended).await {
@@ -262,6 +271,9 @@ impl Bidder {
                     (Some(end), _) if end.fate == Fate::Cancelled => Past::Cancelled,
                     (Some(end), _) => self.past_before(end.round, entry, marks, ended_with),
                     (None, Some(last)) => self.past_before(last + 1, entry, marks, ended_with),
+                    (None, None) if is_being_cancelled(own, round) => {
+                        Past::Unsettled(format!("waits until {name} has listed its cancellation"))
+                    }
                     (None, None) => Past::Unsettled(format!(
                         "must first be withdrawn from {name}, where another folder may have it, but {obstacle}"
                     )),

@@ -207,3 +207,70 @@ fn the_old_versions_quota_only_delays_a_load() {
     market.clear(2..3);
     await_saved(&new.shipper, 1, 3);
 }
+
+#[test]
+fn no_transfer_replaces_a_saved_cancellation() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let (new, running) = Successor::of(&market);
+    let _running = [running, market.shipper.start()];
+    for folder in [&market.shipper, &new.shipper] {
+        add(folder, &[1], "first_round=2&last_round=9");
+    }
+    assert_eq!(market.cancel(1), 202);
+    market.await_withdrawals(1, 1);
+    close_new(&market);
+    assert!(!is_posted_or_else_hindered(&new.shipper, 2, "cancellation"));
+    market.clear(0..1);
+    await_saved(&new.shipper, 2, 1);
+    close_new(&market);
+    await_states(&new.shipper, &["cancelled"]);
+}
+
+fn is_posted_or_else_hindered(agent: &Agent, round: u64, words: &str) -> bool {
+    let postings = format!("GET /v1/rounds/{round}/postings");
+    let is_posted = || agent.ask(&postings, "").1[0].is_object();
+    agent.until("/v1/loads", |it| {
+        is_posted() || it["hindrance"].to_string().contains(words)
+    });
+    is_posted()
+}
+
+fn with_an_old_quota_of(postings: u32) -> (Market, Successor, Running) {
+    let market = Market::open();
+    let (new, running) = Successor::of(&market);
+    market
+        .admin(&format!("limit lane shipper-0 --postings {postings}"))
+        .succeeds();
+    for _ in 0..3 {
+        market.admin("close lane").succeeds();
+    }
+    (market, new, running)
+}
+
+#[test]
+#[should_panic(expected = "the load waits for the old version's quota")]
+fn a_load_runs_although_the_old_version_takes_no_postings() {
+    let _turn = Turn::take();
+    let (_market, new, _running) = with_an_old_quota_of(0);
+    add(&new.shipper, &[1], "last_round=9");
+    let is_posted = is_posted_or_else_hindered(&new.shipper, 1, "must first be withdrawn");
+    assert!(is_posted, "the load waits for the old version's quota");
+}
+
+#[test]
+#[should_panic(expected = "the retirement has held loads")]
+fn the_old_versions_retirement_holds_no_load() {
+    let _turn = Turn::take();
+    let (market, new, _running) = with_an_old_quota_of(1);
+    add(&new.shipper, &[1, 2, 3, 4], "first_round=2&last_round=99");
+    for words in ["retire lane", "close lane", "close lane"] {
+        market.admin(words).succeeds();
+    }
+    close_new(&market);
+    let are_posted = || new.shipper.ask("GET /v1/rounds/2/postings", "").1[3].is_object();
+    new.shipper.until("/v1/loads", |it| {
+        it["counts"]["held"].is_number() || are_posted()
+    });
+    assert!(are_posted(), "the retirement has held loads");
+}
