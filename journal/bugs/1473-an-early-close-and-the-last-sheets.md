@@ -2,6 +2,8 @@
 
 **How it showed.** A review of the documents and the journal listed it. If administrators close a timed window early, sheets of its last 250 ms may be refused.
 
-**Mend.** None has been tried yet.
+**Cause.** Far from the close, the sheets of many parties wait for the door's next beat, and the administrators' word does not. A lone party has no beat, which is why two earlier attempts showed nothing.
 
-**Test.** None shows it. Two simulated attempts, with one seed, did not show it: sheets sent 100 ms and 20 ms before all seven were told to close were saved. That does not rule it out.
+**Mend.** None has been tried. The door could be emptied first. But a worker that has stood still would then always sight the sheets that came after the close, so that needs an argument.
+
+**Test.** `nor_at_an_early_close`, in `worker`, is expected to fail.

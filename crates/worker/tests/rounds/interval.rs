@@ -5,7 +5,7 @@ use crate::{
     gateway::Caller,
     trial::{Site, Trial},
 };
-use bulkhead_primitives::{Party, Time};
+use bulkhead_primitives::{Party, Time, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     receipt::Basis,
@@ -265,6 +265,28 @@ fn no_sheet_is_left_in_a_socket_at_the_close() {
         let submit = async |caller: &mut Caller| caller.submit(caller.sheet(0, 2)).await;
         let verdicts = join_all(crowd.iter_mut().flatten().map(submit)).await;
         assert!(verdicts.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a sheet that came before the early close is refused")]
+fn nor_at_an_early_close() {
+    long_round().run(38, async |site| {
+        let mut crowd = crowd(site, CROWD, 7).await;
+        site.at(0, CALM_MS - 500).await;
+        trickle(site, &mut crowd, 1).await;
+        site.at(0, CALM_MS + 260).await;
+        let submit = async |caller: &mut Caller| caller.submit(caller.sheet(0, 2)).await;
+        let closing = async {
+            site.at(0, CALM_MS + 320).await;
+            site.admin.close(Window::first(0)).await;
+        };
+        let (verdicts, ()) =
+            tokio::join!(join_all(crowd.iter_mut().flatten().map(submit)), closing);
+        assert!(
+            verdicts.iter().all(Result::is_ok),
+            "a sheet that came before the early close is refused"
+        );
     });
 }
 
