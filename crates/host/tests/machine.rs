@@ -311,3 +311,18 @@ fn a_receiver_tells_how_much_of_an_unfinished_frame_has_come() {
         assert_eq!(receiver.partial_bytes(), 0);
     });
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn light_tasks_can_be_put_before_heavy_ones() {
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 }).expect("threads");
+    let host = runtime.host_without_disk();
+    let niceness = || rustix::process::getpriority_process(None).expect("a priority");
+    let usual = runtime.block_on(host.compute(niceness));
+    host.put_light_tasks_first();
+    assert_eq!(runtime.block_on(host.compute(niceness)), 19.min(usual + 10));
+    assert_eq!(
+        runtime.block_on(host.spawn(async move { niceness() })),
+        usual
+    );
+}

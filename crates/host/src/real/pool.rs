@@ -11,7 +11,10 @@ use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
     io,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, Thread},
     time::{Duration, Instant},
 };
@@ -24,6 +27,7 @@ pub struct HeavyPool {
     /// `None` once the pool has stopped.
     queue: Mutex<Option<Queue>>,
     threads: usize,
+    has_low_priority: AtomicBool,
     pub on_idle: OnceLock<fn()>,
 }
 
@@ -38,6 +42,7 @@ impl HeavyPool {
         let pool = Arc::new(Self {
             queue: Mutex::new(Some(Queue::default())),
             threads,
+            has_low_priority: AtomicBool::new(false),
             on_idle: OnceLock::new(),
         });
         for _ in 0..threads {
@@ -45,12 +50,23 @@ impl HeavyPool {
             let light = light.clone();
             thread::Builder::new().name("heavy".into()).spawn(move || {
                 let _inside = light.enter();
+                let mut is_lowered = false;
                 while let Some(task) = pool.next() {
+                    if !is_lowered && pool.has_low_priority.load(Relaxed) {
+                        is_lowered = true;
+                        // Only on Linux has a thread a priority of its own.
+                        #[cfg(target_os = "linux")]
+                        rustix::process::nice(10).ok();
+                    }
                     task.run();
                 }
             })?;
         }
         Ok(pool)
+    }
+
+    pub fn lower_priority(&self) {
+        self.has_low_priority.store(true, Relaxed);
     }
 
     pub fn threads(&self) -> usize {
