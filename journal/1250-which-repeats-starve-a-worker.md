@@ -3,7 +3,7 @@
 ## The problem
 Workers that are short of cores [get slower still](1191-a-burst-on-too-few-cores.md), since 10,000 clients then repeat questions, appeal, dial beside their links and send sheets again. We did not know which of these does the harm.
 
-**It is mostly the dials, and it is still open.** Nothing below is in the product.
+**Here it was mostly the dials.** Nothing below is in the product. [Another cure](1270-no-repeats-into-a-queue.md) is.
 
 ## How we measured
 Region, with two operators dead. Once bidding begins, the five workers share two cores, and all else has six. Three or four such runs went side by side, each on its own cores, from one build with switches.

@@ -1,7 +1,8 @@
-# Resends after a moved close may ignore `Busy` (finding 1476, open)
+# Resends after a moved close may ignore `Busy` (finding 1476, partly open)
 
 **How it showed.** A review of the documents and the journal listed it. After a moved close a bidder may resend more than busy operators allow, and a repeat for a forgotten round may read its whole journal twice.
 
-**Mend.** None has been tried yet.
+**Mend.** By the code, a moved close and a new link resend through one function, `send_afresh`, which keeps to `Busy`. Workers now also [say `Busy` when they are starved](1463-starved-workers-moved-the-close.md), and drop copies of a sheet that waits.
+A named repeat for a forgotten round still reads its journal twice, which costs only time.
 
-**Test.** None shows it. Neither was checked against today's code. The same report named new links too, for which `a_new_link_brings_busy_operators_no_more_sheets_than_they_allow` is an ordinary test, and `resends.rs` now heeds `Busy`. So the first part may be mended already.
+**Test.** `a_new_link_brings_busy_operators_no_more_sheets_than_they_allow`, in `client`. None has a moved close, or counts the readings.

@@ -1,0 +1,12 @@
+# Starved workers moved the close (finding 1463, partly open)
+
+**How it showed.** A check of the promises slowed simulated workers down 80 times, and the close moved with no outage.
+
+**Cause.** The smallest batch had 256 sheets, which at 160 times is 0.8 s of checks with no heartbeat. Nor was a worker that took fewer in half a second ever `Busy`, so nothing held its bidders back.
+
+**Mend.** A batch has what the last one's pace allows in 100 ms, and `Busy` goes by that size. At 40 times slower, workers now save 4,400 sheets where they saved 4,796.
+
+**Tests.** `no_close_moves_when_starved_workers_are_overloaded`, which failed before, and `however_starved_the_workers_are_they_save_what_they_can_and_move_no_close`, in the lab.
+
+**Still open.** With real processes and 10,000 clients, [the close moved in three runs of three](../1270-no-repeats-into-a-queue.md), and the cause was not found. The simulator charges nothing for sockets, and no test there shows it. `benchmarks/starved.py --finish 100` shows the late results.
+Two guesses: an appeal that stays open for 2 s counts as an outage, and so does a sync that waits as long. The runs shared one disk with 40,000 clients' journals.
