@@ -11,14 +11,18 @@
 //!   random time. A move that only evens out the load also waits until the shard is served where it
 //!   is: after two moves in a row, no disk has all of it.
 //! - A spare gets the shard of a lost or draining worker, and no other for which a sibling has room.
-//!   If too few spares are left although all workers are there, one with a single shard gives it up.
-//! - An ended shard leaves a worker that has another of its deployment, since it may come back.
+//!   If too few spares are left although all workers are there, one whose shards fit elsewhere gives them up.
+//! - An ended shard may come back. So it leaves a spare, which cannot mirror its own shards, a worker
+//!   that would then lack the room, and one that has another of its deployment.
 //! - No shard moves to a worker that has not the memory and the disk for it beside its own.
 //!
 //! No one disk is believed about where a shard is, since any may be a backup. Every worker keeps a
 //! copy of the homes and shows it when it calls, and for each shard the latest [`Stamp`] counts.
 //! Once our own disk has proved new or old, no worker starts on an old shard before all have called,
 //! or have had the time to. A restart begins that wait anew.
+
+#[cfg(test)]
+mod histories;
 
 use bulkhead_deployment::demand::Demand;
 use bulkhead_primitives::{DeploymentId, Instant};
@@ -43,6 +47,9 @@ pub(crate) struct Layout {
     /// The shards that no unpublished round has. They only serve old records, and count as no load.
     #[serde(skip)]
     pub ended: BTreeSet<ShardKey>,
+    /// The deployments whose shards have ended for good. A motion can bring any other shard back.
+    #[serde(skip)]
+    pub finished: BTreeSet<DeploymentId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -68,6 +75,30 @@ pub(crate) struct Survey<'a> {
     pub room: Demand,
     /// How many workers are to be kept without a shard.
     pub spares: usize,
+}
+
+/// The workers that get a shard only if its own is lost or draining.
+struct Reserve<'a> {
+    spares: Vec<&'a str>,
+    /// It is giving up its shards, to become a spare.
+    to_free: Option<&'a str>,
+}
+
+impl Reserve<'_> {
+    fn contains(&self, worker: &str) -> bool {
+        self.spares.contains(&worker) || self.to_free == Some(worker)
+    }
+}
+
+impl Survey<'_> {
+    /// A worker that has nothing else to do is as good a home as the shard can have.
+    fn fits(&self, shard: ShardKey, beside: impl Iterator<Item = ShardKey>) -> bool {
+        let mut taken = Demand::default();
+        for (deployment, _) in beside {
+            taken = taken.plus((self.demand)(deployment));
+        }
+        taken == Demand::default() || taken.plus((self.demand)(shard.0)).is_within(self.room)
+    }
 }
 
 impl Layout {
@@ -106,33 +137,63 @@ impl Layout {
     }
 
     fn busy_shards(&self, worker: &str) -> impl Iterator<Item = ShardKey> {
-        let own = self.homes.iter().filter(move |(_, home)| *home == worker);
-        own.map(|(shard, _)| *shard)
+        self.unfinished_shards(worker)
             .filter(|shard| !self.ended.contains(shard))
     }
 
-    /// The last few that have no shard and could take one. So a worker whose shard has gone to a spare
-    /// comes back as the spare.
+    fn unfinished_shards(&self, worker: &str) -> impl Iterator<Item = ShardKey> {
+        let own = self.homes.iter().filter(move |(_, home)| *home == worker);
+        own.map(|(shard, _)| *shard)
+            .filter(|(deployment, _)| !self.finished.contains(deployment))
+    }
+
+    /// The last few that have no work and could take some, and first those to which none can return. So
+    /// a worker whose shard has gone to a spare comes back as the spare.
     pub fn spares<'a>(&self, workers: &[(&'a str, Health)], count: usize) -> Vec<&'a str> {
         let is_idle = |(worker, health): &&(&str, Health)| {
             *health != Health::Lost && !self.draining.contains(*worker) && self.load(worker) == 0
         };
         let idle = workers.iter().rev().filter(is_idle);
-        idle.take(count).map(|(worker, _)| *worker).collect()
+        let mut spares = Vec::from_iter(idle.map(|(worker, _)| *worker));
+        spares.sort_by_cached_key(|worker| self.unfinished_shards(worker).count());
+        spares.truncate(count);
+        spares
+    }
+
+    fn reserve<'a>(&self, survey: &Survey<'a>) -> Reserve<'a> {
+        let spares = self.spares(survey.workers, survey.spares);
+        let to_free = self.worker_to_free(&spares, survey);
+        Reserve { spares, to_free }
     }
 
     /// One that is to become a spare, since shards that moved apart have used one up.
-    fn worker_to_free<'a>(&self, survey: &Survey<'a>) -> Option<&'a str> {
+    fn worker_to_free<'a>(&self, spares: &[&str], survey: &Survey<'a>) -> Option<&'a str> {
         let is_there = |(worker, health): &(&str, Health)| {
             *health == Health::Alive && !self.draining.contains(*worker)
         };
-        let has_enough = self.spares(survey.workers, survey.spares).len() == survey.spares;
         // A worker that is away comes back as the spare.
-        if has_enough || !survey.workers.iter().all(is_there) {
+        if spares.len() == survey.spares || !survey.workers.iter().all(is_there) {
             return None;
         }
-        let mut workers = survey.workers.iter().map(|(worker, _)| *worker);
-        workers.rfind(|worker| self.load(worker) == 1)
+        let mut workers = Vec::from_iter(survey.workers.iter().rev().map(|(worker, _)| *worker));
+        workers.retain(|worker| !spares.contains(worker));
+        workers.sort_by_cached_key(|worker| self.load(worker));
+        (workers.into_iter()).find(|worker| self.can_free(worker, spares, survey))
+    }
+
+    /// If only some of its shards left, the next moves would even the load out again.
+    fn can_free(&self, worker: &str, spares: &[&str], survey: &Survey) -> bool {
+        let mut trial = self.clone();
+        for shard in self.busy_shards(worker) {
+            let is_fit = |other: &str, _| {
+                other != worker && !spares.contains(&other) && trial.has_room(other, shard, survey)
+            };
+            let Some(target) = trial.least_loaded(survey, is_fit) else {
+                return false;
+            };
+            trial.homes.insert(shard, target.into());
+        }
+        true
     }
 
     /// How many of a deployment's shards the worker has, ended or not.
@@ -141,15 +202,14 @@ impl Layout {
         homes.filter(|(_, home)| *home == worker).count()
     }
 
-    /// A worker that has nothing else to do is as good a home as the shard can have.
     pub fn has_room(&self, worker: &str, shard: ShardKey, survey: &Survey) -> bool {
-        let mut taken = Demand::default();
-        for (deployment, _) in self.busy_shards(worker) {
-            taken = taken.plus((survey.demand)(deployment));
-        }
-        self.ended.contains(&shard)
-            || taken == Demand::default()
-            || taken.plus((survey.demand)(shard.0)).is_within(survey.room)
+        self.ended.contains(&shard) || survey.fits(shard, self.busy_shards(worker))
+    }
+
+    /// Whether the worker would have room for the shard if all ended ones came back.
+    fn has_room_for_return(&self, worker: &str, shard: ShardKey, survey: &Survey) -> bool {
+        let others = self.unfinished_shards(worker).filter(|it| *it != shard);
+        survey.fits(shard, others)
     }
 
     fn least_loaded<'a>(
@@ -226,15 +286,22 @@ impl Layout {
     }
 
     /// Where a shard had better be, and whether it is out of service where it is.
-    fn better_home<'a>(&self, shard: ShardKey, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
+    fn better_home<'a>(
+        &self,
+        shard: ShardKey,
+        reserve: &Reserve,
+        survey: &Survey<'a>,
+    ) -> Option<(&'a str, bool)> {
         // Demands take some work to add up, and as a rule nothing wants to move.
-        self.better_home_among(shard, survey, |_| true)?;
-        self.better_home_among(shard, survey, |worker| self.has_room(worker, shard, survey))
+        self.better_home_among(shard, reserve, survey, |_| true)?;
+        let has_room = |worker: &str| self.has_room(worker, shard, survey);
+        self.better_home_among(shard, reserve, survey, has_room)
     }
 
     fn better_home_among<'a>(
         &self,
         shard: ShardKey,
+        reserve: &Reserve,
         survey: &Survey<'a>,
         is_wanted: impl Fn(&str) -> bool,
     ) -> Option<(&'a str, bool)> {
@@ -242,9 +309,8 @@ impl Layout {
         let fit = |worker: &str, health| health == Health::Alive && is_wanted(worker);
         let target = || self.least_loaded(survey, fit);
         let no_spare = |suits: &dyn Fn(&str) -> bool| {
-            let spares = self.spares(survey.workers, survey.spares);
             self.least_loaded(survey, |worker, health| {
-                fit(worker, health) && !spares.contains(&worker) && suits(worker)
+                fit(worker, health) && !reserve.contains(worker) && suits(worker)
             })
         };
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
@@ -253,16 +319,19 @@ impl Layout {
             // It may never catch up. Its disk is still there to hand over what it has.
             Health::Alive if self.draining.contains(home) => Some((target()?, false)),
             Health::Alive if !(survey.is_at_home)(shard) => None,
+            Health::Alive if self.finished.contains(&shard.0) => None,
             Health::Alive if self.ended.contains(&shard) => {
+                let could_return = |worker: &str| self.has_room_for_return(worker, shard, survey);
+                if reserve.spares.contains(&home.as_str()) || !could_return(home) {
+                    return Some((no_spare(&could_return)?, false));
+                }
                 if self.count_shards(home, shard.0) == 1 {
                     return None;
                 }
                 let is_apart = |worker: &str| self.count_shards(worker, shard.0) == 0;
-                Some((no_spare(&is_apart)?, false))
+                Some((no_spare(&|it| is_apart(it) && could_return(it))?, false))
             }
-            Health::Alive if self.worker_to_free(survey) == Some(home) => {
-                Some((no_spare(&|worker| worker != home)?, false))
-            }
+            Health::Alive if reserve.to_free == Some(home) => Some((no_spare(&|_| true)?, false)),
             // The usual case. It is asked of every shard at every tick, so it must not search the workers.
             Health::Alive if self.load(home) <= 1 => None,
             Health::Alive => {
@@ -325,15 +394,19 @@ fn rearrange(
     survey: &Survey,
     allowed: impl Fn(ShardKey, bool) -> bool,
 ) -> Vec<ShardKey> {
-    let mut shards: Vec<ShardKey> = layout.homes.keys().copied().collect();
-    shards.retain(|&shard| match layout.better_home(shard, survey) {
-        Some((target, stranded)) if allowed(shard, stranded) && (survey.may_move)(shard) => {
+    let mut moved = Vec::new();
+    let mut reserve = layout.reserve(survey);
+    for shard in Vec::from_iter(layout.homes.keys().copied()) {
+        if let Some((target, stranded)) = layout.better_home(shard, &reserve, survey)
+            && allowed(shard, stranded)
+            && (survey.may_move)(shard)
+        {
             layout.homes.insert(shard, target.into());
-            true
+            moved.push(shard);
+            reserve = layout.reserve(survey);
         }
-        _ => false,
-    });
-    shards
+    }
+    moved
 }
 
 #[cfg(test)]
@@ -537,5 +610,16 @@ mod tests {
             assert_eq!(Vec::from_iter(layout.homes.values()), ["a", home]);
             assert_eq!(rearrange(&mut layout, &survey, |_, _| true), []);
         }
+    }
+
+    /// No move could mend that while two other operators are down.
+    #[test]
+    fn an_empty_worker_is_the_spare_before_one_that_has_an_ended_shard() {
+        let mut layout = Layout::default();
+        layout.homes.insert((0, 0), "a".into());
+        layout.homes.insert((0, 1), "c".into());
+        layout.ended.insert((0, 1));
+        let workers = [("a", Alive), ("b", Alive), ("c", Alive)];
+        assert_eq!(layout.spares(&workers, 1), ["b"]);
     }
 }

@@ -205,6 +205,8 @@ impl ControlNode {
             }
         }
         self.vault.contents.layout.ended = self.ended_shards();
+        let finished = deployments.iter().filter(|it| self.is_finished(it));
+        self.vault.contents.layout.finished = finished.map(|it| it.id).collect();
         let unannounced = std::mem::take(&mut self.placing.unannounced).into_iter();
         let is_deployed = |(id, index): &ShardKey| {
             let deployment = self.ledger.deployment(*id);

@@ -235,8 +235,10 @@ pub async fn keep_mirrored(
             serial,
         };
         let choose = |spares: &Vec<String>| {
-            let place = usize::from(server.index).checked_rem(spares.len())?;
-            Some(spares[place].clone()).filter(|spare| *spare != worker.config.address)
+            // A spare may have an ended shard, which can come back.
+            let others = Vec::from_iter(spares.iter().filter(|it| **it != worker.config.address));
+            let place = usize::from(server.index).checked_rem(others.len())?;
+            Some(others[place].clone())
         };
         let spare = worker.spares.find(choose).await;
         if server.is_finished(&worker.view()) {
