@@ -194,6 +194,8 @@ fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
     let mut usage = Usage::default();
     let mut send = |only_withdraws, bids: u64, postings: u64| {
         let summary = Summary {
+            later_key: None,
+            version_height: 0,
             only_withdraws,
             bids: [(0, bids as u16)].into(),
             postings: postings as u32,
