@@ -56,6 +56,8 @@ pub(crate) struct Recovery {
     /// The administrator says that the disks which rebuilding peers have lost will not come back.
     are_disks_lost: bool,
     heard: BTreeMap<OperatorId, Heard>,
+    /// The clock of the double collect, which ticks each time that we ask.
+    tick: u64,
 }
 
 /// A peer's latest report.
@@ -114,6 +116,7 @@ impl Recovery {
             start,
             are_disks_lost: false,
             heard: BTreeMap::new(),
+            tick: 0,
         })
     }
 
@@ -178,9 +181,13 @@ impl Intake {
     }
 
     pub(crate) fn ask_for_reports(&mut self, ledger: &Ledger) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.tick += 1;
+        }
         let Some(recovery) = &self.recovery else {
             return;
         };
+        let tick = recovery.tick;
         // A new schedule can open a peer again.
         let awaits_open_peers = self.may_have_missed_the_close(recovery, ledger);
         let is_wanted = |peer: &OperatorId| {
@@ -196,7 +203,7 @@ impl Intake {
                 peer,
                 IntakeMessage::WantReport {
                     incarnation: self.seat.incarnation,
-                    tick: self.ticks,
+                    tick,
                 },
             );
         }
@@ -242,7 +249,7 @@ impl Intake {
         {
             return;
         }
-        let mut first_tick = self.ticks;
+        let mut first_tick = recovery.tick;
         match recovery.heard.get(&from) {
             None => {}
             Some(earlier) if earlier.report.my_incarnation != report.my_incarnation => {}
@@ -250,8 +257,12 @@ impl Intake {
             Some(earlier) if earlier.report.asked_tick > report.asked_tick => return,
             Some(earlier) => first_tick = earlier.first_tick,
         }
-        recovery.heard.insert(from, Heard { report, first_tick });
+        let earlier = recovery.heard.insert(from, Heard { report, first_tick });
         self.copies.expect(book, report.my_sheets);
+        // The first collect is complete, so the second can begin.
+        if earlier.is_none() && recovery.heard.len() + 1 == ledger.roster().committee().size() {
+            self.ask_for_reports(ledger);
+        }
     }
 
     pub(crate) fn finish_recovery(&mut self, ledger: &Ledger) {
@@ -350,7 +361,7 @@ impl Intake {
         // If some reports share a moment, the one at which the last of them was first heard is such
         // a moment.
         let first_ticks = reported.iter().map(|book| book.heard.first_tick);
-        for moment in first_ticks.chain([self.ticks]) {
+        for moment in first_ticks.chain([recovery.tick]) {
             let true_then = reported.iter().filter(|book| book.heard.is_true_at(moment));
             let reports: Vec<BookReport> = true_then.map(|book| book.heard.report).collect();
             if let Some(grounds) = self.grounds_to_go_on(recovery, &reports, ledger) {

@@ -478,9 +478,7 @@ fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_afte
     assert_wait_after_a_power_cut(7, false, grace + wary_voting);
 }
 
-/// Open (journal/bugs/1505): they take 9.55 s, and had under 9.5 s while a timer vouched for disks.
 #[test]
-#[should_panic(expected = "7 operators took 9.")]
 fn seven_whose_administrators_vouch_need_no_more_than_one_grace_period() {
     let grace = Duration::from_millis(Scenario::calm().policy.grace_ms);
     assert_wait_after_a_power_cut(7, true, grace);
