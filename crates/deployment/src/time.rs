@@ -266,21 +266,31 @@ impl<'a> Windows<'a> {
             bail!(self.describe(&round));
         }
         // Rounds that are closed by hand would keep the clock from being started.
-        if before.engine.is_some() && (self.period, self.network) != (before.period, before.network)
-        {
+        if before.engine.is_some() {
             self.check_quotas_of_open_rounds(before)?;
         }
         Ok(())
     }
 
-    /// A period or a network holds at once, and lower quotas only after the open rounds.
+    fn open_load(&self, round: u64) -> Load {
+        let deployment = self.deployment;
+        let listed = deployment.most_auctions(round);
+        deployment.promised_load(listed, deployment.pool(round), round, &[])
+    }
+
+    /// A period, a network or a newcomer counts at once, and a lower quota or a revocation only after
+    /// the open rounds.
     fn check_quotas_of_open_rounds(&self, before: &Self) -> Result<()> {
         let deployment = self.deployment;
         for round in (deployment.first_open().round..deployment.first_future_round()).rev() {
-            let load = deployment.load(round, &[]);
+            let load = self.open_load(round);
+            let former = before.open_load(round);
+            if (self.period, self.network, load) == (before.period, before.network, former) {
+                continue;
+            }
             let part = self.part_taken(&self.largest_round(load));
             ensure!(
-                part <= 1.0 || part <= before.part_taken(&before.largest_round(load)),
+                part <= 1.0 || part <= before.part_taken(&before.largest_round(former)),
                 "round {round} is open and keeps its quotas, with which it may not fit its window of {} s; try \
                  again when it has closed",
                 self.period.as_secs_f64()

@@ -155,27 +155,59 @@ fn a_shorter_period_waits_for_the_open_rounds_that_keep_higher_quotas() {
     check(&ledger, &[], &haste).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "an open round has the time of its earlier members given twice")]
-fn newcomers_join_no_open_round_whose_time_is_taken() {
-    let (mut ledger, _) = with_lowered_quotas();
-    admit(
-        &mut ledger,
-        &first_carriers(80)[40..],
-        QuotaOptions::default(),
-    );
-    // Only a later round is forecast, so it gets the quotas of round 0.
-    let quotas = Vec::from_iter(ledger.deployments()[1].quotas(0));
-    enact(
-        &mut ledger,
-        Change::Limit {
+/// The ledger must have room for them as it is.
+fn admission_of(ledger: &Ledger, parties: &[Party]) -> Change {
+    let with_key = |party: &Party| (*party, fixtures::bidder_key(*party).public().clone());
+    let keys = Vec::from_iter(parties.iter().map(with_key));
+    let deployment = &ledger.deployments()[1];
+    let (room, batches) = plan_batches(deployment, &keys, QuotaOptions::default()).unwrap();
+    assert_eq!(room.change(deployment), None);
+    Change::Admit {
+        deployment: 1,
+        bidders: batches.concat(),
+    }
+}
+
+/// Only a later round is forecast, so it gets the quotas of each open one.
+fn assert_open_rounds_fit(ledger: &Ledger) {
+    let deployment = &ledger.deployments()[1];
+    for round in deployment.first_open().round..deployment.first_future_round() {
+        let mut trial = ledger.clone();
+        let limit = Change::Limit {
             deployment: 1,
             capacity: None,
-            quotas,
-        },
-    );
-    assert!(
-        overrun(&ledger).is_none(),
-        "an open round has the time of its earlier members given twice"
-    );
+            quotas: Vec::from_iter(deployment.quotas(round)),
+        };
+        enact(&mut trial, limit);
+        assert!(
+            overrun(&trial).is_none(),
+            "an open round has the time of its earlier members given twice"
+        );
+    }
+}
+
+#[test]
+fn newcomers_join_no_open_round_whose_time_is_taken() {
+    let (mut ledger, _) = with_lowered_quotas();
+    let admission = [admission_of(&ledger, &first_carriers(80)[40..])];
+    while check(&ledger, &[], &admission).is_err() {
+        assert!(close_a_round(&mut ledger) < 2, "they wait for good");
+    }
+    enact(&mut ledger, admission[0].clone());
+    assert_open_rounds_fit(&ledger);
+}
+
+#[test]
+fn nor_does_a_registrar_get_that_time_for_its_newcomers() {
+    let (mut ledger, _) = with_lowered_quotas();
+    let budget = [budget_for(&admission_of(
+        &ledger,
+        &first_carriers(80)[40..],
+    ))];
+    for _ in 0..2 {
+        let refusal = check(&ledger, &[], &budget).unwrap_err().to_string();
+        assert!(refusal.contains("round 1 is open"), "{refusal}");
+        close_a_round(&mut ledger);
+    }
+    check(&ledger, &[], &budget).unwrap();
 }
