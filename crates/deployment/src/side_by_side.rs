@@ -1,7 +1,8 @@
 //! Whether a round still fits its window if a change is enacted beside those that await approval.
 //!
 //! Any two quorums share an honest operator. So of two motions that are both enacted, one was checked
-//! against the other by that operator's control node, which takes them one after the other.
+//! against the other by that operator's control node, which takes them one after the other. For more
+//! than two, see [`Ledger::rivals_enacted`].
 
 use crate::time::{Windows, check_slots_of_open_rounds};
 use anyhow::{Context, Result};

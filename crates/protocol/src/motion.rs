@@ -65,6 +65,7 @@ pub struct Approval {
     /// The control node's. A restart forgets the approval, so it must end it too.
     pub incarnation: Incarnation,
     /// It has lapsed once more [rounds are agreed](crate::ledger::Ledger::rounds_agreed) than this.
+    /// Each [rival](crate::ledger::Ledger::rivals_enacted) counts as more rounds than an approval lasts.
     pub last_round: u64,
 }
 
@@ -188,6 +189,26 @@ pub struct Successor {
 }
 
 impl Change {
+    /// Whether it can ask more of a worker's memory or disk, or of a window's time.
+    pub fn takes_room(&self) -> bool {
+        match self {
+            Self::Deploy { .. }
+            | Self::Admit { .. }
+            | Self::Limit { .. }
+            | Self::List { .. }
+            | Self::Reschedule { .. }
+            | Self::MoveCircuits { .. }
+            | Self::Succeed { .. }
+            | Self::Reshard { .. } => true,
+            Self::Registrar { appointment, .. } => appointment.mandate.is_some(),
+            Self::Revoke { .. }
+            | Self::Retire { .. }
+            | Self::Roster(_)
+            | Self::SwitchCircuits { .. }
+            | Self::RaiseProtocol { .. } => false,
+        }
+    }
+
     /// Those that it admits.
     pub fn bidders(&self) -> &[Bidder] {
         match self {

@@ -7,6 +7,9 @@
 //!
 //! What a node answers stays true. It *refuses* only while no approval of its own stands. Once it
 //! has signed, it *declines* only for a reason that no later entry can undo, and else keeps waiting.
+//!
+//! A [rival](Ledger::rivals_enacted) ends an approval too. The node then judges the motion again, and
+//! either signs it for the rounds that are left, or refuses it.
 
 use super::{ControlNode, proposals::Wanted, publishing::SHARDS_IN_A_FRAME};
 use crate::{message::ControlMessage, room::Room};
@@ -16,7 +19,7 @@ use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
     admin::{MOTION_BYTES_MAX, Reply},
     ledger::{Entry, Ledger, Rejection},
-    motion::{Approval, ApprovedMotion, Change, Motion},
+    motion::{APPROVAL_ROUNDS, Approval, ApprovedMotion, Change, Motion},
     release::ProtocolVersion,
 };
 use bytes::Bytes;
@@ -53,6 +56,8 @@ pub(super) struct Motions {
     /// Each peer's latest approvals, unchecked, oldest first.
     heard: BTreeMap<OperatorId, VecDeque<Heard>>,
     heartbeats: u64,
+    /// How many motions the ledger had when we last looked.
+    enacted: u64,
     /// The latest attempts that we have refused, with the reasons. A repeat may be on its way.
     refused: VecDeque<(u64, String)>,
     pub wanted: Wanted,
@@ -67,8 +72,17 @@ struct Pending {
     motion: Motion,
     /// The latest requests for it: each one's attempt, and its link.
     listeners: VecDeque<(u64, Sender)>,
-    /// We have not signed while this runs.
+    time_check: TimeCheck,
+    /// How many rounds were agreed when the administrator last asked for it.
+    asked_at_round: u64,
+    /// No approval of ours stands while this runs.
     check: Option<Task<Verdict>>,
+    /// The count of rivals up to which that check holds.
+    rivals_checked: u64,
+    /// The first check allows for the other pending motions, and holds until any but those is enacted.
+    is_checked_beside_others: bool,
+    /// Each peer's latest approval that we had no use for, unchecked. The peer may be a block ahead.
+    unused: BTreeMap<OperatorId, Signed<Approval>>,
     /// Checked. Those that have ended are dropped after each block.
     approvals: BTreeMap<OperatorId, Signed<Approval>>,
     /// What the ledger last said of it, and at which height. That takes a look at each party that it admits.
@@ -81,11 +95,16 @@ struct Pending {
 }
 
 impl Pending {
-    fn new(motion: Motion, check: Option<Task<Verdict>>) -> Self {
+    fn new(motion: Motion, time_check: TimeCheck, ledger: &Ledger) -> Self {
         Self {
+            time_check,
+            asked_at_round: ledger.rounds_agreed(&motion.change),
+            check: None,
+            rivals_checked: ledger.rivals_enacted(&motion.change),
+            is_checked_beside_others: true,
             motion,
             listeners: VecDeque::new(),
-            check,
+            unused: BTreeMap::new(),
             approvals: BTreeMap::new(),
             allowed: None,
             ripe_heartbeats: None,
@@ -112,6 +131,7 @@ impl Pending {
         if self.approvals.contains_key(&approval.signer)
             || !ledger.stands(&approval, &self.motion.change)
         {
+            self.unused.insert(approval.signer, approval);
             return true;
         }
         let is_sound = approval.verify(ledger.roster());
@@ -119,6 +139,14 @@ impl Pending {
             self.approvals.insert(approval.signer, approval);
         }
         is_sound
+    }
+
+    fn replace_ended_approvals(&mut self, ledger: &Ledger) {
+        let change = &self.motion.change;
+        self.approvals.retain(|_, it| ledger.stands(it, change));
+        for approval in std::mem::take(&mut self.unused).into_values() {
+            self.hear(approval, ledger);
+        }
     }
 
     fn entry(&self, approvals: &[Signed<Approval>]) -> Entry {
@@ -149,7 +177,30 @@ impl Motions {
     pub fn forget_word_of(&mut self, operator: OperatorId) {
         for pending in self.pending.values_mut() {
             pending.approvals.remove(&operator);
+            pending.unused.remove(&operator);
             pending.submitted = None;
+        }
+    }
+
+    /// Answers for the motions that the ledger has taken.
+    fn remove_enacted(&mut self, ledger: &Ledger) {
+        let mut foreseen = 0;
+        self.pending.retain(|&id, pending| {
+            if !ledger.has_enacted(&id) {
+                return true;
+            }
+            pending.tell(&Reply::Enacted { motion: id });
+            foreseen += u64::from(pending.check.is_none());
+            false
+        });
+        let before = std::mem::replace(&mut self.enacted, ledger.motions_enacted());
+        for pending in self.pending.values_mut() {
+            // Of any motions that we have approved together, the last was checked beside all the rest.
+            // No check has allowed for one that the others enacted without us.
+            pending.is_checked_beside_others &= before + foreseen == self.enacted;
+            if pending.is_checked_beside_others {
+                pending.rivals_checked = ledger.rivals_enacted(&pending.motion.change);
+            }
         }
     }
 
@@ -263,30 +314,40 @@ impl ControlNode {
             return Some(self.motions.refuse(id, attempt, reason.clone()));
         }
         if !self.motions.pending.contains_key(&id) {
-            if let Err(reason) = self.has_room_for(&motion.change) {
+            if self.motions.pending.len() == PENDING_MAX {
+                let reason = "too many motions are waiting already".into();
                 return Some(self.motions.refuse(id, attempt, reason));
             }
-            let check = self.start_check(motion.clone(), time_check);
-            self.motions
-                .pending
-                .insert(id, Pending::new(motion, Some(check)));
+            let others = Vec::from_iter(self.motions.pending.values().map(|it| &it.motion.change));
+            if let Err(reason) = self.has_room_for(&motion.change, &others) {
+                return Some(self.motions.refuse(id, attempt, reason));
+            }
+            // The motions that are still being checked count as approved, so of any two the later sees the earlier.
+            let pending = Pending {
+                check: Some(self.start_check(motion.clone(), time_check, &others)),
+                ..Pending::new(motion, time_check, &self.ledger)
+            };
+            self.motions.pending.insert(id, pending);
         }
         let pending = self.motions.pending.get_mut(&id)?;
         pending.listeners.push_front((attempt, admin.clone()));
         pending.listeners.truncate(LISTENERS_MAX);
-        if pending.check.is_none() {
-            self.sign_approval(id);
-        }
+        pending.asked_at_round = self.ledger.rounds_agreed(&pending.motion.change);
+        self.sign_approvals([id]);
         None
     }
 
-    /// The motions that are still being checked count as approved, so of any two the later sees the earlier.
-    fn start_check(&self, motion: Motion, time_check: TimeCheck) -> Task<Verdict> {
+    fn start_check(
+        &self,
+        motion: Motion,
+        time_check: TimeCheck,
+        others: &[&Change],
+    ) -> Task<Verdict> {
         let committee = self.context.committee;
         let mut beside = None;
         if time_check == TimeCheck::Wanted && side_by_side::bears_on_time(&motion.change) {
-            let pending = self.motions.pending.values().map(|it| &it.motion.change);
-            let others = pending.filter(|it| it.deployment() == motion.change.deployment());
+            let others = others.iter().copied();
+            let others = others.filter(|it| it.deployment() == motion.change.deployment());
             beside = Some((self.ledger.clone(), Vec::from_iter(others.cloned())));
         }
         self.context.host.compute(move || {
@@ -304,15 +365,13 @@ impl ControlNode {
         let motion = self.ledger.next_motion(Change::RaiseProtocol { version });
         let id = motion.id();
         if self.rejoin.is_recorded() && !self.motions.pending.contains_key(&id) {
-            self.motions.pending.insert(id, Pending::new(motion, None));
+            let pending = Pending::new(motion, TimeCheck::Waived, &self.ledger);
+            self.motions.pending.insert(id, pending);
             self.judged(id, Ok(()));
         }
     }
 
-    fn has_room_for(&self, change: &Change) -> Verdict {
-        if self.motions.pending.len() == PENDING_MAX {
-            return Err("too many motions are waiting already".into());
-        }
+    fn has_room_for(&self, change: &Change, others: &[&Change]) -> Verdict {
         let room = Room {
             ledger: &self.ledger,
             layout: &self.vault.contents.layout,
@@ -321,24 +380,53 @@ impl ControlNode {
             unpublished: &|deployment| self.unpublished(deployment).round,
             is_finished: &|deployment| self.is_finished(deployment),
         };
-        let pending = self.motions.pending.values();
-        room.check(change, pending.map(|it| &it.motion.change).collect())
+        room.check(change, others.to_vec())
     }
 
-    /// Gives our approval of a pending motion, or puts its end off.
-    fn sign_approval(&mut self, id: Digest) {
+    fn sign_approvals(&mut self, motions: impl IntoIterator<Item = Digest>) {
+        let new = Vec::from_iter(motions.into_iter().filter_map(|id| self.sign_approval(id)));
+        if !new.is_empty() {
+            self.endpoint.broadcast(&ControlMessage::Approvals(new));
+        }
+    }
+
+    /// Gives our approval of a pending motion, or puts its end off. `None` if there is nothing new to say.
+    fn sign_approval(&mut self, id: Digest) -> Option<Signed<Approval>> {
         let me = self.context.me;
-        let Some(pending) = self.motions.pending.get_mut(&id) else {
-            return;
-        };
-        let statement = self.ledger.approval(me, id, &pending.motion.change);
+        let pending = self.motions.pending.get_mut(&id)?;
+        let change = &pending.motion.change;
+        let age = self.ledger.rounds_agreed(change) - pending.asked_at_round;
+        if pending.check.is_some() || age > APPROVAL_ROUNDS {
+            return None;
+        }
+        // To sign now would vouch for room that a rival may have taken.
+        if pending.rivals_checked != self.ledger.rivals_enacted(change) {
+            self.check_again(id);
+            return None;
+        }
+        let mut statement = self.ledger.approval(me, id, change);
+        statement.last_round -= age;
         if pending.approvals.get(&me).map(|ours| ours.statement) == Some(statement) {
-            return;
+            return None;
         }
         let approval = Signed::new(statement, self.ledger.roster(), me, &self.context.key);
         pending.approvals.insert(me, approval.clone());
-        self.endpoint
-            .broadcast(&ControlMessage::Approvals(vec![approval]));
+        Some(approval)
+    }
+
+    /// By itself this time, or two motions of which one still fits would both be refused.
+    fn check_again(&mut self, id: Digest) {
+        let Some(mut pending) = self.motions.pending.remove(&id) else {
+            return;
+        };
+        let motion = pending.motion.clone();
+        pending.rivals_checked = self.ledger.rivals_enacted(&motion.change);
+        pending.is_checked_beside_others = false;
+        pending.check = Some(match self.has_room_for(&motion.change, &[]) {
+            Ok(()) => self.start_check(motion, pending.time_check, &[]),
+            Err(reason) => self.context.host.compute(|| Err(reason)),
+        });
+        self.motions.pending.insert(id, pending);
     }
 
     pub(super) fn judged(&mut self, id: Digest, verdict: Verdict) {
@@ -369,15 +457,17 @@ impl ControlNode {
             }
         }
         self.motions.pending.insert(id, pending);
-        self.sign_approval(id);
+        self.sign_approvals([id]);
         self.press_motions();
     }
 
     pub(super) fn hear_approvals(&mut self, from: OperatorId, approvals: Vec<Signed<Approval>>) {
         let heard = self.motions.heard.entry(from).or_default();
         let mut news = false;
+        let mut seen = BTreeSet::new();
         for approval in approvals.into_iter().take(PENDING_MAX) {
-            if approval.signer != from {
+            // No honest message has a motion twice.
+            if approval.signer != from || !seen.insert(approval.statement.motion) {
                 break;
             }
             let Some(pending) = self.motions.pending.get_mut(&approval.statement.motion) else {
@@ -403,28 +493,42 @@ impl ControlNode {
 
     /// Answers for the motions whose fate is final, and submits those that are ready.
     pub(super) fn press_motions(&mut self) {
-        let ledger = &self.ledger;
         let me = self.context.me;
-        let quorum = self.context.committee.quorum();
-        self.motions.pending.retain(|&id, pending| {
-            if ledger.has_enacted(&id) {
-                pending.tell(&Reply::Enacted { motion: id });
-                return false;
+        self.motions.remove_enacted(&self.ledger);
+        let mut ended = Vec::new();
+        for (&id, pending) in &self.motions.pending {
+            let ours = pending.approvals.get(&me);
+            if ours.is_some_and(|it| !self.ledger.stands(it, &pending.motion.change)) {
+                ended.push(id);
             }
+        }
+        self.sign_approvals(ended);
+
+        let ledger = &self.ledger;
+        let quorum = self.context.committee.quorum();
+        let mut is_rival_ahead = false;
+        self.motions.pending.retain(|&id, pending| {
             let allowed = pending.allowed_by(ledger);
             if let Err(Rejection::Invalid(reason)) = allowed {
                 let reason = reason.into();
                 pending.tell(&Reply::Declined { motion: id, reason });
                 return false;
             }
+            pending.replace_ended_approvals(ledger);
             let change = &pending.motion.change;
-            pending.approvals.retain(|_, it| ledger.stands(it, change));
             if !pending.approvals.contains_key(&me) {
                 // Ours is yet to be given, or has lapsed since the administrator stopped asking.
                 return pending.check.is_some();
             }
             if allowed.is_err() || pending.approvals.len() < quorum {
                 pending.ripe_heartbeats = None;
+                pending.submitted = None;
+                return true;
+            }
+            // Of those that end each other's approvals, a second entry would only fill the log.
+            let is_exclusive =
+                !matches!(change, Change::List { .. }) && ledger.rivals_enacted(change) > 0;
+            if is_exclusive && std::mem::replace(&mut is_rival_ahead, true) {
                 pending.submitted = None;
                 return true;
             }

@@ -47,6 +47,12 @@ impl Enacted {
         self.count
     }
 
+    /// It rises with each motion that is no listing.
+    pub fn count_kept_for_good(&self) -> u64 {
+        let all = self.earlier.values().chain(self.recent.values());
+        all.filter(|it| **it == Kept::ForGood).count() as u64
+    }
+
     /// The motion must be new.
     pub fn insert(&mut self, motion: &Motion) {
         let kept = match motion.change {

@@ -7,8 +7,12 @@ use super::{Ledger, Rejection, require};
 use crate::{
     incarnation::Scope,
     motion::{APPROVAL_ROUNDS, Approval, ApprovedMotion, Change, Motion, Serials},
+    release::ProtocolVersion,
 };
 use bulkhead_primitives::{Digest, OperatorId, Signed};
+
+/// Under an earlier protocol, no motion ends the approvals of another.
+const RIVALS_SINCE: ProtocolVersion = 13;
 
 impl Ledger {
     /// The motion that would make this change next.
@@ -34,12 +38,32 @@ impl Ledger {
         rounds
     }
 
+    /// A count that rises with each motion that may have taken the room or the time which this change
+    /// needs. Such a *rival* ends the change's approvals. Only operators can forecast a round, and so
+    /// they have judged the very ledger in which the change is enacted.
+    pub fn rivals_enacted(&self, change: &Change) -> u64 {
+        if self.protocol() < RIVALS_SINCE || !change.takes_room() {
+            return 0;
+        }
+        match change {
+            // Each round has its own window, and its listings name their places.
+            Change::List { .. } => self.state.enacted.count_kept_for_good(),
+            _ => self.motions_enacted(),
+        }
+    }
+
+    fn approval_clock(&self, change: &Change) -> u64 {
+        let rivals = self.rivals_enacted(change);
+        let skipped = rivals.saturating_mul(APPROVAL_ROUNDS + 1);
+        self.rounds_agreed(change).saturating_add(skipped)
+    }
+
     /// What an operator signs to approve the motion with this id and this change now.
     pub fn approval(&self, operator: OperatorId, motion: Digest, change: &Change) -> Approval {
         Approval {
             motion,
             incarnation: self.incarnation(Scope::Control, operator),
-            last_round: self.rounds_agreed(change).saturating_add(APPROVAL_ROUNDS),
+            last_round: self.approval_clock(change).saturating_add(APPROVAL_ROUNDS),
         }
     }
 
@@ -47,7 +71,7 @@ impl Ledger {
     #[must_use]
     pub fn stands(&self, approval: &Signed<Approval>, change: &Change) -> bool {
         approval.statement.incarnation == self.incarnation(Scope::Control, approval.signer)
-            && self.rounds_agreed(change) <= approval.statement.last_round
+            && self.approval_clock(change) <= approval.statement.last_round
     }
 
     /// Whether a quorum of these approvals, which are of different operators, count now.

@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    fixtures::{QUOTA, held_seal, ledger, motion, party, sign},
+    fixtures::{QUOTA, held_seal, ledger, motion, party, raise_protocol, sign},
     folder::Folder,
     incarnation::NewIncarnation,
     ledger::Entry,
@@ -153,5 +153,35 @@ fn what_a_later_entry_can_allow_is_not_called_invalid() {
     for change in changes {
         let outcome = ledger.allows_change(&change);
         assert!(matches!(outcome, Err(Rejection::NotNow(_))), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_motion_ends_the_approvals_of_those_that_need_room_and_of_no_others() {
+    let list = |round| Change::List {
+        deployment: 0,
+        round,
+        first: 0,
+        parameters: Vec::new(),
+    };
+    for (first, second, is_rival) in [
+        (schedule(60), limit(1), true),
+        (list(5), limit(1), true),
+        (limit(1), list(5), true),
+        (list(5), list(6), false),
+        (limit(1), RETIRE, false),
+    ] {
+        for is_raised in [false, true] {
+            let mut ledger = ledger(1);
+            if is_raised {
+                raise_protocol(&mut ledger);
+            }
+            let [first, kept] = [&first, &second].map(|it| motion(&ledger, it.clone()));
+            ledger.apply(&first).unwrap();
+            let ended = (is_rival && is_raised).then_some(Rejection::Superseded);
+            assert_eq!(ledger.allows(&kept).err(), ended, "{second:?}");
+            let renewed = motion(&ledger, second.clone());
+            ledger.apply(&renewed).unwrap();
+        }
     }
 }
