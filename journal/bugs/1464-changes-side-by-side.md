@@ -12,10 +12,20 @@ The ledger cannot make the check: a forecast uses floating point, and differs be
 
 **Cost.** A control node makes a forecast for each such motion of a rule that has a period. If two motions that do not fit together split the operators four to three, neither is enacted until the approvals lapse or a node restarts.
 
-**What it does not cover.** Three or more motions that fit in pairs, if separate administrators approve them and no honest operator is handed all of them before they are enacted.
-
 **Test.** `changes_that_are_enacted_side_by_side_keep_a_round_within_its_window` has moved from `cli` to `control`. The old one forged five approvals, and asked the ledger to refuse.
 The new one hands the same two changes to seven control nodes, with every split of which comes first.
 
-**Still open.** No mend has been tried for three motions. `three_changes_that_are_enacted_side_by_side_keep_a_round_within_its_window`, in `control`, is expected to fail.
-Each honest operator is handed two of three admissions, a cheater approves them all, and all are enacted.
+## Three motions
+
+**How it showed.** Each honest operator was handed two of three admissions that fit in pairs, a cheater approved them all, and all were enacted. Memory and disk were checked in the same way.
+
+**Mend.** The approvals name the state that they were checked for, and the motion does not (rule M8, protocol 13). Each enacted motion moves the clock by which they lapse past their end, so no message and no snapshot has changed.
+A control node signs again by itself, for the rounds that were left. It first repeats its checks, unless it had approved the other motion too. So no administrator has to act again.
+
+**Passed over.** If each node approved one motion at a time, a split of four to three would block both, even if they fit together. If listings ended each other's approvals, rounds could no longer be listed side by side. Our first form ended a new rule's approvals too, and the lab's `long_lot` could then not put twelve into one lot.
+
+**Cost.** Changes that are given side by side are enacted one to a block. An approval of a node that is down ends with the next motion. Each motion has every waiting one signed again.
+
+**Still open.** Three new rules, or listings of three different rules, are checked for a worker's memory and disk only in pairs. A new rule does no work until an admission has passed the full check. That was not reproduced, and has no test.
+
+**Tests.** `three_changes_that_are_enacted_side_by_side_keep_a_round_within_its_window` (control) was expected to fail, and now also demands that two are enacted. The ledger's rule has `a_motion_ends_the_approvals_of_those_that_need_room_and_of_no_others`.

@@ -17,4 +17,4 @@ A second reader found these.
 
 - Two tests of `intake` had come to start on a current disk, so that recovery could end before the cheaters were heard. They now restart in doubt, and get the word after 40 ticks, the first moment at which it is taken. Their limits are the old ones.
 - `a_backup_and_two_forgetful_cheaters` now demands that both cheaters went on from their old disks. It passes.
-- The power cut with seven operators had been given 0.5 s more. **Under its old limit of 9.5 s, with administrators, it takes 9.55 s and fails.** The cause was not looked for. `seven_whose_administrators_vouch_need_no_more_than_one_grace_period` keeps that limit, and is expected to fail.
+- The power cut with seven operators had been given 0.5 s more. Under its old limit of 9.5 s, with administrators, it took 9.55 s. [That is mended](1875-a-tick-lost-after-a-power-cut.md).

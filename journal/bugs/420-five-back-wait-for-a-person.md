@@ -14,9 +14,11 @@ Five nodes cannot tell these two pasts apart from their disks and from each othe
 - Three of the five were put back on backups. A bid that came after the backups was saved by those three and by the two that are away.
 
 To go on is right in the first, and loses a saved bid in the second. A node on an old disk must catch up before it answers (P14), so both promises cannot be kept without evidence from
-outside the disks, such as a counter in hardware that no backup takes back. None has been tried. For now that evidence is `bulkhead vouch`, and `grace = true` makes the other choice.
+outside the disks, such as a counter in hardware that no backup takes back. None has been tried. For now that evidence is `bulkhead vouch`.
 
 The same holds for six, with four backups, so since [finding 124](424-old-disks-vouched-for-each-other.md) they wait too.
+
+[A second reading](1446-which-power-cuts-must-wait.md) has checked this argument, and says what it assumes.
 
 ## The test
 `verify/scenarios/120-five-back-from-a-power-cut.sh` is expected to fail. Under load, it is `verify/history/mishaps.py --only five-back-from-a-power-cut`.

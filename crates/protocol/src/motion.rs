@@ -192,8 +192,9 @@ impl Change {
     /// Whether it can ask more of a worker's memory or disk, or of a window's time.
     pub fn takes_room(&self) -> bool {
         match self {
-            Self::Deploy { .. }
-            | Self::Admit { .. }
+            // It does no work until it has parties and auctions.
+            Self::Deploy { .. } => false,
+            Self::Admit { .. }
             | Self::Limit { .. }
             | Self::List { .. }
             | Self::Reschedule { .. }

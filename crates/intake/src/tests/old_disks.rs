@@ -113,6 +113,16 @@ fn six_operators_go_on_after_a_power_cut_at_their_administrators_word() {
     assert!(agreed_without(&mut bench, 4..SIGNERS).contains(&bench.id(&sheet)));
 }
 
+#[test]
+fn after_a_power_cut_the_second_collect_waits_for_no_tick() {
+    let mut bench = Bench::new(0);
+    for operator in 0..7 {
+        bench.restart(operator, usize::MAX, RESTARTED);
+    }
+    bench.deliver();
+    assert!(bench.nodes.iter().all(|it| !it.intake.is_recovering()));
+}
+
 /// All seven are back with their disks, and the cheater keeps its book to itself. To the others that
 /// is a slow signer, whose disk may be the only one that has a saved sheet.
 #[test]

@@ -1,6 +1,7 @@
 mod crowds;
 mod listings;
 mod side_by_side;
+mod steered;
 
 use super::*;
 use crate::{commands::admin::successor, deployment::Rule};
