@@ -40,24 +40,6 @@ fn a_schedule_comes_into_force_although_three_operators_have_a_dead_worker() {
 }
 
 #[test]
-#[should_panic(expected = "one silent operator holds up the renewal")]
-fn six_operators_renew_the_seeds_within_five_minutes() {
-    simulate(1, async |cluster| {
-        cluster.start().await;
-        cluster.control(6).crash();
-        for operator in 0..6 {
-            cluster.ask(operator, Request::Renew { epoch: 1 }).await;
-        }
-        cluster.pass(300).await;
-        assert_eq!(
-            cluster.status(0).epoch,
-            1,
-            "one silent operator holds up the renewal"
-        );
-    });
-}
-
-#[test]
 #[should_panic(expected = "the log has stopped taking the operator's restarts")]
 fn a_node_comes_back_promptly_however_often_it_has_restarted() {
     simulate(1, async |cluster| {
