@@ -1,10 +1,7 @@
 //! Open bugs of control nodes. Each test asks for what should happen, and is expected to fail.
 
 use crate::{cluster::ALL, simulate};
-use bulkhead_protocol::{
-    admin::Request,
-    motion::{Change, Motion, Schedule},
-};
+use bulkhead_protocol::motion::{Change, Motion, Schedule};
 use std::time::Duration;
 
 #[test]
