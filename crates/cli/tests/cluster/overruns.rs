@@ -44,9 +44,15 @@ fn an_administrator_who_has_approved_a_short_window_approves_no_quotas_for_a_lon
     assert!(admin(0, &format!("approve {id}")).fails().contains(OVERRUN));
 
     market.admin(&format!("approve {id}")).succeeds();
+    // That has ended the one approval of the short window, which its node does not give again.
+    let mut listings = std::iter::repeat_with(|| admin(0, "pending").succeeds()).take(1000);
+    assert!(listings.any(|it| !it.contains(&haste)));
     let approval = format!("approve {haste}");
-    assert!(admin(2, &approval).fails().contains(OVERRUN));
-    assert!(market.admin(&approval).fails().contains(OVERRUN));
+    admin(2, &approval).fails();
+    market.admin(&approval).fails();
+    let anew = format!("schedule capacity --period 60 {FAR_OFF}");
+    assert!(admin(2, &anew).fails().contains(OVERRUN));
+    assert!(market.admin(&anew).fails().contains(OVERRUN));
 }
 
 #[test]
