@@ -346,37 +346,38 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1366](1366-mailed-applications-were-skipped.md) | The registrar skipped mailed applications in silence (finding 1366) |
 | [1367](1367-a-late-administrator-refilled-the-budget.md) | A late administrator failed, and proposed to fill the budget again (finding 1367) |
 | [1368](1368-routes-without-the-limit-on-values.md) | Some routes had no limit on values |
-| [1369](1369-a-file-moved-every-phone.md) | Editing `exchange.json` moved every phone to another rule |
 | [1369](1369-a-backup-brought-revoked-tokens-back.md) | A backup brought revoked tokens back (finding 1369) |
+| [1369](1369-a-file-moved-every-phone.md) | Editing `exchange.json` moved every phone to another rule |
 | [1370](1370-a-worker-that-calls-and-dies.md) | No spare took over from a worker that called and died |
 | [1371](1371-an-added-shard-was-not-watched.md) | An operator that was killed while a shard was added waited for a person |
 | [1372](1372-a-spare-was-used-up.md) | A worker that was down for 7 s used the spare up for good |
 | [1373](1373-standing-bids-froze-the-agent.md) | Standing bids froze the agent |
 | [1374](1374-agents-ended-at-a-refounding.md) | Busy agents ended at a refounding |
-| [1375](1375-a-change-of-shards.md) | A rule was refused its second shard again, and a change of shards loses the leases |
+| [1375](1375-a-change-of-shards.md) | A rule was refused its second shard again, and a change of shards lost the leases |
 | [1376](1376-a-list-that-doubles.md) | A list that doubles in each turn took all memory |
 | [1377](1377-an-absent-store-was-taken-for-an-emptied-one.md) | An absent cold store was taken for an emptied one, and a loss was forgotten |
-| [1378](1378-webhooks-needed-tls-1-3.md) | Webhooks never reached a receiver that has only TLS 1.2 |
 | [1378](1378-threads-of-a-hanging-store.md) | Each call to a hanging store kept a thread |
+| [1378](1378-webhooks-needed-tls-1-3.md) | Webhooks never reached a receiver that has only TLS 1.2 |
 | [1379](1379-an-auction-was-denied-during-its-listing.md) | An auction was denied while it was being listed |
 | [1401](1401-a-new-folder-reposts-what-has-ended.md) | A new folder posted what had been awarded or cancelled |
 | [1402](1402-a-long-absence-held-all-loads.md) | A long absence held all loads, and resuming revived cancelled ones |
 | [1403](1403-other-devices-post-a-loads-reference.md) | Other devices posted a load's reference unasked |
-| [1404](1404-an-old-file-of-bids.md) | An old file of bids goes to today's loads (open) |
+| [1404](1404-an-old-file-of-bids.md) | An old file of bids goes to today's loads (partly open) |
 | [1405](1405-post-file-looked-back-one-round.md) | `post-file` looked back one round, and asked about no dates |
 | [1406](1406-words-in-a-files-own-columns.md) | A weekday that contradicted its date was ignored |
 | [1407](1407-a-repeat-after-a-lost-disk.md) | After a lost disk, a repeat replaced a later bid |
 | [1408](1408-a-setting-could-lose-a-saved-bid.md) | `grace = true` could lose a saved bid |
 | [1409](1409-old-state-that-a-node-cannot-notice.md) | A node goes on from old state that it cannot notice (open) |
-| [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids (open) |
+| [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids (partly open) |
 | [1411](1411-a-retirement-drops-a-saved-posting.md) | A retirement drops a saved posting |
+| [1412](1412-overdrawing.md) | A party that signs over twice its strict quota loses its saved bids |
 | [1413](1413-a-waiting-click-outranked-a-later-bid.md) | A click that waited outranked a later bid |
 | [1414](1414-a-confirmation-shown-as-pending.md) | A confirmation counted while another device listed it as pending |
 | [1415](1415-void-wins-stayed-counted.md) | A standing bid kept the wins of a void round |
 | [1416](1416-no-proofs-of-format-11.md) | Awards and bids of format 11 could not be proved (partly open) |
-| [1417](1417-wraps-in-written-types.md) | Arithmetic wraps around in a written type, often with no warning (open) |
-| [1418](1418-a-replayed-version-outranks-a-later-bid.md) | A replayed version can outrank a later bid (open) |
-| [1419](1419-damage-is-noticed-late.md) | A damaged record that nobody asks for is noticed late (finding 1419, open) |
+| [1417](1417-wraps-in-written-types.md) | Arithmetic wrapped around in a written type, often with no warning |
+| [1418](1418-a-replayed-version-outranks-a-later-bid.md) | A replayed version can outrank a later bid |
+| [1419](1419-damage-is-noticed-late.md) | A damaged record that nobody asked for was noticed late (finding 1419) |
 | [1420](1420-the-ledgers-functions-were-not-hashed.md) | The circuits' hash left out the ledger's functions; rustc and the libraries stay out (finding 1420) |
 | [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open) |
 | [1422](1422-the-host-of-the-phones-page.md) | The host of the phone's page can change its code (finding 1422, outside the model) |
@@ -387,7 +388,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1427](1427-a-later-sheet-after-an-early-close.md) | After an early close or a revocation, a later sheet can count (finding 1427, no mend exists) |
 | [1428](1428-a-retired-key-and-two-cheaters.md) | A retired key and two cheaters can mislead a bidder that has missed the change (finding 1428, outside the model) |
 | [1429](1429-a-device-that-has-not-heard-of-a-removal.md) | A device that has not heard of a removal can send a bid that the thief reads (finding 1429, outside the model) |
-| [1430](1430-the-open-rounds-after-a-theft.md) | After a theft the owner cannot act in the open rounds, or replace its recovery code (finding 1430, open) |
+| [1430](1430-the-open-rounds-after-a-theft.md) | After a theft the owner could not act in the open rounds, or replace its recovery code (finding 1430) |
 | [1431](1431-early-output-keys-last-for-ever.md) | The keys to outputs from before an admission are never erased (finding 1431, outside the model) |
 | [1432](1432-side-channels-of-shares.md) | A worker's shares may show in its cache, its swap or its disk (finding 1432, outside the model) |
 | [1433](1433-timing-of-a-value-for-one-operator.md) | The count of gates told of a value that only operators may read (finding 1433) |
@@ -401,33 +402,37 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1441](1441-a-cheater-chooses-what-its-peers-dial.md) | A cheating operator chooses the addresses that its peers dial (finding 1441, open) |
 | [1442](1442-a-cut-off-node-does-not-stop.md) | A thief's or leaver's node that no peer reaches does not stop (finding 1442, no mend exists) |
 | [1443](1443-blame-and-a-rotation.md) | Blame outlasts a rotation, and evidence does not (finding 1443, no mend exists) |
+| [1444](1444-starved-workers-collapsed.md) | Workers that were short of cores collapsed (finding 1444) |
+| [1445](1445-quotas-have-no-rate.md) | A dense rush has timely bids refused (finding 1445, open) |
+| [1446](1446-which-power-cuts-must-wait.md) | Which power cuts must wait for a person (open) |
 | [1447](1447-an-outvoted-operator.md) | Five operators can overfill the other two (finding 1447, open) |
 | [1448](1448-a-trials-disk.md) | A trial cluster can fill its disk (finding 1448, open) |
 | [1449](1449-a-bid-without-an-answer.md) | Offline, a bid got no answer |
-| [1451](1451-nothing-enforces-memory.md) | Nothing enforces `memory_mib` (finding 1451, open) |
+| [1451](1451-nothing-enforces-memory.md) | Nothing held `memory_mib` against the machine (finding 1451, open in part) |
 | [1452](1452-more-than-six-quotas.md) | A party and two cheaters can make a worker hold more than six quotas (finding 1452, open) |
 | [1453](1453-circuits-that-no-operator-has.md) | A rule was deployed with circuits that no operator had (finding 1453) |
 | [1454](1454-a-worker-far-from-its-control-node.md) | A worker must be near its control node (finding 1454, open) |
 | [1456](1456-workers-cut-off-from-their-control-nodes.md) | Workers that are cut off from their control nodes keep a newcomer out (finding 1456, open) |
 | [1457](1457-dead-workers-hold-up-a-motion.md) | Three dead workers keep a motion from being in force (finding 1457, open) |
-| [1458](1458-a-damaged-snapshot-needs-the-cold-store.md) | A node with a damaged snapshot needs its cold store (finding 1458, open) |
+| [1458](1458-a-damaged-snapshot-needs-the-cold-store.md) | A node with a damaged snapshot needed its cold store (finding 1458) |
 | [1459](1459-an-old-cluster-file.md) | An old cluster file can leave a node or a bidder stranded (finding 1459, open) |
-| [1460](1460-one-operator-delays-a-renewal.md) | One operator can delay each renewal of seeds (finding 1460, open) |
+| [1460](1460-one-operator-delays-a-renewal.md) | One operator can delay each renewal of seeds (finding 1460) |
 | [1461](1461-hundreds-of-restarts.md) | Hundreds of quick restarts slow the next ones (finding 1461, open) |
 | [1462](1462-what-only-grows.md) | Some memory and some files only grow (finding 1462, open) |
+| [1463](1463-starved-workers-moved-the-close.md) | Starved workers moved the close (finding 1463, partly open) |
 | [1464](1464-changes-side-by-side.md) | Two changes that each fit a window were enacted side by side (finding 1464) |
 | [1465](1465-open-rounds-on-a-slower-network.md) | The open rounds kept their slots on a slower network (finding 1465) |
 | [1466](1466-a-registrars-budget-takes-time.md) | A shorter period or higher quotas ignored a registrar's budget (finding 1466) |
 | [1467](1467-an-auctions-time.md) | An auction's budget for time, and a cost that a bidder chooses (finding 1467, open in part) |
 | [1468](1468-many-cheating-bidders.md) | Many cheating bidders can slow a worker (finding 1468, open) |
-| [1469](1469-outages-that-move-no-close.md) | Some outages move no close (finding 1469, open) |
+| [1469](1469-outages-that-move-no-close.md) | Some outages move no close (finding 1469, partly open) |
 | [1470](1470-two-fast-clocks.md) | Two fast clocks let cheaters put a close off (finding 1470, open) |
 | [1471](1471-refused-below-a-strict-quota.md) | A party is refused below its strict quota (finding 1471, open) |
-| [1472](1472-withdrawals-and-the-quota.md) | A quota can still keep a party from taking something back (open) |
+| [1472](1472-withdrawals-and-the-quota.md) | A quota could keep a party from taking something back (partly open) |
 | [1473](1473-an-early-close-and-the-last-sheets.md) | An early close may refuse the last sheets (finding 1473, open) |
-| [1476](1476-resends-and-busy-operators.md) | Resends after a moved close may ignore `Busy` (finding 1476, open) |
+| [1476](1476-resends-and-busy-operators.md) | Resends after a moved close may ignore `Busy` (finding 1476, partly open) |
 | [1477](1477-cheaters-slow-the-log.md) | Cheaters can slow the log and the fetching of books (finding 1477, open) |
-| [1479](1479-an-idle-bidder-and-a-power-cut.md) | An idle bidder is slow to notice a power cut (finding 1479, open) |
+| [1479](1479-an-idle-bidder-and-a-power-cut.md) | An idle bidder is slow to notice a power cut (finding 1479) |
 | [1480](1480-links-on-tcp.md) | Links that cannot use UDP are slow under loss (finding 1480, open) |
 | [1482](1482-sixteen-keys-for-each-posting.md) | Each posting reserves keys that cannot exist (finding 1482, open) |
 | [1483](1483-what-cannot-be-proved.md) | Some awards and all postings have no proof (finding 1483, open) |
@@ -436,6 +441,8 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1487](1487-seed-71202539-was-stuck.md) | Seed 71202539 was stuck |
 | [1488](1488-seed-71202555-was-stuck.md) | Seed 71202555 was stuck |
 | [1491](1491-three-slow-operators-hid-an-auction.md) | Three operators that were behind hid an auction from an agent |
+| [1492](1492-late-sheets-that-are-not-explained.md) | Late sheets that are not explained (findings 1492 to 1495 and 1497, open) |
+| [1496](1496-slow-receipts-and-resends.md) | Sheets went again to operators that were only slow (finding 1496) |
 | [1498](1498-the-overload-cheater-aborted.md) | The overload cheater aborted, and its later floods never ran |
 | [1500](1500-the-fingerprints-were-stale.md) | The fingerprints were stale |
 | [1502](1502-promises-were-narrowed.md) | Promises were narrowed after they were written |
@@ -481,24 +488,48 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1706](1706-a-review-hid-a-bare-keys-revocation.md) | `review` showed no revocation of a bare key (finding 1706) |
 | [1707](1707-two-kinds-of-backup-revived-a-token.md) | Two kinds of backup still brought a revoked token back (finding 1707) |
 | [1711](1711-an-upgrade-stopped-a-large-rule.md) | The mend of 1304 stopped a large deployed rule |
-| [1712](1712-saturation-went-below-zero.md) | After the mend of 1304, `-\|` went below zero |
+| [1712](1712-saturation-went-below-zero.md) | After the mend of 1304, `-|` went below zero |
 | [1713](1713-a-difference-of-64-bits.md) | A difference of 64 bits still wrapped |
 | [1714](1714-sources-that-exact-sums-refuse.md) | Exact sums refuse some sources that 8ac24a05 took |
 | [1715](1715-a-passing-eio-was-a-loss.md) | After the mend of 1625, an outage that gave EIO was a loss of everything |
 | [1716](1716-a-spare-and-an-absent-store.md) | A spare did not start while its store was away |
 | [1717](1717-a-doubling-list-in-a-group.md) | In a group, the doubling list still took all memory |
 | [1718](1718-a-letterhead-and-a-currency.md) | A letterhead was refused, and a revised price behind its currency was not |
-| [1721](1721-a-lost-record-stops-postings.md) | A record that a refounding has lost stops postings and the list of awards (open) |
-| [1722](1722-an-agent-waits-at-a-lost-round.md) | An agent waits at a lost round, and tells of no later win (open) |
+| [1721](1721-a-lost-record-stops-postings.md) | A record that a refounding had lost stopped postings and the list of awards |
+| [1722](1722-an-agent-waits-at-a-lost-round.md) | An agent waited at a lost round, and told of no later win |
 | [1723](1723-a-bid-under-an-unaccepted-rule.md) | A standing bid was placed under a rule that its owner never accepted |
 | [1724](1724-a-lost-successor-shut-a-carrier-out.md) | A lost successor shut a carrier out of the rule that still ran |
-| [1725](1725-voided-postings-without-an-event.md) | Some voided postings get no event (open) |
-| [1726](1726-an-old-id-repeats-rounds.md) | An id from 8ac24a05 repeats the rounds since a refounding (open) |
+| [1725](1725-voided-postings-without-an-event.md) | Some voided postings got no event |
+| [1726](1726-an-old-id-repeats-rounds.md) | An id from 8ac24a05 repeated the rounds since a refounding |
 | [1727](1727-a-renamed-folder-stopped-its-agent.md) | A shipper's agent did not start once its folder had another name |
-| [1731](1731-one-load-under-two-versions.md) | One load goes to two carriers, if two folders have it under two versions (open) |
-| [1732](1732-a-cancellation-under-another-version.md) | Across versions, a cancelled load runs, and an awarded one is called cancelled (open) |
-| [1733](1733-a-repeat-is-refused-before-its-name-is-read.md) | After a restore, a named repeat can be refused although it was saved (open) |
-| [1734](1734-cancelled-on-another-device.md) | Another device's board calls a load cancelled while its auction is open (open) |
-| [1735](1735-a-standing-bid-cannot-be-repriced.md) | A standing bid's price cannot be changed after a bid by hand at that price (open) |
-| [1736](1736-terms-in-a-loads-last-round.md) | A load's terms cannot be amended in its last round, if `expires` sets that (open) |
-| [1737](1737-two-folders-both-give-up-a-round.md) | Two folders with the same loads can both give up a round (open) |
+| [1731](1731-one-load-under-two-versions.md) | One load went to two carriers, if two folders had it under two versions |
+| [1732](1732-a-cancellation-under-another-version.md) | Across versions, a cancelled load ran, and an awarded one was called cancelled |
+| [1733](1733-a-repeat-is-refused-before-its-name-is-read.md) | After a restore, a named repeat can be refused although it was saved |
+| [1734](1734-cancelled-on-another-device.md) | Another device's board called a load cancelled while its auction was open |
+| [1735](1735-a-standing-bid-cannot-be-repriced.md) | A standing bid's price cannot be changed after a bid by hand at that price |
+| [1736](1736-terms-in-a-loads-last-round.md) | A load's terms could not be amended in its last round, if `expires` set that |
+| [1737](1737-two-folders-both-give-up-a-round.md) | Two folders with the same loads could both give up a round |
+| [1801](1801-unsold-loads-sent-twice.md) | A file of unsold loads that was sent twice across a close ran twice |
+| [1802](1802-an-outage-hid-other-folders-postings.md) | An outage hid another folder's postings from the questions about slips |
+| [1810](1810-a-lost-record-held-up-the-workers.md) | A lost record kept workers from getting ready, and their disks from being relieved |
+| [1851](1851-a-published-round-was-void.md) | A published round that nobody could finish ran again |
+| [1852](1852-a-refounding-used-up-the-spares.md) | A refounding used up the spares |
+| [1853](1853-records-stayed-on-a-sibling.md) | `finish` left kept records on a worker that did not serve them |
+| [1854](1854-kept-awards-without-proofs.md) | Awards of a kept round could not be proved (partly open) |
+| [1855](1855-an-error-was-taken-for-a-loss.md) | A store's passing EIO was taken for a lasting loss |
+| [1856](1856-a-horizon-on-a-bad-sector.md) | A horizon on a bad sector stopped the archiving |
+| [1857](1857-finish-skipped-a-late-disk.md) | A repeated `finish` left a worker's folder in the old cluster |
+| [1861](1861-a-contested-request-was-called-saved.md) | A contested request was called saved on another folder |
+| [1862](1862-a-stopped-version-stopped-all-posting.md) | While one version of a rule was stopped, nobody could post under another |
+| [1863](1863-a-close-waited-for-siblings.md) | Before more shards, faults that left every shard a quorum stopped the close |
+| [1864](1864-a-full-rule-got-no-more-shards.md) | A rule that filled over half of its worker was refused more shards |
+| [1865](1865-an-agent-ended-at-a-rotation.md) | An agent that had started in an outage exited when a key was rotated |
+| [1866](1866-a-stale-answer-set-the-clock.md) | After a pause, an agent told every close too late |
+| [1867](1867-an-ended-shard-on-the-spare.md) | The worker that held an ended shard counted as the spare |
+| [1875](1875-a-tick-lost-after-a-power-cut.md) | Workers lost a tick after a power cut |
+| [1880](1880-a-busy-machine-passed-for-a-network.md) | Tests that deploy a rule failed on a busy machine |
+| [1893](1893-a-transfer-replaced-a-cancellation.md) | A transfer replaced another folder's saved cancellation |
+| [1895](1895-transfers-need-the-old-quota.md) | A load waits for good if the old version takes no postings (open) |
+| [1896](1896-constants-wrap-in-silence.md) | Arithmetic on constants wraps around with no warning (open) |
+| [1897](1897-a-retirement-holds-loads.md) | The old version's retirement holds loads beyond one quota (open) |
+| [1898](1898-check-stalled-on-a-chain-of-casts.md) | `check` stalled on a long chain of casts |
