@@ -30,6 +30,9 @@ That costs availability: beside two operators that are down or cheat, a worker t
 but a snapshot leaves them out, and the successor's ledger would have to remember more than its image does.
 
 The test is `no_round_is_forgotten_on_the_word_of_a_worker_that_has_not_stored_it`, in the lab. It replaces one that deleted the survivors' records afterwards, and so staged a state that they can no longer reach.
+`verify/scenarios/1301-slow-disks-before-a-disaster.sh` goes through the refounding too.
+
+A shard that has ended acks nothing. But the ledger already waits for its voucher of the round three before, which five operators sign only once they have stored the record.
 
 **Tests.** The first four of `disaster::survivors` in the command's cluster tests, which all fail with the binary of 8ac24a05. Also `nobody_signs_a_plan_that_lacks_a_disk_which_it_has_mounted_since_its_report` in `refound`,
 `one_journal_gets_the_sealed_books_that_were_spread_over_several` in `intake`, and the safeguard `ReportsEveryFolder` in the model.

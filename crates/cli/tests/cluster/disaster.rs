@@ -579,10 +579,24 @@ fn a_restored_folder_cannot_resume_a_load_that_a_void_listing_has_cancelled() {
 
 #[test]
 fn an_offer_whose_round_is_void_is_ended_before_that_round_makes_another() {
+    assert_a_void_offer_is_ended(false);
+}
+
+#[test]
+fn so_is_one_that_honest_survivors_void_under_a_rule_with_state() {
+    assert_a_void_offer_is_ended(true);
+}
+
+fn assert_a_void_offer_is_ended(has_state: bool) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    let mut deploy = exchange.run("admin deploy --name board");
-    deploy.arg(example("freight_confirmed")).succeeds();
+    let mut source = fs::read_to_string(example("freight_confirmed")).unwrap();
+    if has_state {
+        let state = "state per shipper, origin; state unused: u8 {read: nobody, trust: all} = 0;";
+        source = source.replace("stage bidding;", &format!("{state} stage bidding;"));
+    }
+    fs::write(exchange.path("board.bh"), source).unwrap();
+    exchange.ok("admin deploy --name board board.bh");
     let agents = ["shipper-0", "carrier-0"].map(|party| {
         let init = format!("bidder {party} init --cluster cluster.toml --deployment board");
         let key = exchange.ok(&init);
@@ -609,10 +623,15 @@ fn an_offer_whose_round_is_void_is_ended_before_that_round_makes_another() {
             assert_eq!(events(agent, story.len()), story.join(", "));
         }
     };
-    exchange.hide(|exchange| {
+    let make_first_offer = |exchange: &Exchange| {
         make_offer(exchange);
         assert_told(&["offered 0"]);
-    });
+    };
+    if has_state {
+        make_first_offer(&exchange);
+    } else {
+        exchange.hide(make_first_offer);
+    }
 
     assert!(exchange.refound(3, once).contains("VOID: round 0 and"));
     assert_told(&["offered 0", "voided 0"]);
