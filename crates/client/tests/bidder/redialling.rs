@@ -156,3 +156,31 @@ fn eight_devices_under_two_rules_do_not_evict_each_other() {
         assert_eq!(calls.take().len(), 0, "they keep dialling");
     });
 }
+
+/// Their machines still acknowledge, so they look like overloaded workers.
+#[test]
+fn a_bidder_leaves_paused_workers_whose_shard_has_moved() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        exchange.world.sleep(A_WHILE).await;
+        let statuses = exchange.admin.statuses(Duration::from_secs(1)).await;
+        for operator in 0..3 {
+            if operator == 2 {
+                exchange.world.sleep(A_WHILE).await;
+            }
+            for (number, status) in (1..).zip(&statuses[&OperatorId(operator)].workers) {
+                if !status.shards.is_empty() {
+                    exchange.node(operator, number).pause();
+                }
+            }
+        }
+        let paused = exchange.world.now();
+        assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+        let took = exchange.world.now().since(paused);
+        println!("saved after {took:?}");
+        assert!(
+            took < Duration::from_secs(5),
+            "the bidder has stayed with the paused workers"
+        );
+    });
+}
