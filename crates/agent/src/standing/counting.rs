@@ -39,10 +39,13 @@ impl StandingBid {
 
     /// For a round whose results are lost. Any of the party's bids there may have won.
     fn count_as_won(&mut self, bids: &[Bid]) {
-        let own = bids
-            .iter()
-            .filter(|it| it.input == self.terms.input && it.may_count());
-        let auctions = BTreeSet::from_iter(own.map(|it| it.auction));
+        let own = Vec::from_iter(bids.iter().filter(|it| it.input == self.terms.input));
+        if own.is_empty() {
+            // The folder may be a backup from before it bid, and the operators have lost the bids too.
+            return self.add_round(self.wins_left());
+        }
+        let counting = own.iter().filter(|it| it.may_count());
+        let auctions = BTreeSet::from_iter(counting.map(|it| it.auction));
         self.add_round(auctions.len() as u32);
     }
 

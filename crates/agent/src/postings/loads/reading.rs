@@ -20,6 +20,8 @@ pub(super) struct OwnListing {
     fates: Option<BTreeMap<u64, PostingFate>>,
     /// The references that have gone to a later version of the rule.
     transfers: BTreeSet<u64>,
+    /// In the place of `fates`: the references under which any of the party's folders is known to have signed.
+    signed: BTreeSet<u64>,
 }
 
 impl OwnListing {
@@ -92,21 +94,26 @@ impl Bidder {
             postings = Some(Vec::new());
         }
         let mut transfers = BTreeSet::new();
+        let mut signed = BTreeSet::new();
         if let Some(postings) = &postings {
             let listed = postings.iter().filter(|it| is_transfer(it));
             transfers.extend(listed.map(|it| it.reference));
         } else {
             // To follow a load is safe even if its transfer has not counted.
             self.client.catch_up(round.saturating_sub(1)).await?;
-            let signed = self.client.own_postings(round).await?.into_iter();
-            let signed = signed.filter(|it| it.latest.version == Post::TRANSFER_VERSION);
-            transfers.extend(signed.map(|it| it.latest.reference));
+            for posting in self.client.own_postings(round).await? {
+                signed.insert(posting.latest.reference);
+                if posting.latest.version == Post::TRANSFER_VERSION {
+                    transfers.insert(posting.latest.reference);
+                }
+            }
         }
         let fates = postings.map(|all| all.iter().map(|it| (it.reference, it.fate)).collect());
         Ok(OwnListing {
             round,
             fates,
             transfers,
+            signed,
         })
     }
 
@@ -273,6 +280,10 @@ impl Bidder {
                 by_auction.entry(result.auction).or_default().push(result);
             }
         }
+        let are_postings_lost = match self.client.posting_window(round) {
+            Some(window) if is_lost => self.results(window).await?.is_lost(),
+            _ => false,
+        };
         let market = self.market();
         let interface = self.interface();
         let shape = interface.parameter_shape();
@@ -307,11 +318,15 @@ impl Bidder {
                     life.auction()
                         .is_some_and(|it| amended.contains(&(it, name)))
                 };
+                // Another folder may have posted the reference before its first round here.
+                let may_have_run = load.span.first_round <= Some(round)
+                    || are_postings_lost
+                    || listing.signed.contains(&load.reference);
                 match life.auction().map(|auction| by_auction.get(&auction)) {
                     Some(Some(stages)) if stages.iter().any(is_won) => Finding::Awarded,
                     // Whoever read the lost results in time may hold an award of this load.
                     Some(_) if is_lost => Finding::Unclear,
-                    None if is_lost && listing.fates.is_none() => Finding::Unclear,
+                    None if is_lost && listing.fates.is_none() && may_have_run => Finding::Unclear,
                     Some(Some(_)) if inputs.keys().any(is_amended) => Finding::Amended,
                     Some(Some(_)) => Finding::Unawarded,
                     Some(None) => Finding::Unclear,

@@ -199,3 +199,101 @@ fn an_empty_folder_knows_a_lost_posting_that_had_no_terms() {
 fn a_load_whose_posting_is_lost_runs_no_more() {
     assert_runs_no_more_without(0, "held");
 }
+
+#[test]
+fn a_restored_folder_counts_a_lost_round_against_its_cap() {
+    let mut exchange = Exchange::new();
+    let agent = Agent::at(exchange.path("carrier-0"));
+    exchange.list(1);
+    let running = agent.start();
+    let terms = json!({
+        "input": "offers", "value": {"price": 10}, "limits": {"order": {"max": 1}},
+        "expires": "2100-01-01T00:00:00Z", "wins_max": 1,
+    });
+    let request = "PUT /v1/standing-bids/first?unmatched=true";
+    assert_eq!(agent.ask(request, &terms.to_string()).0, 200);
+    drop(running);
+    exchange.copy("carrier-0", "backup");
+    exchange.pass("budget", 0..1);
+    let running = agent.start();
+    agent.until("/v1/rounds/1/bids", |it| it[0]["status"] == "saved");
+    drop(running);
+    exchange.pass("budget", 1..7);
+    exchange.refound_without(1);
+    exchange.copy("backup", "carrier-0");
+
+    let _running = agent.start();
+    let all = agent.until("/v1/standing-bids", |it| {
+        it[0]["uncounted_round"].as_u64() > Some(1)
+    });
+    assert_eq!(all[0]["won"], 1, "a filled cap has room again");
+}
+
+fn add_load(agent: &Agent, reference: u64, first_round: u64) -> (u16, Json) {
+    let load = json!([{"reference": reference, "parameters": {"miles": 5}, "inputs": {"terms": {"reserve": 900000, "max_transit": 48}}}]);
+    let request = format!("POST /v1/loads?first_round={first_round}&last_round=90");
+    agent.ask(&request, &load.to_string())
+}
+
+#[test]
+#[should_panic(expected = "a cancelled reference is taken for new")]
+fn an_empty_folder_knows_a_load_that_was_cancelled_in_a_lost_round() {
+    let (mut exchange, agent) = with_a_shipper();
+    let running = agent.start();
+    assert_eq!(add_load(&agent, 1, 5).0, 200);
+    assert_eq!(agent.ask("DELETE /v1/loads/1", "").0, 202);
+    await_saved(&agent, 1, 1);
+    exchange.pass("lane", 0..1);
+    await_states(&agent, &["cancelled"]);
+    drop(running);
+    exchange.pass("lane", 1..7);
+    exchange.refound_without(0);
+    agent.lose_folder();
+
+    let _running = agent.start();
+    agent.until("/v1/status", |it| it["has_all_awards"] == true);
+    let mut statuses = (0..5).map(|_| add_load(&agent, 1, 5).0);
+    let status = statuses.find(|it| *it != 503).unwrap();
+    assert_ne!(status, 200, "a cancelled reference is taken for new");
+}
+
+#[test]
+fn a_load_outlives_a_lost_round_before_its_first() {
+    let (mut exchange, agent) = with_a_shipper();
+    let running = agent.start();
+    assert_eq!(add_load(&agent, 1, 50).0, 200);
+    // A party without postings needs no listing.
+    assert_eq!(add_load(&agent, 2, 1).0, 200);
+    await_saved(&agent, 1, 1);
+    drop(running);
+    exchange.pass("lane", 0..8);
+    exchange.refound_without(1);
+
+    let _running = agent.start();
+    let load = agent.until("/v1/loads/1", |it| it["unread_round"].as_u64() > Some(1));
+    assert_ne!(
+        load["state"], "unknown",
+        "a load that has not run has ended"
+    );
+}
+
+#[test]
+fn a_load_that_another_folder_ran_early_in_a_lost_round_runs_no_more() {
+    let (mut exchange, agent) = with_a_shipper();
+    let running = agent.start();
+    assert_eq!(add_load(&agent, 1, 50).0, 200);
+    drop(running);
+    exchange.copy("shipper", "backup");
+    agent.lose_folder();
+    let running = agent.start();
+    assert_eq!(add_load(&agent, 1, 1).0, 200);
+    await_saved(&agent, 1, 1);
+    drop(running);
+    exchange.pass("lane", 0..8);
+    exchange.refound_without(1);
+    exchange.copy("backup", "shipper");
+
+    let _running = agent.start();
+    let load = agent.until("/v1/loads/1", |it| it["unread_round"].as_u64() > Some(1));
+    assert_eq!(load["state"], "unknown");
+}
