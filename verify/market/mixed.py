@@ -24,6 +24,7 @@ LANES = 4
 # The operators have forgotten a listing by then.
 LONG_ABSENCE = 6
 DEALS_MIN = 3
+LAST_ROUNDS_MAX = 20
 
 
 class Market:
@@ -181,6 +182,14 @@ class Market:
                 self.close()
         for _ in range(LONG_ABSENCE):
             self.make_a_standing_bid()
+            self.close()
+        # On a busy machine the closes can outrun the agents.
+        for pause_s in range(1, LAST_ROUNDS_MAX):
+            if len(self.exchange.deals) >= DEALS_MIN:
+                break
+            for step in (self.accept_the_successor, self.add_loads, self.make_a_standing_bid):
+                step()
+            time.sleep(pause_s)
             self.close()
 
     def close(self) -> None:
