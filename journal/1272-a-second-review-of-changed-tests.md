@@ -28,6 +28,9 @@ It built and ran nothing. No seed's number or time limit has changed. The table 
 | twelve planted bugs | Moved with their code | Each plants the same mistake, and names the same test |
 | the fingerprints | CI checks them | **The pinned file is unchanged, though the circuits are new** |
 
+Since then, the weaker tests have got back what they lacked, though `upkeep.py` has still not been run. The mend's author finds no gap for an ended shard, since the ledger waits for its vouchers.
+Tests that changed after 79d54110 have had no second reading: those of [1464](bugs/1464-changes-side-by-side.md), [1465](bugs/1465-open-rounds-on-a-slower-network.md) and [1880](bugs/1880-a-busy-machine-passed-for-a-network.md), and those of the undone mend of 1323.
+
 ## Three arguments
 
 | entry | verdict |

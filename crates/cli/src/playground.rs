@@ -21,7 +21,7 @@ use bulkhead_primitives::{AuctionId, DeploymentId, Party, Window};
 use bulkhead_protocol::{
     admin::Status,
     bidder::Interest,
-    motion::{Change, Program, Schedule},
+    motion::{Change, Program},
     operator::Policy,
     posting::PostingFate,
 };
@@ -181,12 +181,7 @@ impl Playground {
 
     async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<DeploymentId> {
         access::until_ready(admin).await;
-        admin
-            .change(Change::Deploy {
-                program: self.program.clone().into(),
-                schedule: Schedule::BY_HAND,
-            })
-            .await?;
+        crate::deployment::deploy_for_a_trial(admin, self.program.clone()).await?;
         let deployment = admin.deployment(&self.program.name).await;
         let mut keys = Vec::new();
         for &party in parties {

@@ -11,11 +11,7 @@ use bulkhead_client::Admin;
 use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{Committee, DeploymentId, Party};
-use bulkhead_protocol::{
-    motion::{Change, Schedule},
-    operator::Policy,
-    timing,
-};
+use bulkhead_protocol::{motion::Change, operator::Policy, timing};
 use bulkhead_workload::Listing;
 use std::{convert::Infallible, path::PathBuf, time::Duration};
 
@@ -157,12 +153,7 @@ impl Arguments {
             self.compilation
                 .describe(name, rule, crate::access::most_workers(admin.cluster()));
         crate::deployment::check_disk(program.capacity)?;
-        let deployed = admin
-            .change(Change::Deploy {
-                program: program.clone().into(),
-                schedule: Schedule::BY_HAND,
-            })
-            .await;
+        let deployed = crate::deployment::deploy_for_a_trial(admin, program.clone()).await;
         deployed.context(
             "cannot deploy; a program that has changed needs a new name or a new folder",
         )?;
