@@ -7,6 +7,8 @@ import { recall, remember } from "./preferences.js";
 
 // Of one round's, across a reload. A tab has little room.
 const REMEMBERED_MAX = 200;
+// As many as the page looks at.
+const ROUNDS_REMEMBERED = { bid: 2, posting: 6 };
 const SETBACKS = new Map([
   ["refused", "is refused"],
   ["contested", "may not count"],
@@ -28,13 +30,13 @@ export function announce(failure) {
 
 /**
  * Tells of what the agent signed and the operators then did not save. Its request has long been answered, and its row
- * may be on another page. A bid's setback is told once in each tab, however long ago it was. A posting's from before
- * the page first looked is only in the list.
+ * may be on another page. A setback is told once in each tab, however long ago it was.
  * @param {"bid" | "posting"} noun
  * @param {number} round
  * @param {(Bid | Posting)[]} list
+ * @param {string} [role] Set if the list is of another role than the one that the page shows.
  */
-export function announceSetbacks(noun, round, list) {
+export function announceSetbacks(noun, round, list, role) {
   /** @param {Bid | Posting} it */
   const nameOf = (it) => ("slot" in it ? `in auction ${it.auction} (${it.input}, slot ${it.slot})` : `${it.reference}`);
   /** @param {Bid | Posting} it */
@@ -42,21 +44,17 @@ export function announceSetbacks(noun, round, list) {
   const setbacks = list.filter((it) => (it.status === "pending" ? "is_objected_to" in it : SETBACKS.has(it.status)));
   // The latest is the one to name.
   setbacks.sort((one, other) => Number(other.version) - Number(one.version));
-  let known = told.get(`${noun} ${round}`);
-  if (noun === "bid") {
-    /** @type {Record<number, string[]>} */
-    const inTab = recall("setbacks") ?? {};
-    const before = (known ??= new Set(inTab[round]));
-    if (setbacks.some((it) => !before.has(keyOf(it)))) {
-      const recent = Object.entries(inTab).filter(([other]) => Number(other) >= round - 1);
-      remember("setbacks", { ...Object.fromEntries(recent), [round]: setbacks.slice(0, REMEMBERED_MAX).map(keyOf) });
-    }
-  }
-  told.set(`${noun} ${round}`, new Set([...(known ?? []), ...setbacks.map(keyOf)]));
-  const [first, ...others] = known ? setbacks.filter((it) => !known.has(keyOf(it))) : [];
+  const topic = role ? `${role}'s ${noun} setbacks` : `${noun} setbacks`;
+  /** @type {Record<number, string[]>} */
+  const inTab = recall(topic) ?? {};
+  const known = told.get(`${topic} ${round}`) ?? new Set(inTab[round]);
+  told.set(`${topic} ${round}`, new Set([...known, ...setbacks.map(keyOf)]));
+  const [first, ...others] = setbacks.filter((it) => !known.has(keyOf(it)));
   if (!first) return;
+  const recent = Object.entries(inTab).filter(([other]) => Number(other) > round - ROUNDS_REMEMBERED[noun]);
+  remember(topic, { ...Object.fromEntries(recent), [round]: setbacks.slice(0, REMEMBERED_MAX).map(keyOf) });
   const what = `${first.withdrawn ? "The withdrawal of your" : "Your"} ${noun} ${nameOf(first)} of round ${round}`;
   const reason = first.reason ? ` ${sentence(first.reason)}` : "";
   const more = others.length > 0 ? ` Look at ${count(others.length, `more ${noun}`)} too.` : "";
-  announce(`${what} ${SETBACKS.get(first.status)}.${reason}${more}`);
+  announce(`${what}${role ? `, as ${role},` : ""} ${SETBACKS.get(first.status)}.${reason}${more}`);
 }

@@ -51,7 +51,7 @@ async function start(needed, colleague) {
   const onNews = () => (byId("news").hidden = !byId("results").hidden);
   views = [
     ...tradingViews(needed),
-    new Unsaved(byId("unsaved")),
+    new Unsaved(byId("unsaved"), program),
     new Results(byId("results"), program, needed, onNews),
     new Awards(byId("awards"), program),
     new OwnAccount(byId("account"), tabOf("account")),

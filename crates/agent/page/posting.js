@@ -65,6 +65,14 @@ export class Posting {
   /** The round that takes bids or answers now. */
   #openRound = 0;
   #revision = "";
+  /** @type {number | undefined} */
+  #signedRevision;
+  #isRefreshing = false;
+  /**
+   * For each round, the last list that the agent gave.
+   * @type {Map<number, api.Posting[]>}
+   */
+  #newest = new Map();
   /** @type {Map<number, Row[]>} */
   #byRound = new Map();
   /** @type {Set<number>} */
@@ -107,6 +115,26 @@ export class Posting {
     fill(element, list, make("div.stack.first", skip, this.#form.element, this.#upload.element));
   }
 
+  /**
+   * Shows what has been signed, even while `follow` waits for the operators.
+   * @param {api.Status} status
+   */
+  async keepUp({ bids_revision: revision, latest_results: latest }) {
+    if (this.#isRefreshing || revision === this.#signedRevision) return;
+    this.#isRefreshing = true;
+    try {
+      for (const round of [...this.#byRound.keys()].filter((it) => it >= this.#openRound)) {
+        await this.#fetch(round, latest, false);
+        this.#draw();
+      }
+      this.#signedRevision = revision;
+    } catch (problem) {
+      // A failed request is made again at the next look.
+      if (problem instanceof Error) reportError(problem);
+    }
+    this.#isRefreshing = false;
+  }
+
   /** @param {api.Status} status */
   async follow(status) {
     const { cluster, window, posting_round: offered, last_round: lastRound, latest_results: latest } = status;
@@ -130,15 +158,16 @@ export class Posting {
     const last = lastRound === null ? (round ?? latest?.round ?? 0) : lastRound + 1;
     const first = Math.max(1, last - ROUNDS_SHOWN + 1);
     for (const old of this.#byRound.keys()) if (old < first) this.#byRound.delete(old);
+    let isWhole = true;
     for (let number = last; number >= first; number -= 1) {
       if (this.#finishedRounds.has(number)) continue;
-      await this.#fetch(number, latest, isChecked);
+      if (!(await this.#fetch(number, latest, isChecked))) isWhole = false;
       this.#draw();
     }
     this.#draw();
     /** @type {api.LoadList} */
     const { loads: highest } = await call("loads?limit=1");
-    this.#revision = revision;
+    if (isWhole) this.#revision = revision;
     this.#form.noteTaken([...this.#rows(), ...highest].map((it) => BigInt(it.reference)));
   }
 
@@ -148,6 +177,7 @@ export class Posting {
   }
 
   /**
+   * False if a later list of the round has overtaken this one.
    * @param {number} round
    * @param {api.Window | null} latest
    * @param {boolean} isChecked Whether the agent is to ask the operators what other folders have sent.
@@ -155,6 +185,7 @@ export class Posting {
   async #fetch(round, latest, isChecked) {
     /** @type {api.Posting[]} */
     const postings = await call(`rounds/${round}/postings?unchecked=${!isChecked}`);
+    this.#newest.set(round, postings);
     announceSetbacks("posting", round, postings);
     /** @type {{auctions: api.AuctionResult[]}[]} */
     const stages = latest && latest.round >= round ? await call(`rounds/${round}/results`) : [];
@@ -164,6 +195,8 @@ export class Posting {
     // What was amended or withdrawn after the listing is among the bids.
     /** @type {(api.Bid & {earlier: api.Bid | null})[]} */
     const bids = postings.some((it) => it.outcome) ? await call(`rounds/${round}/bids?unchecked=${!isChecked}`) : [];
+    if (this.#newest.get(round) !== postings) return false;
+    this.#newest.delete(round);
     const amendments = Map.groupBy(bids, (bid) => bid.auction);
     const rows = postings.map((posting) => {
       const auction = posting.outcome?.auction ?? -1;
@@ -180,6 +213,7 @@ export class Posting {
     });
     this.#byRound.set(round, rows.filter(isNoExpiryMark));
     if (isCleared) this.#finishedRounds.add(round);
+    return true;
   }
 
   /**

@@ -16,11 +16,13 @@ const EXAMPLES_SHOWN = 2;
 const FLAT = "-";
 
 /**
- * A group's input is for no one auction, so limits and wins mean nothing to it.
+ * Those for one auction come before those for a group, such as trucks.
  * @param {Program} program
  */
 export const standingInputs = (program) =>
-  program.inputs.filter((it) => it.mine && !it.of_group && !it.with_posting && !isAnswer(program, it));
+  program.inputs
+    .filter((it) => it.mine && !it.with_posting && !isAnswer(program, it))
+    .sort((one, other) => Number(one.of_group) - Number(other.of_group));
 
 /** @param {string} name */
 export const pathOf = (name) => `standing-bids/${encodeURIComponent(name)}`;
@@ -146,7 +148,6 @@ export class StandingForm {
   /** @param {StandingBid} standing */
   change(standing) {
     const { terms } = standing;
-    this.#kind.value = terms.input;
     this.#wonBy.value = terms.won_by ?? "";
     this.#reset(terms, standing);
     this.#cap.focus();
@@ -173,6 +174,7 @@ export class StandingForm {
    */
   #reset({ limits, search }, changing = null) {
     this.#changing = changing;
+    this.#kind.value = changing?.terms.input ?? this.#inputs[0].name;
     fill(this.#title, changing ? `Change “${changing.name}”` : "Make a standing bid");
     this.#name.value = changing?.name ?? "";
     this.#cap.value = changing?.terms.wins_max ?? 1;
@@ -198,7 +200,9 @@ export class StandingForm {
 
   /** @returns {Input} */
   #input() {
-    return this.#inputs[this.#kind.selectedIndex];
+    // The API takes inputs that the form does not offer.
+    const changed = this.#program.inputs.find((it) => it.name === this.#changing?.terms.input);
+    return changed ?? this.#inputs[this.#kind.selectedIndex];
   }
 
   #drawValue() {

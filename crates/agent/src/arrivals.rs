@@ -123,11 +123,24 @@ impl Arrival {
         self.position.click.is_some()
     }
 
-    /// From now on it holds up only the requests that share one of these slots.
+    /// From now on it holds up only the requests that share one of these slots, or that [let it pass](Self::let_pass).
     pub fn set_slots(&self, slots: BTreeSet<SlotId>) {
         self.requests.send_modify(|requests| {
             requests.unsigned.insert(self.position, Some(slots));
         });
+    }
+
+    /// Waits until no earlier request for such slots can still be signed. A request's first slot stands for all.
+    pub async fn let_pass(&self, goes_first: impl Fn(&SlotId) -> bool) {
+        let is_clear = |requests: &Requests| {
+            let mut earlier = requests.unsigned.range(..self.position);
+            earlier.all(|(_, slots)| match slots {
+                Some(slots) => !slots.first().is_some_and(&goes_first),
+                None => false,
+            })
+        };
+        // We hold a sender, so this cannot fail.
+        self.requests.subscribe().wait_for(is_clear).await.ok();
     }
 
     /// Waits until no earlier request can still be signed in one of our slots. The window in which
@@ -192,5 +205,34 @@ impl Drop for Arrival {
         self.requests.send_modify(|requests| {
             requests.unsigned.remove(&self.position);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[test]
+    fn a_request_lets_only_earlier_ones_of_the_named_slots_pass() {
+        let slot = |input| SlotId::Bid {
+            round: 0,
+            input,
+            auction: 0,
+            slot: 0,
+        };
+        let arrivals = Arrivals::default();
+        let [before, trucks, after] = [0, 1, 2].map(|input| {
+            let arrival = arrivals.add(Position::next());
+            arrival.set_slots([slot(input)].into());
+            arrival
+        });
+        let waits = |arrival: &Arrival| {
+            let passing = arrival.let_pass(|it| *it == slot(1));
+            passing.now_or_never().is_none()
+        };
+        assert_eq!([&before, &trucks, &after].map(waits), [false, false, true]);
+        drop(trucks);
+        assert!(!waits(&after));
     }
 }

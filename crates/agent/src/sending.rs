@@ -225,9 +225,6 @@ impl Bidder {
         self.check_signable(self.window_of(round, input)).await?;
         let auctions = orders::auctions_of(rows);
         let is_of_group = self.interface().inputs[usize::from(input)].of_group;
-        if is_of_group {
-            self.listing_with_postings(round).await?;
-        }
         let mut listing = self.listed_among(round, &auctions).await?;
         // A group's first auction may be any earlier one, which this agent need not follow.
         if is_of_group && let Some((&last, _)) = listing.last_key_value() {
@@ -297,6 +294,9 @@ impl Bidder {
         let (orders, is_repeat) = self.check_request(&request).await?;
         drop(request);
         if !is_repeat {
+            if orders.iter().any(|it| it.value.is_some()) {
+                arrival.let_pass(|slot| self.may_limit(slot, round)).await;
+            }
             self.prepare_to_sign(window).await?;
             if let Some(seen) = seen {
                 self.check_not_overtaken(round, &orders, &seen).await?;
@@ -312,6 +312,12 @@ impl Bidder {
                 .await_saved(window, submitted, "bid", &numbers, wait)
                 .await?
         })
+    }
+
+    /// What is given for a group, such as a number of trucks, may limit what the round's other bids win.
+    fn may_limit(&self, slot: &SlotId, of_round: u64) -> bool {
+        matches!(*slot, SlotId::Bid { round, input, .. }
+            if round == of_round && self.interface().inputs[usize::from(input)].of_group)
     }
 
     async fn sheets_of_other_folders(&self, round: u64) -> Result<Sheets> {

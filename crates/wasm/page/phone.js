@@ -9,6 +9,7 @@ import load, { Device, onPanic } from "./bulkhead_wasm.js";
 import { fetchExchange } from "./exchange.js";
 import { Following } from "./following.js";
 import { join, unlock } from "./joining.js";
+import { watchRole } from "./other-roles.js";
 import { make, sentence } from "./parts.js";
 import { ask } from "./questions.js";
 import { reasonOf, showBoard, showScreen } from "./screens.js";
@@ -96,11 +97,11 @@ function connectPageTo(agent) {
 }
 
 /**
- * @param {Agent} agent
+ * @param {Agent[]} agents
  * @param {Device} device
  */
-async function run(agent, device) {
-  await agent.run();
+async function run(agents, device) {
+  await Promise.race(agents.map((it) => it.run()));
   if (await device.refresh()) return reload();
   stop(
     "This device has been removed from its account",
@@ -204,14 +205,18 @@ async function start() {
 
   showScreen("Connecting…");
   const agent = await device.agent(role);
+  /** @type {Map<string, Agent>} */
+  const others = new Map();
+  for (const other of account.roles) if (other !== role) others.set(other, await device.agent(other));
   connectPageTo(agent);
-  run(agent, device).catch(fail);
+  run([agent, ...others.values()], device).catch(fail);
   if (!kept) keepOnceWelcomed(store, deployment).catch(fail);
   if (deployment !== exchange.deployment) offerOtherRule(store, exchange.deployment);
   await askWhatToFollow(store);
   if (hasStopped) return;
   showBoard();
   await import("./main.js");
+  for (const [other, itsAgent] of others) watchRole(other, itsAgent);
 }
 
 start().catch(fail);

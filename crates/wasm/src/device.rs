@@ -158,7 +158,8 @@ impl Device {
         Ok(true)
     }
 
-    /// That of the account's first role, unless another is given. A page may have only one.
+    /// That of the account's first role, unless another is given. A page may have one for each role, and must
+    /// have made them all before it runs any.
     pub async fn agent(&self, role: Option<String>) -> Result<Agent, JsError> {
         let cluster = self.cluster.clone();
         let deployment = self.deployment.clone();

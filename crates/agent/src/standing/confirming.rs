@@ -13,7 +13,7 @@ use crate::{
 };
 use bulkhead_client::{Fate, Order};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_primitives::{AuctionId, Time, Window};
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,6 +33,24 @@ fn value_for(
     let mut terms = live.iter().map(|it| &it.terms);
     let oldest = terms.find(|it| it.input == input && it.covers(interface, &offer.parameters))?;
     oldest.value_for(interface, &offer.parameters)
+}
+
+/// Each set of standing bids that may have bid in a round: those before each expiry, and then those left at its close.
+/// One that has expired still answers for its last bids, and a younger one for those that it placed afterwards.
+fn live_together(all: &[StandingBid], round: u64, close: Time) -> Vec<Vec<StandingBid>> {
+    let mut left = all.to_vec();
+    left.retain(|it| it.uncounted_round == round);
+    left.retain(|it| it.last_live_round == Some(round) || !it.is_expired(close));
+    let mut sets = Vec::new();
+    while let Some(first) = left.iter().min_by_key(|it| it.terms.expiry_micros()) {
+        sets.push(left.clone());
+        if !first.is_expired(close) {
+            break;
+        }
+        let expiry = first.terms.expiry_micros();
+        left.retain(|it| it.terms.expiry_micros() > expiry);
+    }
+    sets
 }
 
 /// The answers to give. `live` are the standing bids that could bid in the round of these offers.
@@ -115,14 +133,25 @@ impl Bidder {
             return Ok(Signed::Nothing(None));
         };
         let offering = self.window(window.round, rule.offer_stage);
-        // One that has expired since then still answers for its last bids.
-        let close = self.time_of(offering);
-        let is_live =
-            |it: &&StandingBid| it.uncounted_round == window.round && !it.is_expired(close);
-        let live = Vec::from_iter(all.iter().filter(is_live).cloned());
-        if live.is_empty() || *self.awaited.borrow() <= offering {
+        if *self.awaited.borrow() <= offering {
             return Ok(Signed::Nothing(None));
         }
+        for live in live_together(all, window.round, self.time_of(offering)) {
+            let signed = self.confirm_for(live, offering, window, all).await?;
+            if signed != Signed::Nothing(None) {
+                return Ok(signed);
+            }
+        }
+        Ok(Signed::Nothing(None))
+    }
+
+    async fn confirm_for(
+        &self,
+        live: Vec<StandingBid>,
+        offering: Window,
+        window: Window,
+        all: &[StandingBid],
+    ) -> Result<Signed, Problem> {
         let offers = self.host.timeout(TIMEOUT, self.results(offering)).await;
         let offers = Arc::new(offers.ok_or_else(Problem::unreachable)??.auctions);
         let recognizing = self.recognize(window.round, &live, &offers);

@@ -64,6 +64,9 @@ struct StandingBid {
     /// The last round in which an earlier release may have placed it. Those bids look like bids by hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_unmarked_round: Option<u64>,
+    /// The last round in which bids were chosen before it had expired. It answers for that round's offers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_live_round: Option<u64>,
 }
 
 type Locked = OwnedMutexGuard<Vec<StandingBid>>;

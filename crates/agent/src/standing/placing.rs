@@ -18,7 +18,7 @@ use bulkhead_client::{Error, Order, Progress};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{sheet::Refusal, timing};
 use rand::RngExt;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 /// An administrator may list more auctions while a round is open, and a withdrawal makes room.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
@@ -129,6 +129,9 @@ impl Bidder {
             return Ok(confirmed);
         }
 
+        let Some(all) = &self.note_live(window.round, all, &live).await? else {
+            return Ok(Signed::Overtaken);
+        };
         let market = self.current_market(window, live, kept).await?;
         let from = market.clone();
         let is_foreign = |bid: &Bid| bid.author.is_other_folder();
@@ -148,6 +151,29 @@ impl Bidder {
             hindrances.extend(self.host.compute(finding).await);
         }
         Ok(placed)
+    }
+
+    /// Nothing tells later when a bid was placed, or when a window was closed by hand. So the disk keeps which
+    /// standing bids have had a say in the round. Gives all as they are then, unless they are not the `expected` ones.
+    async fn note_live(
+        &self,
+        round: u64,
+        expected: &[StandingBid],
+        live: &[StandingBid],
+    ) -> Result<Option<Vec<StandingBid>>> {
+        let all = self.standing.lock().await;
+        if *all != expected {
+            return Ok(None);
+        }
+        let names = BTreeSet::from_iter(live.iter().map(|it| &it.name));
+        let mut next = all.clone();
+        for standing in next.iter_mut().filter(|it| names.contains(&it.name)) {
+            standing.last_live_round = Some(round);
+        }
+        if next != *all {
+            self.standing.replace(all, next.clone()).await?;
+        }
+        Ok(Some(next))
     }
 
     /// For each of the market's standing bids, how many auctions within its limits the party may win by what it has

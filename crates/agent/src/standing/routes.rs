@@ -172,6 +172,7 @@ async fn put_standing_bid(
         won_by_round: Vec::new(),
         refoundings: Some(bidder.refoundings()),
         last_unmarked_round: None,
+        last_live_round: None,
     };
     if standing.is_expired(bidder.client.exchange_time()) {
         return Err(Problem::invalid("its expiry has passed"));

@@ -48,6 +48,7 @@ fn standing(changes: Value) -> StandingBid {
         won_by_round: Vec::new(),
         refoundings: Some(0),
         last_unmarked_round: None,
+        last_live_round: None,
     }
 }
 
