@@ -90,7 +90,9 @@ test("a phone that shuts the others out is warned first, and sees what they have
   await button("Open the board").click();
   await see("#tally", "1 saved");
   await close();
-  await see("#unconfirmed", "You cannot answer");
+  await button("Confirm or drop").click();
+  await button("Confirm 0").click();
+  await see("#unconfirmed", "You have answered every offer.");
 });
 
 test("a phone whose clock is wrong shows the exchange's round and close", { timeout }, async (context) => {

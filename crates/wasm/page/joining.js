@@ -73,14 +73,15 @@ function offerEnrolment(device, back, onDone) {
     make(
       "label.wide.choice",
       make("input", { type: "checkbox", name: "alone" }),
-      "Shut out all other devices, since one is lost. You can then bid only in rounds that are not open yet.",
+      "Shut out all other devices, since one is lost.",
     ),
   ];
   /** @param {Record<string, string>} values */
   const enrol = async ({ code, device: name, alone }) => {
     const warnings = [
       "What is saved in this round and the next stands, until you change or withdraw it.",
-      "A load that is offered to you, and that you have not confirmed yet, is then dropped for all to see. To confirm " +
+      "If the exchange still runs protocol 12, you can send nothing in those rounds. " +
+        "A load that is offered to you, and that you have not confirmed yet, is then dropped for all to see. To confirm " +
         "first, go back, add this device without the tick, and remove the others later under “Account”.",
     ];
     if (alone !== undefined && !(await ask("Shut out all other devices?", warnings, "Shut them out"))) return;

@@ -97,11 +97,11 @@ function connectPageTo(agent) {
 }
 
 /**
- * @param {Agent[]} agents
+ * @param {Agent} agent
  * @param {Device} device
  */
-async function run(agents, device) {
-  await Promise.race(agents.map((it) => it.run()));
+async function run(agent, device) {
+  await agent.run();
   if (await device.refresh()) return reload();
   stop(
     "This device has been removed from its account",
@@ -209,7 +209,9 @@ async function start() {
   const others = new Map();
   for (const other of account.roles) if (other !== role) others.set(other, await device.agent(other));
   connectPageTo(agent);
-  run([agent, ...others.values()], device).catch(fail);
+  run(agent, device).catch(fail);
+  // New keys end these too, but only the one that is shown knows when a change to the account is complete.
+  for (const other of others.values()) other.run().catch(fail);
   if (!kept) keepOnceWelcomed(store, deployment).catch(fail);
   if (deployment !== exchange.deployment) offerOtherRule(store, exchange.deployment);
   await askWhatToFollow(store);
