@@ -11,6 +11,7 @@ use super::{
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
     bids::Bid,
+    confirming::Confirming,
     problem::Problem,
 };
 use anyhow::Result;
@@ -161,6 +162,10 @@ impl Bidder {
         expected: &[StandingBid],
         live: &[StandingBid],
     ) -> Result<Option<Vec<StandingBid>>> {
+        // Only confirming needs it.
+        if Confirming::of(self.interface()).is_none() {
+            return Ok(Some(expected.to_vec()));
+        }
         let all = self.standing.lock().await;
         if *all != expected {
             return Ok(None);
