@@ -53,7 +53,8 @@ test("trucks that are stated offline limit the bids that follow", { timeout }, a
   for (const auction of [1, 2]) await phone.bid(auction, { ...TRUCK, linehaul: 2900 });
   await see("#unsaved", "Not saved yet: 3 changes");
   await phone.comeBack();
-  await see("#tally", "4 saved");
+  await see("#tally", "3 saved");
+  await see("#bidding .held", /trucks 1.*saved/);
   await phone.close();
   await phone.tab("Awards");
   await see("#awards td", "round 0");
