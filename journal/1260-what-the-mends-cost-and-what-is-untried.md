@@ -23,20 +23,25 @@ The sync before each final block does not show on that machine's disk. Region wa
 | those of the language, files, spares and cold stores | 1711 to 1718 |
 | those of refounding and awards | 1721 to 1727 |
 | those of loads and standing bids | 1731 to 1737 |
+| 6ad3ed5f: the operator's tools | 1851 to 1857 |
+| 6ad3ed5f: ten records of about 17,000 requests against the promises | 1861 to 1867. The runs under load lost no saved bid, and had no wrong result |
+| 6ad3ed5f: the board and the phone | 1881 to 1886 |
+| the later mends of loads, bids and wraps | 1891 to 1898 |
+| those of a theft, with four rolling upgrades under load | 1901 to 1905 |
+| those of lost rounds, cold stores and overload | 1911 to 1914 |
 
 ## Mends that no independent test has run
 
-1301, 1302, 1307, 1312 to 1314, 1330, 1334, 1373, 1379, 1408, 1425, 1433, 1464 to 1466, 1610, 1622, 1627, 1628, 1631, 1632, the phone's, and all from 1701 on.
+1302 through a power cut, 1307, 1312, 1313, 1330, 1334, 1373, 1408, 1418, 1419, 1425, 1433, 1451, 1458, 1464 to 1466, 1610, 1612, 1622, 1631, 1701 to 1718 but 1711 and 1715, 1723, 1735, 1801, the overload of a worker, and all from 1852 on but 1855, 1856 and 1866.
+`verify/upgrades` has not been run since the circuits changed, and most planted bugs from 1731 on are only known to apply.
 
 ## Leads
 
 - The secrecy of masks through a refounding, a change of roster and a removed device. Equivocating and overdrawing bidders on real processes. Every promise about time.
-- A file of unsold loads that is sent twice with `repost=true`, across a close, may be awarded twice.
-- `succeed` may renumber a bare `carrier-5`, and not its owner's `shipper-5`.
-- `bidder post` once went to a retired version after its folder's agent had accepted the successor.
-- `read_missed_rounds` ends the agent on any error.
-- A posting with terms that waits 20 s in an outage gets 503, and is not sent when the close moves.
-- A worker that lacks only an old record makes `status` say that rounds are stopped.
-- A survivor with a damaged snapshot and a cold log may report a short log in silence.
 - Rules with stages under an operator's procedures, stores that fill, and a new folder after thousands of rounds.
-- Late or unsaved sheets in [1110](1110-the-promises-with-spares-shards-and-devices.md), [1210](1210-the-last-check-of-the-promises.md) and [1230](1230-a-thousand-nodes.md) are still unexplained.
+- Workers on new disks give up a record on a store's mere error. Five of them would tell bidders of a false loss.
+- A report for a refounding trusts the worker's note of its cold records.
+- A dry run of a named repeat shows values that the real request ignores.
+- After a change of key, `state_facts` hashes the old key's pads. A refounding with later keys, and their seal beyond 16,384 sheets.
+- `verify/history/history.py` fails with a TypeError on a generated workload of `budget`.
+- `verify/market` has no confirming rule, no removed device and no lost round.
