@@ -73,6 +73,17 @@ def check(out: Path) -> str:
     return f"right results after {report['close_to_result_ms']['p99'] / 1000:.1f} s"
 
 
+def trial(log, began_s):
+    first, last = {}, {}
+    for at, pid, counts in re.findall(r"COUNTS (\d+) (\d+) (\[.*?\])", log.read_text()):
+        if int(at) <= began_s:
+            first[pid] = json.loads(counts)
+        if int(at) <= began_s + COUNTED_S:
+            last[pid] = json.loads(counts)
+    n = [sum(last[p][i] - first[p][i] for p in first) // 1000 for i in range(7)]
+    return f"{os.environ['TRIAL']} q={n[0]}+{n[1] - n[0]} dial={n[3]} roll={n[4]} app={n[6]}"
+
+
 def play(args: argparse.Namespace, scratch: Path) -> None:
     out = scratch / "out"
     log = scratch / "log"
@@ -92,7 +103,7 @@ def play(args: argparse.Namespace, scratch: Path) -> None:
                     os.kill(process, signal.SIGKILL)
     ending = check(out) if run.wait() == 0 else "no results"
     counts = count_events(out, began_s + COUNTED_S)
-    print(*(f"{name}={counts[name]}" for name in ["sent", "saved", "resent", "moved"]), ending)
+    print(*(f"{name}={counts[name]}" for name in ["sent", "saved", "resent", "moved"]), trial(log, began_s), ending[:2])
 
 
 def main() -> None:

@@ -323,7 +323,7 @@ impl Driver {
     fn set_times(&mut self) {
         self.context.now = self.ports.host.now();
         self.context.wall_clock = self.ports.host.wall_clock();
-        self.context.round_trip = self.ports.rpc.round_trip();
+        self.context.round_trip = if crate::trial::is_on('a') { self.ports.rpc.answer_time() } else { self.ports.rpc.round_trip() };
     }
 
     fn advance(&mut self, signing: Option<CallId>) {
@@ -415,7 +415,7 @@ impl Driver {
                 }
             }
             Effect::Resend(operator, sheets) => {
-                if rpc.link(operator).is_some() {
+                if rpc.link(operator).is_some() && !crate::trial::is_on('S') {
                     let ids = || sheets.iter().map(|sheet| sheet.id).collect();
                     reporter.report(|| Event::Resent {
                         operator,

@@ -40,6 +40,7 @@ impl Client {
         &self,
         shards: impl Fn() -> BTreeSet<Shard>,
     ) -> AgreedFacts {
+if crate::trial::is_on('A') { self.0.host.sleep(timing::NEAR_CLOSE).await; }
         let mut appealed = BTreeSet::new();
         let mut appeals = FuturesUnordered::new();
         loop {
@@ -59,6 +60,7 @@ impl Client {
 
     async fn appeal_in(&self, shard: Shard) -> AgreedFacts {
         tracing::info!(path = "facts-appealed", %shard, "too few operators give the calendar or the pad keys");
+crate::trial::count(6, 1);
         let appeal = FactsAppeal {
             shard,
             party: self.party(),

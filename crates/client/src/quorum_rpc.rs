@@ -207,6 +207,7 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// Lengthens a pause, so that no question is repeated before its answer can be back.
     fn after_answer(&self, pause: Duration) -> Duration {
+let pause = if crate::trial::is_on('Q') { pause.max(timing::RESEND_MAX) } else { pause };
         pause.max(self.round_trip() * 5 / 4).max(2 * self.lag())
     }
 
@@ -348,6 +349,7 @@ impl<Reply> QuorumRpc<Reply> {
             answered: answered.clone(),
         };
         let mut state = self.state.lock();
+crate::trial::count(0, question.awaited.iter().filter(|it| state.links.contains_key(it)).count());
         state.asked += 1;
         let number = state.asked;
         state.questions.insert(number, question);
@@ -400,6 +402,7 @@ impl<Reply> State<Reply> {
 
     fn put<'a>(&self, question: &Question<Reply>, to: impl IntoIterator<Item = &'a OperatorId>) {
         for link in to.into_iter().filter_map(|it| self.links.get(it)) {
+crate::trial::count(1, 1);
             link.send(question.frame.clone());
         }
     }

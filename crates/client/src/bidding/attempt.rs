@@ -161,7 +161,7 @@ impl Attempt {
             self.question = question(self.window, Some(wanted), context);
         }
         if self.reserving.is_heard() {
-            let due = context.now + context.timeout(timing::HEDGE);
+            let due = context.now + context.timeout(if crate::trial::is_on('A') { timing::NEAR_CLOSE } else { timing::HEDGE });
             self.appeal_due = self.appeal_due.min(due);
         }
         if self.appeal_due <= context.now
@@ -175,6 +175,7 @@ impl Attempt {
 
     fn appeal(&mut self, wanted: Reservation, context: &mut Context) {
         let me = &context.me;
+crate::trial::count(6, 1);
         let shard = me.shard(self.window);
         tracing::info!(path = "range-appealed", %shard, "too few operators grant versions");
         let appeal = Appeal::new(shard, me.party, wanted, &me.roster, &me.key);

@@ -91,7 +91,7 @@ impl Pace {
         Clock {
             context,
             pause_max: self.pause_max,
-            answer_time: recent.map_or(Duration::ZERO, |(took, _)| *took),
+            answer_time: recent.filter(|_| crate::trial::is_on('r')).map_or(Duration::ZERO, |(took, _)| *took),
         }
     }
 }
