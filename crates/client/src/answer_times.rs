@@ -3,6 +3,8 @@
 //! If timeouts went by the distance alone, a busy moment would have every bidder repeat its questions,
 //! appeal and dial again, and so keep the operators busy.
 
+#[path = "trial.rs"]
+pub mod trial;
 use bulkhead_primitives::{Committee, Instant, OperatorId};
 use bulkhead_protocol::timing;
 use std::{

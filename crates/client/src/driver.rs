@@ -324,7 +324,7 @@ impl Driver {
         self.context.now = self.ports.host.now();
         self.context.wall_clock = self.ports.host.wall_clock();
         self.context.round_trip = self.ports.rpc.round_trip();
-        self.bidding.set_overloaded(self.ports.rpc.is_overloaded());
+        crate::answer_times::trial::OVERLOADED.set(self.ports.rpc.is_overloaded());
     }
 
     fn advance(&mut self, signing: Option<CallId>) {
@@ -416,7 +416,7 @@ impl Driver {
                 }
             }
             Effect::Resend(operator, sheets) => {
-                if rpc.link(operator).is_some() {
+                if rpc.link(operator).is_some() && !crate::answer_times::trial::is_on('S') {
                     let ids = || sheets.iter().map(|sheet| sheet.id).collect();
                     reporter.report(|| Event::Resent {
                         operator,

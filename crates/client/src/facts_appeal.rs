@@ -52,6 +52,8 @@ pub(crate) async fn until_appeal_may_help(
     while rpc.is_overloaded() && has_time() {
         host.sleep(timing::HEDGE).await;
     }
+    if crate::answer_times::trial::is_on('A') { host.sleep(timing::NEAR_CLOSE).await; }
+    crate::answer_times::trial::count(6, 1);
 }
 
 impl Client {

@@ -140,7 +140,7 @@ impl Prober {
             } else {
                 self.due_test(last_probe)
             };
-            if test == Test::Nothing {
+            if test == Test::Nothing || crate::answer_times::trial::is_on('P') {
                 continue;
             }
             let reachable = self.rpc.reachable();
@@ -246,6 +246,7 @@ impl Prober {
     /// Waits until a quorum have answered. Gives a window before which an honest operator has seen
     /// all close.
     async fn call_roll(&self) -> Window {
+crate::answer_times::trial::count(4, 1);
         let mut silent: BTreeSet<OperatorId> = self.committee.operators().collect();
         let mut roll = self
             .rpc

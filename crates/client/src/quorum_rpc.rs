@@ -210,6 +210,7 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// Lengthens a pause, so that no question is repeated before its answer can be back.
     fn after_answer(&self, pause: Duration) -> Duration {
+let pause = if crate::answer_times::trial::is_on('Q') { pause.max(timing::RESEND_MAX) } else { pause };
         pause.max(self.round_trip() * 5 / 4).max(2 * self.lag())
     }
 
@@ -233,7 +234,7 @@ impl<Reply> QuorumRpc<Reply> {
         let state = self.state.lock();
         let now = self.host.now();
         let mut overdue = BTreeSet::new();
-        for probe in state.questions.values().filter(|it| it.is_probe) {
+        for probe in state.questions.values().filter(|it| it.is_probe || (crate::answer_times::trial::is_on('e') && it.due_after.is_none())) {
             for (operator, asked) in &probe.silent {
                 if is_late(now.since(*asked), state.round_trips.to(*operator))
                     && state
@@ -337,7 +338,7 @@ impl<Reply> QuorumRpc<Reply> {
                 {
                     let now = self.host.now();
                     state.answer_times.add(from, asked, now, self.committee);
-                    if question.is_probe {
+                    if question.is_probe || crate::answer_times::trial::is_on('d') {
                         let is_late = is_late(now.since(asked), state.round_trips.to(from));
                         state.overload.note_probe(from, is_late, now);
                     }
@@ -382,6 +383,7 @@ impl<Reply> QuorumRpc<Reply> {
             answered: answered.clone(),
         };
         let mut state = self.state.lock();
+crate::answer_times::trial::count(10 + question.frame[0] as usize, question.awaited.iter().filter(|it| state.links.contains_key(it)).count());
         state.asked += 1;
         let number = state.asked;
         state.questions.insert(number, question);
@@ -440,6 +442,7 @@ impl<Reply> State<Reply> {
 
     fn put<'a>(&self, question: &Question<Reply>, to: impl IntoIterator<Item = &'a OperatorId>) {
         for link in to.into_iter().filter_map(|it| self.links.get(it)) {
+crate::answer_times::trial::count(45 + question.frame[0] as usize, 1);
             link.send(question.frame.clone());
         }
     }

@@ -29,7 +29,7 @@ use tokio::sync::mpsc;
 /// paused.
 const CHARGE_MAX: Duration = Duration::from_millis(10);
 /// After this much work the reader lets other tasks run.
-const SLICE: Duration = Duration::from_millis(1);
+static SLICE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_millis(if std::env::var("TRIAL").unwrap_or_default().contains('L') { 15 } else { 1 }));
 /// A sender that is capped has one part in this many of the time, and may save up so much work for
 /// a burst.
 const CAP_PARTS: u32 = 8;
@@ -135,7 +135,7 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
     pub fn recv(&mut self) -> impl Future<Output = Item> {
         self.end_turn();
         async move {
-            if self.worked_since_yield >= SLICE {
+            if self.worked_since_yield >= *SLICE {
                 self.worked_since_yield = Duration::ZERO;
                 // With nothing to do it waits anyway, and to yield would wake a second thread.
                 if !self.waiting.is_empty() || !self.resting.is_empty() || !self.arrivals.is_empty()
@@ -187,7 +187,7 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
                 .get(&sender)
                 .is_some_and(|lane| !lane.items.is_empty());
         let worked = self.worked_since_yield + self.host.now().since(since);
-        if !has_more || worked >= SLICE {
+        if !has_more || worked >= *SLICE {
             return None;
         }
         self.end_turn();

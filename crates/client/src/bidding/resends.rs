@@ -120,7 +120,7 @@ impl Pace {
         Clock {
             context,
             pause_max: self.pause_max,
-            is_overloaded: self.is_overloaded,
+            is_overloaded: crate::answer_times::trial::OVERLOADED.get(),
             answer_time: recent.map_or(Duration::ZERO, |it| it.least),
         }
     }
