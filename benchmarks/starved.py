@@ -73,6 +73,18 @@ def check(out: Path) -> str:
     return f"right results after {report['close_to_result_ms']['p99'] / 1000:.1f} s"
 
 
+def trial(log, began_s):
+    first, last = {}, {}
+    for at, pid, counts in re.findall(r"COUNTS (\d+) (\d+) (\[[0-9, ]*\])", log.read_text()):
+        if int(at) <= began_s:
+            first[pid] = json.loads(counts)
+        if int(at) <= began_s + 60:
+            last[pid] = json.loads(counts)
+    n = [sum(last[p][i] - first[p][i] for p in first) // 1000 for i in range(80)]
+    kinds = " ".join(f"{k}:{n[10 + k]}+{n[45 + k] - n[10 + k]}" for k in range(35) if n[45 + k] > 8)
+    return f"dial={n[3]} roll={n[4]} app={n[6]} {kinds}"
+
+
 def play(args: argparse.Namespace, scratch: Path) -> None:
     out = scratch / "out"
     log = scratch / "log"
@@ -83,8 +95,23 @@ def play(args: argparse.Namespace, scratch: Path) -> None:
         until_bidding(run, log)
         began_s = time.time()
         starve_workers(run.pid, args.worker_cores)
-        with suppress(subprocess.TimeoutExpired):
-            run.wait(COUNTED_S + max(WRITING_S, args.finish))
+        def idle():
+            rows = Path("/proc/stat").read_text().splitlines()[1:]
+            return [sum(int(x) for c in cs for x in rows[c].split()[4:5]) / len(cs) for cs in (args.worker_cores, args.other_cores)]
+        busy = "idle%"
+        for _ in range(6):
+            before = idle()
+            time.sleep(10)
+            busy += " " + "/".join(str(int((b - a) / 10)) for a, b in zip(before, idle()))
+        cpu = Counter()
+        for child in children(run.pid):
+            if b"\0worker\0" in Path(f"/proc/{child}/cmdline").read_bytes():
+                for thread in threads(child):
+                    with suppress(OSError):
+                        name, rest = (thread / "stat").read_text().split("(")[1].split(")")
+                        cpu[name[:4]] += (int(rest.split()[11]) + int(rest.split()[12])) / 100
+        busy += "".join(f" {k}={v:.0f}" for k, v in cpu.most_common(3))
+        time.sleep(10)
     finally:
         if run.poll() is None:
             for process in [run.pid, *children(run.pid)]:
@@ -92,7 +119,8 @@ def play(args: argparse.Namespace, scratch: Path) -> None:
                     os.kill(process, signal.SIGKILL)
     ending = check(out) if run.wait() == 0 else "no results"
     counts = count_events(out, began_s + COUNTED_S)
-    print(*(f"{name}={counts[name]}" for name in ["sent", "saved", "resent", "moved"]), ending)
+    early = count_events(out, began_s + 45)
+    print(os.environ["TRIAL"], len(args.worker_cores), *(f"{name}={counts[name]}" for name in ["sent", "saved", "resent", "moved", "refused"]), f"at45={early['saved']}/{early['sent']}", busy)
 
 
 def main() -> None:
