@@ -44,6 +44,9 @@ impl HeavyPool {
             let pool = pool.clone();
             let light = light.clone();
             thread::Builder::new().name("heavy".into()).spawn(move || {
+                if let Ok(nice) = std::env::var("TRIAL").unwrap_or_default().parse() && std::env::args().any(|it| it == "worker") {
+                    rustix::process::nice(nice).ok();
+                }
                 let _inside = light.enter();
                 while let Some(task) = pool.next() {
                     task.run();

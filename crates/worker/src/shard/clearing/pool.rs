@@ -217,6 +217,10 @@ impl Pool<'_> {
         let mut wanted = usual.scaled(11, 10);
         let mut reserve = Reserve::default();
         loop {
+            if worker.host.now().since(*crate::shard::intake::backlog::BEHIND.lock()) < timing::SUSPECT_AFTER && std::env::var("TRIAL").is_ok_and(|it| it == "W") {
+                worker.host.sleep(REVIEW).await;
+                continue;
+            }
             if self.forecast.is_stale() {
                 self.forecast.renew(engine).await;
                 // Batches differ in which gates they take, so what any sample took stays wanted.

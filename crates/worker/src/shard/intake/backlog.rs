@@ -40,6 +40,8 @@ const RESTED_AFTER: Duration = Duration::from_secs(1);
 const CROWD_PARTIES: usize = 64;
 const CROWDED_AFTER: Duration = Duration::from_millis(20);
 
+pub static BEHIND: parking_lot::Mutex<Instant> = parking_lot::Mutex::new(Instant::LONG_AGO);
+
 #[derive(Default)]
 pub struct Backlog {
     /// Also of those with no sheet waiting, who may be owed a reply.
@@ -159,6 +161,9 @@ impl Backlog {
         self.batches.retain(|(at, _)| now.since(*at) < CREDIT_SPAN);
         let lately_taken: usize = self.batches.iter().map(|(_, sheets)| sheets).sum();
         let parties = self.rested.len() + self.others.len();
+        if parties >= CROWD_PARTIES && self.is_overdue(now, BUSY_AFTER) {
+            *BEHIND.lock() = now;
+        }
         // Sheets also wait while the process stands still, which says nothing of the load.
         let sheets_in_time = self.sheets_in_time.unwrap_or(usize::MAX);
         let is_busy = lately_taken >= BATCH_SHEETS_MIN.min(sheets_in_time);
