@@ -68,7 +68,7 @@ def count_events(out: Path, until_s: float) -> Counter[str]:
 
 def check(out: Path) -> str:
     oracle = ROOT / "verify/oracle/oracle.py"
-    subprocess.run(["python3", "-B", oracle, out / "agreed", out / "results.jsonl"], check=True, capture_output=True)
+    subprocess.run(["python3", "-B", oracle, out / "agreed", out / "results.jsonl"], check=True, capture_output=True, timeout=40)
     report = json.loads((out / "report.json").read_text())
     return f"right results after {report['close_to_result_ms']['p99'] / 1000:.1f} s"
 
@@ -90,9 +90,13 @@ def play(args: argparse.Namespace, scratch: Path) -> None:
             for process in [run.pid, *children(run.pid)]:
                 with suppress(ProcessLookupError):
                     os.kill(process, signal.SIGKILL)
-    ending = check(out) if run.wait() == 0 else "no results"
+    run.wait()
     counts = count_events(out, began_s + COUNTED_S)
-    print(*(f"{name}={counts[name]}" for name in ["sent", "saved", "resent", "moved"]), ending)
+    print(*(f"{name}={counts[name]}" for name in ["sent", "saved", "resent", "moved"]), os.environ["TRIAL"], flush=True)
+    counts = count_events(out, began_s + 1000)
+    print(os.environ["TRIAL"], "end", *(f"{name}={counts[name]}" for name in ["sent", "saved", "refused", "moved", "published"]), flush=True)
+    with suppress(subprocess.TimeoutExpired):
+        print(os.environ["TRIAL"], check(out) if run.wait() == 0 else "unfinished", flush=True)
 
 
 def main() -> None:

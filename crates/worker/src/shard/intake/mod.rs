@@ -1,7 +1,7 @@
 //! Taking bids: the sheets, versions and postings of the parties whose home this shard is.
 
 pub mod appeals;
-mod backlog;
+pub mod backlog;
 pub mod driver;
 pub mod grant_journal;
 pub mod grant_recovery;
