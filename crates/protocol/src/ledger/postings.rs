@@ -304,6 +304,12 @@ impl Deployment {
         // The numbers depend neither on the order of the entries, nor on how parties fall into
         // shards.
         resolved.sort_by_key(|posting| (posting.party, posting.reference));
+        if protocol >= 13 && !resolved.is_empty() {
+            // This stands in for a coin that the operators would open once the postings are fixed.
+            let coin = Digest::of("rotation", &(self.id, self.postings.last_listed_round)).0;
+            let turn = usize::from(u16::from_le_bytes([coin[0], coin[1]])) % resolved.len();
+            resolved.rotate_left(turn);
+        }
         self.postings.last_listed_round += 1;
         self.list_postings(self.postings.last_listed_round, resolved, protocol);
     }
@@ -363,6 +369,7 @@ impl Deployment {
             postings.push((posting.party, posted));
         }
         self.list(round, &added);
+        postings.sort_by_key(|(party, posted)| (*party, posted.reference));
         let posted = PostedRound {
             listed: next_auction,
             postings,

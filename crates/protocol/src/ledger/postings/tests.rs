@@ -558,3 +558,28 @@ fn no_posted_auction_outlasts_the_terms_that_a_refounding_voids() {
     submit(&mut new, shard(1, 0), &[posting(1, 7, 1, Some(3))]);
     assert_eq!(fates(&new, 2), [(1, 7, PostingFate::Listed(0))]);
 }
+
+#[test]
+fn a_rotation_lets_no_poster_sway_a_tie() {
+    let rounds_that_favour_carrier_1 = |rivals: u64| {
+        let mut ledger = postable(1, None);
+        crate::fixtures::raise_protocol(&mut ledger);
+        let mut postings = Vec::from_iter((0..rivals).map(|it| posting(0, it, 1, Some(6))));
+        postings.push(posting(1, 7, 1, Some(5)));
+        let is_odd = |round: &u64| {
+            agree(&mut ledger, *round);
+            submit(&mut ledger, shard(*round, 0), &postings);
+            let (_, _, fate) = fates(&ledger, round + 1)
+                .into_iter()
+                .find(|it| it.0 == 1)
+                .unwrap();
+            matches!(fate, PostingFate::Listed(auction) if auction % 2 == 1)
+        };
+        (0..300).filter(is_odd).count()
+    };
+    let counts = [0, 1, 2].map(rounds_that_favour_carrier_1);
+    assert!(
+        counts.iter().all(|it| it.abs_diff(counts[0]) < 40),
+        "{counts:?} of 300"
+    );
+}
