@@ -2,7 +2,11 @@
 
 use super::*;
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
-use bulkhead_protocol::sheet::Sheet;
+use bulkhead_protocol::{
+    limits::{Capacity, Pool},
+    sheet::Sheet,
+};
+use bulkhead_simulator::{LinkConditions, Simulation};
 
 /// Makes `new` the only device.
 async fn recover(
@@ -202,4 +206,104 @@ fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid() {
             "the thief has used up the owner's bids"
         );
     });
+}
+
+#[test]
+#[should_panic(expected = "a party that borrows gets no new room to withdraw")]
+fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
+    test(|exchange| async move {
+        let pool = Pool {
+            bids: 1_000,
+            sheets: 32,
+            slots: 1_000,
+            postings: 1_000,
+        };
+        let limit = Change::Limit {
+            deployment: 0,
+            capacity: Some(Capacity {
+                pool,
+                ..Capacity::UNLIMITED
+            }),
+            quotas: Vec::new(),
+        };
+        exchange.admin.change(limit).await.unwrap();
+        let quota = Quota {
+            bids: 100,
+            sheets: 1,
+            slots: 1,
+            postings: 1,
+            borrows: true,
+        };
+        let (code, mut record) = open_account_with(&exchange, quota).await;
+        let (thief, _) = start(&exchange, "phone", &record).await.unwrap();
+        let host = exchange.world.host();
+        let is_saved = async |client: &Client, order| {
+            let Ok(mut tickets) = client.submit(WINDOW, vec![order]).await else {
+                return false;
+            };
+            let verdict = host.timeout(A_WHILE, tickets.remove(0).verdict()).await;
+            verdict.is_some_and(|it| it.unwrap().fate == Fate::Saved)
+        };
+        assert!(is_saved(&thief, withdrawal(1)).await);
+        let mut price = 1;
+        while is_saved(&thief, offer(0, price)).await {
+            price += 1;
+        }
+        assert!(price > 2, "the thief has borrowed nothing");
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        assert!(
+            is_saved(&laptop, withdrawal(0)).await,
+            "a party that borrows gets no new room to withdraw"
+        );
+    });
+}
+
+/// Whether a bid wins, although its withdrawal was pending when its device went down, and the device is back in time.
+fn wins_despite_pending_withdrawal(replaces_key: bool) -> bool {
+    Simulation::new(1).run(|world| async move {
+        let exchange = Exchange::open(world).await;
+        let (code, record) = open_account(&exchange).await;
+        let owner = registry(&exchange, code.key());
+        let with_office = owner.amend(&code, &record, adding("office")).await;
+        let mut record = with_office.unwrap().record;
+        set_reserves(&exchange, 500).await;
+        let (office, _) = start(&exchange, "office", &record).await.unwrap();
+        assert_eq!(send(&office, offer(0, 400)).await, Fate::Saved);
+        office.take_stock(WINDOW).await;
+
+        let machine = exchange.world.machine("office");
+        machine.set_weather(Some(LinkConditions {
+            loss: 1.0,
+            ..LinkConditions::CALM
+        }));
+        office.submit(WINDOW, vec![withdrawal(0)]).await.unwrap();
+        exchange.world.sleep(Duration::from_secs(1)).await;
+        machine.crash();
+        drop(office);
+        if replaces_key {
+            let removal = Amendment {
+                removed_devices: vec!["phone".into()],
+                ..Amendment::default()
+            };
+            record = owner.amend(&code, &record, removal).await.unwrap().record;
+        }
+        machine.set_weather(None);
+
+        let (office, _) = start(&exchange, "office", &record).await.unwrap();
+        assert!(office.sheets(0).await.unwrap().len() >= 2);
+        exchange.world.sleep(A_WHILE).await;
+        exchange.admin.close(WINDOW).await;
+        let paid = (0, json!({"price": 500, "transit": 1}));
+        private_outputs(&office, WINDOW).await.contains(&paid)
+    })
+}
+
+#[test]
+#[should_panic(expected = "a pending withdrawal has died with its key")]
+fn a_device_that_stays_sends_what_was_pending_when_the_key_changed() {
+    assert!(!wins_despite_pending_withdrawal(false));
+    assert!(
+        !wins_despite_pending_withdrawal(true),
+        "a pending withdrawal has died with its key"
+    );
 }
