@@ -261,10 +261,7 @@ impl Attendance<'_> {
         tokio::select! {
             biased;
             error = self.context.restart_would_help(&bidder.client, self.home) => Err(error.into()),
-            () = bidder.client.key_replaced() => {
-                bidder.client.flush().await?;
-                Err(Error::KeyReplaced.into())
-            }
+            outcome = end_with_key(&bidder.client) => outcome,
             outcome = bidder.follow_results() => outcome,
             outcome = bidder.follow_postings() => outcome,
             Err(error) = bidder.read_missed_rounds() => Err(error),
@@ -366,18 +363,27 @@ impl Attendance<'_> {
     }
 
     async fn join(&self, name: &str) -> Result<Arc<Bidder>> {
+        let config = Config {
+            deployment: name.into(),
+            ..self.config.clone()
+        };
+        let client = Client::start(self.context.host.clone(), config).await?;
+        self.clients.lock().push(client.clone());
+        let opening = Box::pin(self.open_bidder(client.clone()));
+        tokio::select! {
+            biased;
+            Err(error) = end_with_key(&client) => Err(error),
+            outcome = opening => outcome,
+        }
+    }
+
+    async fn open_bidder(&self, client: Client) -> Result<Arc<Bidder>> {
         let Self {
             context,
             home,
             focus,
             ..
         } = *self;
-        let config = Config {
-            deployment: name.into(),
-            ..self.config.clone()
-        };
-        let client = Client::start(context.host.clone(), config).await?;
-        self.clients.lock().push(client.clone());
         // One folder may serve in several deployments and clusters in turn, and with several keys.
         let cluster = client.roster().origin().to_string();
         let deployment = client.welcome().deployment;
@@ -423,6 +429,13 @@ impl Attendance<'_> {
         context.awards.versions.add(&bidder);
         Ok(bidder)
     }
+}
+
+/// Fails once the client's key is replaced. No operator answers it then, so whatever waits for one must watch this.
+async fn end_with_key(client: &Client) -> Result<Infallible> {
+    client.key_replaced().await;
+    client.flush().await?;
+    Err(Error::KeyReplaced.into())
 }
 
 /// A rule that this release can run, but not explain to its owner.
