@@ -9,6 +9,7 @@ import load, { Device, onPanic } from "./bulkhead_wasm.js";
 import { fetchExchange } from "./exchange.js";
 import { Following } from "./following.js";
 import { join, unlock } from "./joining.js";
+import { watchRole } from "./other-roles.js";
 import { make, sentence } from "./parts.js";
 import { ask } from "./questions.js";
 import { reasonOf, showBoard, showScreen } from "./screens.js";
@@ -204,14 +205,20 @@ async function start() {
 
   showScreen("Connecting…");
   const agent = await device.agent(role);
+  /** @type {Map<string, Agent>} */
+  const others = new Map();
+  for (const other of account.roles) if (other !== role) others.set(other, await device.agent(other));
   connectPageTo(agent);
   run(agent, device).catch(fail);
+  // New keys end these too, but only the one that is shown knows when a change to the account is complete.
+  for (const other of others.values()) other.run().catch(fail);
   if (!kept) keepOnceWelcomed(store, deployment).catch(fail);
   if (deployment !== exchange.deployment) offerOtherRule(store, exchange.deployment);
   await askWhatToFollow(store);
   if (hasStopped) return;
   showBoard();
   await import("./main.js");
+  for (const [other, itsAgent] of others) watchRole(other, itsAgent);
 }
 
 start().catch(fail);

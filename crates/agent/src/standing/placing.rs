@@ -11,6 +11,7 @@ use super::{
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
     bids::Bid,
+    confirming::Confirming,
     problem::Problem,
 };
 use anyhow::Result;
@@ -18,7 +19,7 @@ use bulkhead_client::{Error, Order, Progress};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{sheet::Refusal, timing};
 use rand::RngExt;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 /// An administrator may list more auctions while a round is open, and a withdrawal makes room.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
@@ -129,6 +130,9 @@ impl Bidder {
             return Ok(confirmed);
         }
 
+        let Some(all) = &self.note_live(window.round, all, &live).await? else {
+            return Ok(Signed::Overtaken);
+        };
         let market = self.current_market(window, live, kept).await?;
         let from = market.clone();
         let is_foreign = |bid: &Bid| bid.author.is_other_folder();
@@ -140,14 +144,41 @@ impl Bidder {
         let ahead = self.at_stake_ahead(&market).await?;
         let from = market.clone();
         let beside = ahead.clone();
-        let wanted = move |held: &[Bid]| from.to_place(held, &beside);
-        let placed = self.sign_step(window, all, wanted, Some(&market)).await?;
+        let placed = self.sign_chosen(window, all, move |held| from.to_place(held, &beside));
+        let placed = placed.await?;
         if let Signed::Nothing(over_quota) = placed {
             let held = self.bids_in_folder(window.round).await?;
             let finding = move || market.hindrances(&held, &ahead, over_quota);
             hindrances.extend(self.host.compute(finding).await);
         }
         Ok(placed)
+    }
+
+    /// Nothing tells later when a bid was placed, or when a window was closed by hand. So the disk keeps which
+    /// standing bids have had a say in the round. Gives all as they are then, unless they are not the `expected` ones.
+    async fn note_live(
+        &self,
+        round: u64,
+        expected: &[StandingBid],
+        live: &[StandingBid],
+    ) -> Result<Option<Vec<StandingBid>>> {
+        // Only confirming needs it.
+        if Confirming::of(self.interface()).is_none() {
+            return Ok(Some(expected.to_vec()));
+        }
+        let all = self.standing.lock().await;
+        if *all != expected {
+            return Ok(None);
+        }
+        let names = BTreeSet::from_iter(live.iter().map(|it| &it.name));
+        let mut next = all.clone();
+        for standing in next.iter_mut().filter(|it| names.contains(&it.name)) {
+            standing.last_live_round = Some(round);
+        }
+        if next != *all {
+            self.standing.replace(all, next.clone()).await?;
+        }
+        Ok(Some(next))
     }
 
     /// For each of the market's standing bids, how many auctions within its limits the party may win by what it has
@@ -229,21 +260,9 @@ impl Bidder {
         expected: &[StandingBid],
         choose: impl Fn(&[Bid]) -> Vec<Order> + Clone + Send + Sync + 'static,
     ) -> Result<Signed, Problem> {
-        self.sign_step(window, expected, choose, None).await
-    }
-
-    /// If the bids are new ones in a market, it sends [the next step](Market::next_step) towards them.
-    async fn sign_step(
-        &self,
-        window: Window,
-        expected: &[StandingBid],
-        choose: impl Fn(&[Bid]) -> Vec<Order> + Clone + Send + Sync + 'static,
-        new_in: Option<&Arc<Market>>,
-    ) -> Result<Signed, Problem> {
-        let chosen = || self.choose_within_quota(window, choose.clone(), new_in.cloned());
         // Taking stock takes over from any other process of the party, so it needs a reason.
         self.open_bids(window.round).await?;
-        let (orders, over_quota) = chosen().await?;
+        let (orders, over_quota) = self.choose_within_quota(window, choose.clone()).await?;
         if orders.is_empty() {
             return Ok(Signed::Nothing(over_quota));
         }
@@ -255,7 +274,7 @@ impl Bidder {
         let _alone = self.signing.write().await;
         // A sheet is reported only once it is durable.
         self.client.flush().await.map_err(anyhow::Error::from)?;
-        let (orders, over_quota) = chosen().await?;
+        let (orders, over_quota) = self.choose_within_quota(window, choose).await?;
         if orders.is_empty() {
             return Ok(Signed::Nothing(over_quota));
         }
@@ -265,11 +284,7 @@ impl Bidder {
         }
         let signing = self.client.submit_standing(window, orders);
         match self.client.unless_unanswered(TIMEOUT, signing).await {
-            Ok(tickets) => {
-                let sheets = tickets.iter().map(|it| it.sheet);
-                self.standing.note_signed(window.round, sheets);
-                Ok(Signed::Something)
-            }
+            Ok(_) => Ok(Signed::Something),
             Err(Error::Orders(mut wrong)) => Err(Problem::invalid(wrong.swap_remove(0).1)),
             Err(Error::Unanswered) => Err(Problem::unreachable()),
             Err(error) => Err(anyhow::Error::from(error).into()),
@@ -280,29 +295,18 @@ impl Bidder {
         &self,
         window: Window,
         choose: impl Fn(&[Bid]) -> Vec<Order> + Send + 'static,
-        new_in: Option<Arc<Market>>,
     ) -> Result<(Vec<Order>, Option<Refusal>)> {
-        let mut slots = self.slots_in_folder(window.round).await?;
+        let held = self.bids_in_folder(window.round).await?;
+        let mut orders = self.host.compute(move || choose(&held)).await;
+        // Withdrawals have a quota of their own.
+        if orders.iter().all(|order| order.value.is_none()) {
+            return Ok((orders, None));
+        }
         let sheets = self.client.sheets(window.round).await?;
         let strict_bids = self.client.strict_quota(window.round).map(|it| it.bids);
         let sharding = self.client.sharding(window.round).await;
-        let own_sheets = self.standing.own_sheets.lock().1.clone();
-        let choosing = move || {
-            slots.sort_by_key(|it| it.is_blank);
-            let mut orders = choose(&slots[..slots.partition_point(|it| !it.is_blank)]);
-            // Withdrawals have a quota of their own.
-            if orders.iter().all(|order| order.value.is_none()) {
-                return (orders, None);
-            }
-            let mut hindrance =
-                quota::cut_to_fit(&mut orders, window, &sheets, strict_bids, sharding);
-            if let Some(market) = new_in.filter(|_| !orders.is_empty()) {
-                orders = market.next_step(orders, &slots, &own_sheets);
-                hindrance = hindrance.or_else(|| quota::objection_to_withdrawals(&sheets));
-            }
-            (orders, hindrance)
-        };
-        Ok(self.host.compute(choosing).await)
+        let over_quota = quota::cut_to_fit(&mut orders, window, &sheets, strict_bids, sharding);
+        Ok((orders, over_quota))
     }
 }
 
