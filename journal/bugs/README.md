@@ -528,8 +528,26 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1867](1867-an-ended-shard-on-the-spare.md) | The worker that held an ended shard counted as the spare |
 | [1875](1875-a-tick-lost-after-a-power-cut.md) | Workers lost a tick after a power cut |
 | [1880](1880-a-busy-machine-passed-for-a-network.md) | Tests that deploy a rule failed on a busy machine |
+| [1881](1881-trucks-lost-offline.md) | Trucks were lost offline, and later bids were kept |
+| [1882](1882-a-phones-other-role.md) | A phone did nothing for its other role |
+| [1883](1883-an-unsaved-cancellation.md) | An unsaved cancellation read as saved |
+| [1884](1884-expired-before-a-close-by-hand.md) | A standing bid that expired in a window dropped its loads |
+| [1885](1885-the-bar-after-an-outage.md) | The bar stayed off after an outage |
+| [1886](1886-changing-standing-trucks.md) | A standing bid for trucks could not be changed on the board |
+| [1891](1891-standing-bids-spent-the-quota-for-withdrawals.md) | Standing bids spent the quota for withdrawals |
+| [1892](1892-overlapping-standing-bids-placed-nothing.md) | Overlapping standing bids placed nothing under a short quota |
 | [1893](1893-a-transfer-replaced-a-cancellation.md) | A transfer replaced another folder's saved cancellation |
+| [1894](1894-new-files-were-refused-as-old.md) | New files of bids were refused as old ones |
 | [1895](1895-transfers-need-the-old-quota.md) | A load waits for good if the old version takes no postings (open) |
 | [1896](1896-constants-wrap-in-silence.md) | Arithmetic on constants wraps around with no warning (open) |
 | [1897](1897-a-retirement-holds-loads.md) | The old version's retirement holds loads beyond one quota (open) |
 | [1898](1898-check-stalled-on-a-chain-of-casts.md) | `check` stalled on a long chain of casts |
+| [1899](1899-up-refused-an-old-folder.md) | `up` refused a folder of the previous release |
+| [1901](1901-agent-hangs-when-its-key-changes-as-it-joins.md) | An agent hung if its key was replaced while it joined (finding 1901) |
+| [1902](1902-new-code-shut-out-older-devices.md) | `replace-code` shut out the devices of 8ac24a05 (finding 1902) |
+| [1903](1903-borrower-gets-no-room-to-withdraw.md) | A party that has used up its loan gets no further room to withdraw (finding 1903, open) |
+| [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904, open) |
+| [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, open) |
+| [1912](1912-a-restored-folder-passed-its-cap-after-a-lost-round.md) | A restored folder passed a standing bid's cap after a lost round |
+| [1913](1913-a-load-cancelled-in-a-lost-round-is-taken-again.md) | An empty folder takes a load again that was cancelled in a lost round |
+| [1914](1914-a-load-that-had-not-run-ended-as-unknown.md) | A load that could not have run ended as `unknown` |
