@@ -548,6 +548,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1903](1903-borrower-gets-no-room-to-withdraw.md) | A party that has used up its loan gets no further room to withdraw (finding 1903, open) |
 | [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904, open) |
 | [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, open) |
+| [1911](1911-bidders-stayed-with-paused-workers.md) | Bidders stayed with paused workers that spares had replaced |
 | [1912](1912-a-restored-folder-passed-its-cap-after-a-lost-round.md) | A restored folder passed a standing bid's cap after a lost round |
 | [1913](1913-a-load-cancelled-in-a-lost-round-is-taken-again.md) | An empty folder takes a load again that was cancelled in a lost round |
 | [1914](1914-a-load-that-had-not-run-ended-as-unknown.md) | A load that could not have run ended as `unknown` |
