@@ -10,7 +10,20 @@
 | receipts, ms | 351, 350, 353 | 351, 349, 352 |
 | processor time, s | 112, 108, 113 | 115, 111, 115 |
 
-The sync before each final block does not show on that machine's disk. Region was to follow in each run, but the limit of 200 s that we had set cut all six off. So its cost is not measured.
+The sync before each final block does not show on that machine's disk.
+
+`--cases region-lying --seed 49301` ran in turn on 8ac24a05 and 7b4df341, on such a VM whose host was busy.
+
+| | 8ac24a05 | 7b4df341 |
+| --- | --- | --- |
+| results, ms | 2,058, 1,907, 1,959 | 1,929, 3,328, 2,051 |
+| receipts, ms | 432, 373, 990 | 371, 2,202, 486 |
+| processor time, s | 547, 489, 529 | 514, 537, 532 |
+| timely bids that were not saved | 0, 0, 0 | 0, **39,255**, **653** |
+| waits for the host's processors, s | 19, 8, 277 | 17, 187, 73 |
+
+Every result agreed with the oracle. **The unsaved bids may be a regression.** Both came with long waits for the host, but 8ac24a05 saved all with a longer one, though its waits cover a second case too.
+The repeats and appeals that bidders now [put off](1270-no-repeats-into-a-queue.md) are the first suspect.
 
 ## Independent tests
 
