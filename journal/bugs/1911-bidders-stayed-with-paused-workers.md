@@ -15,6 +15,7 @@ Under overload that may give back some of 1270's gain. An operator with one gate
 **Result.** All 48 bids counted in six runs of real processes, five with seven workers paused and one with five. Without the mend, 2 of 8 did.
 
 **What is left.**
+- The mend broke a test of 1270, which allows no dial at all while workers stand still. It stays, since refused bids are worse. That demand is now `a_bidder_whose_sheet_waits_dials_beside_no_link` (client), and is expected to fail.
 - With seven paused, 7 of 40 verdicts took about 8 s, and the rest 3 to 4 s. On 8ac24a05 all eight of one run took 3 to 5 s. Refusals had begun at 9.6 s, so the margin is thin. The cause is not known.
 - Earlier forms of the test paused three or seven workers at the same moment, and the bid was not saved in ten simulated minutes. With three, that is so without the mend too.
   That cluster has idle siblings but no designated spares. The cause was not looked into.

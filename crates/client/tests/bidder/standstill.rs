@@ -87,7 +87,17 @@ async fn stand_still(exchange: &Exchange, seconds: u64) {
 }
 
 #[test]
-fn a_bidder_whose_sheet_waits_dials_beside_no_link_and_sends_it_once_more_at_most() {
+fn a_bidder_whose_sheet_waits_sends_it_once_more_and_calls_each_sibling_once_at_most() {
+    while_a_sheet_waits(|cost| assert!(cost.calls <= 7 && cost.sheets <= 2 * 7, "{cost:?}"));
+}
+
+#[test]
+#[should_panic(expected = "it dials workers that may be overloaded")]
+fn a_bidder_whose_sheet_waits_dials_beside_no_link() {
+    while_a_sheet_waits(|cost| assert!(cost.calls == 0, "it dials workers that may be overloaded"));
+}
+
+fn while_a_sheet_waits(check: fn(Cost)) {
     test(async |exchange| {
         start_clock(&exchange).await;
         let (carrier, meter) = settled_carrier(&exchange).await;
@@ -99,7 +109,7 @@ fn a_bidder_whose_sheet_waits_dials_beside_no_link_and_sends_it_once_more_at_mos
         };
         let (cost, fate) = futures::join!(waiting, send(&carrier, offer(0, 300)));
         assert_eq!(fate, Fate::Saved);
-        assert!(cost.calls == 0 && cost.sheets <= 2 * 7, "{cost:?}");
+        check(cost);
     });
 }
 
