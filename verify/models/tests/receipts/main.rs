@@ -695,11 +695,9 @@ fn a_receipt_after_the_revocation_is_for_a_sheet_that_is_struck() {
     search.spawn_bfs().join().assert_any_discovery(COUNTS);
 }
 
+/// On one thread, since the order of the search decides which history stands for a summary.
 fn search_everything(model: Intakes) {
-    let search = model
-        .checker()
-        .threads(4)
-        .finish_when(HasDiscoveries::AnyFailures);
+    let search = model.checker().finish_when(HasDiscoveries::AnyFailures);
     let checker = search.spawn_dfs().join();
     println!(
         "{} states, to a depth of {}",

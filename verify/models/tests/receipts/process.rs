@@ -3,8 +3,8 @@
 //! An `Intake` can be neither copied nor hashed, and should not be for a test's sake. So a
 //! [`Process`] is a summary of one, with a history of inputs that leads to it. A step replays that
 //! history on a new `Intake`, gives it the input, and reads off the next summary and what was sent.
-//! Processes with equal summaries are taken to be equal, and each step that is reached by another
-//! history is run on that too, to check it.
+//! Processes with equal summaries are taken to be equal, and whatever is asked of one is asked of
+//! each history that gets there, to check it.
 
 use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
 use bulkhead_intake::{
@@ -83,6 +83,8 @@ pub struct Summary {
     pub view: Log,
     pub incarnation: Incarnation,
     pub recovery: Option<Recovery>,
+    /// Sighted or not. After a restart, nothing else shows a sheet that was pending before it.
+    pub holds_sheet: bool,
     /// It has taken the sheet, and has not signed a sighting.
     pub awaits_roll_call: bool,
     /// It has signed a sighting, and has not booked the sheet.
@@ -139,13 +141,17 @@ pub struct Step {
     pub outage_status: Option<OutageStatus>,
 }
 
+/// What processes have answered, and the histories that each answer has been checked on.
+type Answers<Question, Answer> =
+    Memo<(Summary, Question), Arc<(Answer, RwLock<Vec<Arc<History>>>)>>;
+
 impl Process {
     /// Whether it would vouch for the sheet if the cheater did its worst now: as a sighting, in its
     /// own book, or by an ack of the cheater's. The cheater has only its own sighting, unless it
     /// `can_forge` another.
     pub fn takes_cheaters_sheet(&self, can_forge: bool) -> bool {
-        static VERDICTS: LazyLock<Memo<(Summary, bool), bool>> = LazyLock::new(Memo::default);
-        VERDICTS.get((self.summary, can_forge), || {
+        static VERDICTS: LazyLock<Answers<bool, bool>> = LazyLock::new(Memo::default);
+        self.ask(&VERDICTS, &can_forge, || {
             let mut driver = self.replay();
             driver.hear_cheaters_book(can_forge);
             driver.has_vouched
@@ -155,32 +161,46 @@ impl Process {
     /// Starts on the disk of `before`, or on an empty one, once the log has ordered its
     /// incarnation.
     pub fn start(me: OperatorId, view: Log, belief: Belief, before: Option<&Self>) -> Self {
-        type Key = (OperatorId, Log, Belief, Option<Summary>);
-        static STARTS: LazyLock<Memo<Key, Process>> = LazyLock::new(Memo::default);
-        STARTS.get(
-            (me, view, belief, before.map(|before| before.summary)),
-            || {
-                let journal = before.map_or(Vec::new(), |before| before.history.journal.clone());
-                let history = History {
-                    belief,
-                    first_view: view,
-                    first_journal: journal.clone(),
-                    inputs: Vec::new(),
-                    journal,
-                };
-                Driver::open(me, &history).finish(history).process
-            },
-        )
+        type Key = (OperatorId, Log, Belief);
+        static ON_EMPTY_DISKS: LazyLock<Memo<Key, Process>> = LazyLock::new(Memo::default);
+        static RESTARTS: LazyLock<Answers<Key, Process>> = LazyLock::new(Memo::default);
+        let start_on = |journal: &[Bytes]| {
+            let history = History {
+                belief,
+                first_view: view,
+                first_journal: journal.to_vec(),
+                inputs: Vec::new(),
+                journal: journal.to_vec(),
+            };
+            Driver::open(me, &history).finish(history).process
+        };
+        let key = (me, view, belief);
+        match before {
+            Some(before) => before.ask(&RESTARTS, &key, || start_on(&before.history.journal)),
+            None => ON_EMPTY_DISKS.get(key, || start_on(&[])),
+        }
     }
 
     pub fn step(&self, input: Input) -> Step {
-        /// A step, and the histories that it has been run on.
-        type Known = Arc<(Step, RwLock<Vec<Arc<History>>>)>;
-        static STEPS: LazyLock<Memo<(Summary, Input), Known>> = LazyLock::new(Memo::default);
-        let known = STEPS.get((self.summary, input.clone()), || {
-            Arc::new((self.run(&input), RwLock::new(vec![self.history.clone()])))
+        static STEPS: LazyLock<Answers<Input, Step>> = LazyLock::new(Memo::default);
+        self.ask(&STEPS, &input, || self.run(&input))
+    }
+
+    /// Runs `compute` once for each history, and panics if equal summaries get unequal answers.
+    fn ask<Question, Answer>(
+        &self,
+        answers: &Answers<Question, Answer>,
+        question: &Question,
+        compute: impl Fn() -> Answer,
+    ) -> Answer
+    where
+        Question: Clone + Eq + Hash + fmt::Debug,
+        Answer: Clone + Eq + fmt::Debug,
+    {
+        let known = answers.get((self.summary, question.clone()), || {
+            Arc::new((compute(), RwLock::new(vec![self.history.clone()])))
         });
-        let (step, histories) = &*known;
+        let (answer, histories) = &*known;
         let is_checked = histories
             .read()
             .iter()
@@ -188,13 +208,13 @@ impl Process {
         if !is_checked {
             histories.write().push(self.history.clone());
             assert_eq!(
-                &self.run(&input),
-                step,
-                "the summary {self:?} leaves out something that {input:?} shows after {:?}",
+                &compute(),
+                answer,
+                "the summary {self:?} leaves out something that {question:?} shows after {:?}",
                 Vec::from_iter(histories.read().iter().map(|it| &it.inputs))
             );
         }
-        step.clone()
+        answer.clone()
     }
 
     fn replay(&self) -> Driver {
@@ -519,6 +539,7 @@ impl Driver {
             view: self.view,
             incarnation: self.incarnation,
             recovery: self.intake.is_recovering().then_some(self.recovery),
+            holds_sheet: !self.intake.sheets().is_empty(),
             awaits_roll_call: self.roll_call.is_some() && !self.has_signed_sighting,
             is_sheet_pending: self.has_signed_sighting && !has_sheet_in_book,
             has_sheet_in_book,
@@ -570,4 +591,22 @@ impl fmt::Debug for Process {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.summary.fmt(f)
     }
+}
+
+#[test]
+fn a_summary_shows_an_unsighted_sheet_that_has_outlasted_a_restart() {
+    let me = OperatorId(0);
+    let restart_after = |inputs: &[Input]| {
+        let mut log = Log::default();
+        let mut process = Process::start(me, log, Belief::FirstIncarnation, None);
+        for input in inputs {
+            process = process.run(input).process;
+        }
+        log.incarnations[0] += 1;
+        Process::start(me, log, Belief::WholeWithGrace, Some(&process))
+    };
+    let with_sheet = restart_after(&[Input::Sheet, Input::Close]);
+    let without = restart_after(&[Input::Close]);
+    assert!(with_sheet.takes_cheaters_sheet(false));
+    assert!(!without.takes_cheaters_sheet(false));
 }
