@@ -302,6 +302,7 @@ impl Bidder {
         arrival.set_slots(slots.collect());
         let window = self.window_of(round, input);
         let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
+        let client = self.client.for_request();
         let mut seen = None;
         if arrival.is_click() {
             seen = Some(self.sheets_of_other_folders(round).await?);
@@ -319,7 +320,8 @@ impl Bidder {
             arrival.turn(Some(window)).await?;
         }
         let signing = self.signing.read().await;
-        let submitted = self.sign(window, name, orders).await;
+        let submitted =
+            confirming::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
         drop((signing, arrival));
         Ok(Sent {
             bids: Some(numbers.len()),
@@ -356,17 +358,6 @@ impl Bidder {
             return Err(Problem::overtaken());
         }
         Ok(())
-    }
-
-    /// Every bid by hand is signed here. It fails with [`Error::Unanswered`] if it needs the operators and too few answer.
-    /// Nothing has then been signed.
-    pub async fn sign(
-        &self,
-        window: Window,
-        name: Option<RequestName>,
-        orders: Vec<Order>,
-    ) -> Result<Vec<Ticket>, Error> {
-        confirming::submit(&self.host, &self.client, window, name, orders, TIMEOUT).await
     }
 
     /// A repeat signs nothing, so it is answered after the close and in an outage too.

@@ -100,6 +100,11 @@ impl DriverHandle {
         self.commands.send(Command::Input(input)).ok();
     }
 
+    /// No call that has been made so far has this id or a higher one.
+    pub fn next_call(&self) -> CallId {
+        self.last_call.load(Relaxed)
+    }
+
     pub async fn call(&self, call: Call) -> Result<Returned, Error> {
         self.shards
             .until_known(call.window().round, &self.rpc)

@@ -53,6 +53,16 @@ struct Setting {
 }
 
 impl Client {
+    /// A clone for one request, which has just come and is answered only once its sheets have their fates. If versions
+    /// are reserved from now on, another process contests those sheets only by signing in the same place.
+    ///
+    /// [`Self::submit`] and [`Self::post`] do this by themselves. It is for a caller that first [takes stock](Self::take_stock).
+    #[must_use]
+    pub fn for_request(&self) -> Self {
+        let first_call = self.1.unwrap_or_else(|| self.0.driver.next_call());
+        Self(self.0.clone(), Some(first_call))
+    }
+
     /// Fetches what it takes to bid in these auctions, so that a later [`Self::submit`] need not.
     /// False if some are not listed yet.
     pub async fn get_ready(&self, round: u64, auctions: &[AuctionId]) -> bool {
@@ -160,8 +170,9 @@ impl Client {
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
         }
-        let content = self.draft_orders(window, orders).await?;
-        Ok(self.sign_and_send(window, naming, content).await?.tickets)
+        let client = self.for_request();
+        let content = client.draft_orders(window, orders).await?;
+        Ok(client.sign_and_send(window, naming, content).await?.tickets)
     }
 
     /// As [`Self::submit`], for bids that no person has asked for one by one. Any folder of the party
@@ -338,6 +349,7 @@ impl Client {
             strict_quota: self.strict_quota(window.round),
             naming,
             mark: naming.map(|it| NameMark::new(it, &self.0.key)),
+            first_call: self.1,
             content,
         }
     }

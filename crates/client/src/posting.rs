@@ -106,6 +106,7 @@ impl Client {
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
         }
+        let client = self.for_request();
         let drafts = self.draft_posts(window, posts)?;
         let (epoch, _) = self.listing(window.round, &[]).await;
         // Operators take it that a party with a sheet in a round has that round's pad keys.
@@ -120,7 +121,7 @@ impl Client {
         let Returned {
             tickets,
             sent_terms,
-        } = self.sign_and_send(window, naming, content).await?;
+        } = client.sign_and_send(window, naming, content).await?;
         let Some(sent) = sent_terms else {
             return Ok(tickets);
         };
@@ -129,7 +130,7 @@ impl Client {
             self.0.driver.tell(Input::Abandon(sent));
             return Err(error);
         }
-        let signing = self.sign_and_send(window, naming, Content::AfterTerms(epoch, sent));
+        let signing = client.sign_and_send(window, naming, Content::AfterTerms(epoch, sent));
         let mut tickets = signing.await?.tickets;
         for ticket in &mut tickets {
             ticket.is_repeat |= is_repeat;

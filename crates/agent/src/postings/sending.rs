@@ -95,6 +95,7 @@ impl Bidder {
             reference: post.reference,
         });
         arrival.set_slots(slots.collect());
+        let client = self.client.for_request();
         let checking = async {
             let window = self.window_for(round, &read).await?;
             self.prepare_to_sign(window).await?;
@@ -108,7 +109,7 @@ impl Bidder {
         let (window, _) = self.unless_repeat(round, name, &posts, checking).await?;
         let claiming = self.loads.claiming.read().await;
         self.loads.check_none_in(&read).await?;
-        let posting = self.client.post_named(window, name, posts);
+        let posting = client.post_named(window, name, posts);
         let submitted = self.host.timeout(TIMEOUT, posting).await;
         drop((claiming, arrival));
         let Some(submitted) = submitted else {

@@ -6,11 +6,16 @@
 //! case it was out of reach just then, it also reserves anew for each window, and `rivals` checks
 //! each sheet.
 
-use super::{context::Identity, spending::Drawn};
+use super::{
+    context::{CallId, Identity},
+    spending::Drawn,
+};
+use crate::sheet::SheetWithValues;
 use bulkhead_primitives::{OperatorId, Shard, Window};
 use bulkhead_protocol::{
     draws::Draw,
     incarnation::Scope,
+    sheet::SheetId,
     versions::{Mark, Reservation, Reserved, VersionRange},
 };
 use std::{
@@ -29,6 +34,10 @@ pub(super) struct Ranges {
     highest_floor: Option<u64>,
     /// The windows for which we have reserved, and have not given that up.
     windows: BTreeSet<Window>,
+    /// By round, the call for which each of our ranges was reserved.
+    calls: BTreeMap<u64, BTreeMap<VersionRange, CallId>>,
+    /// By round, the sheets whose ranges were reserved after their requests had begun.
+    fresh: BTreeMap<u64, BTreeSet<SheetId>>,
     drawn: BTreeMap<Window, Drawn>,
     /// The last grant to another process that each operator has told of, until it is checked.
     overheard: BTreeMap<OperatorId, (Scope, Reservation)>,
@@ -94,7 +103,13 @@ impl Ranges {
         self.windows.contains(&window) && !self.is_outbid(window, self.floor(window.round), me)
     }
 
-    pub fn note_reserved(&mut self, shard: Shard, floor: u64, draw: Option<Draw>) {
+    pub fn note_reserved(
+        &mut self,
+        shard: Shard,
+        floor: u64,
+        draw: Option<Draw>,
+        call: Option<CallId>,
+    ) {
         let window = shard.window;
         if let Some(draw) = draw {
             self.drawn(window).add(draw);
@@ -108,6 +123,27 @@ impl Ranges {
         last.floor = floor.max(last.floor);
         self.highest_floor = self.highest_floor.max(Some(floor));
         self.windows.insert(window);
+        let calls = self.calls.entry(window.round).or_default();
+        calls.extend(call.map(|call| (range, call)));
+    }
+
+    /// For a sheet whose request began before this call.
+    pub fn note_signed(&mut self, sheet: &SheetWithValues, first_call: CallId) {
+        let call = sheet
+            .origin
+            .range()
+            .and_then(|range| self.calls.values().find_map(|calls| calls.get(&range)));
+        if call >= Some(&first_call) {
+            let fresh = self.fresh.entry(sheet.window().round).or_default();
+            fresh.insert(sheet.id);
+        }
+    }
+
+    /// Whether the sheet's range was reserved after its request had begun. So was every higher one, and whatever is
+    /// signed under that may count as a later amendment.
+    pub fn is_fresh(&self, sheet: &SheetWithValues) -> bool {
+        let fresh = self.fresh.get(&sheet.window().round);
+        fresh.is_some_and(|it| it.contains(&sheet.id))
     }
 
     /// Has the next bid reserve anew, unless a range above this floor has been reserved already.
@@ -158,5 +194,7 @@ impl Ranges {
         self.windows = self.windows.split_off(&window);
         self.drawn = self.drawn.split_off(&window);
         self.latest = self.latest.split_off(&window.round);
+        self.calls = self.calls.split_off(&window.round);
+        self.fresh = self.fresh.split_off(&window.round);
     }
 }

@@ -172,7 +172,7 @@ impl Place {
             let begin = || Attempt::begin(self.window, self.expense, means, ranges, context);
             let attempt = self.attempt.get_or_insert_with(begin);
             if let Ending::Granted { floor, draw } = attempt.advance(means, ranges, context)? {
-                ranges.note_reserved(context.me.shard(self.window), floor, draw);
+                ranges.note_reserved(context.me.shard(self.window), floor, draw, self.call);
                 return Some(true);
             }
             // Another process may draw at the same time, and leave less room than the margin was cut for.

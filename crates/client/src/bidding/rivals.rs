@@ -198,7 +198,12 @@ impl Rivals {
             if check.occasion == Occasion::Recall {
                 context.append(sheet.window().round, JournalRecord::Rivalry(id, rivalry));
             }
-            self.conclude(sheet, rivalry);
+            // Every agent reserves in each window, whether or not it has a bid. Against a fresh range, only sheets count.
+            if rivalry == Rivalry::Shown && ranges.is_fresh(&sheet) {
+                self.await_reading(sheet);
+            } else {
+                self.conclude(sheet, rivalry);
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 //! `docs/protocol/inputs.md`.
 
 use super::{
-    context::{Context, Outcome, Rejection},
+    context::{CallId, Context, Outcome, Rejection},
     names::{NameMark, NamedRequest, Names, Naming, OrdersBySheet, SentTerms, Versioned},
     outgoing::Outgoing,
     ranges::Ranges,
@@ -32,6 +32,8 @@ pub(crate) struct Submission {
     pub naming: Option<Naming>,
     /// For the salt of its sheets.
     pub mark: Option<NameMark>,
+    /// This call and all later ones were made after the request had begun.
+    pub first_call: Option<CallId>,
     pub content: Content,
 }
 
@@ -187,6 +189,9 @@ impl Submission {
         }
         for sheet in signing.fresh {
             register.remember(&sheet);
+            if let Some(first_call) = self.first_call {
+                ranges.note_signed(&sheet, first_call);
+            }
             // An earlier process chose these versions, and had them checked with their terms. Since then the
             // grants may show our own range, which is no rival's.
             let is_resumed = sheet

@@ -9,7 +9,7 @@
 mod process;
 mod workers;
 
-use super::{Call, Content, Effect, JobId, JournalRecord, PostDraft, Submission};
+use super::{Call, CallId, Content, Effect, JobId, JournalRecord, PostDraft, Submission};
 use crate::{
     observer::Event,
     sheet::{Fate, SheetWithValues},
@@ -34,6 +34,8 @@ const WINDOW: Window = Window {
 #[derive(Default, Clone, Copy, serde::Serialize)]
 struct Budget {
     posts: u8,
+    /// Posts that say when they began, and so need outrank only what was signed by then.
+    requests: u8,
     crashes: u8,
     /// Crashes that lose the folder too.
     wipes: u8,
@@ -49,6 +51,7 @@ struct Budget {
 #[derive(Debug, Clone, Copy)]
 enum Action {
     Post,
+    Request,
     CatchUp,
     Sync,
     /// The oldest sheets that have left reach a quorum, and its answers come back.
@@ -78,6 +81,8 @@ struct World {
     /// The live one on each folder.
     processes: Vec<Arc<Process>>,
     sheets: BTreeMap<SheetId, History>,
+    /// By folder and call, what had been signed when each waiting request began.
+    requests: BTreeMap<(usize, CallId), BTreeSet<SheetId>>,
     /// Whether the party has had only one folder.
     is_alone: bool,
 }
@@ -98,6 +103,7 @@ impl World {
             processes: (0..folders).map(start).collect(),
             workers: Arc::new(workers),
             sheets: BTreeMap::new(),
+            requests: BTreeMap::new(),
             is_alone: folders == 1,
         }
     }
@@ -136,6 +142,7 @@ impl World {
             }
         };
         allow(Action::Post, |it| &mut it.posts);
+        allow(Action::Request, |it| &mut it.requests);
         allow(Action::CatchUp, |it| &mut it.catch_ups);
         if process.has_acted {
             allow(Action::Overhear, |it| &mut it.overhearings);
@@ -156,7 +163,13 @@ impl World {
     fn act(&mut self, folder: usize, action: Action) -> Result<(), &'static str> {
         let process = Arc::make_mut(&mut self.processes[folder]);
         match action {
-            Action::Post => process.call("post", post()),
+            Action::Post => process.call("post", post(None)),
+            Action::Request => {
+                let call = process.calls + 1;
+                let signed = self.sheets.keys().copied().collect();
+                self.requests.insert((folder, call), signed);
+                process.call("request", post(Some(call)));
+            }
             Action::CatchUp => process.call("catch up", Call::TakeBack(WINDOW, BTreeSet::new())),
             Action::Sync => process.sync(),
             Action::Submit => {
@@ -183,6 +196,9 @@ impl World {
                 *process = process.successor(Vec::new());
             }
         }
+        if matches!(action, Action::Crash | Action::Wipe) {
+            self.requests.retain(|(of, _), _| *of != folder);
+        }
         for effect in mem::take(&mut process.seen) {
             self.note(folder, &effect)?;
         }
@@ -191,9 +207,11 @@ impl World {
 
     fn note(&mut self, folder: usize, effect: &Effect) -> Result<(), &'static str> {
         match effect {
-            Effect::Return(_, Ok(outcome)) => {
+            Effect::Return(call, Ok(outcome)) => {
                 for id in outcome.orders_by_sheet.keys() {
-                    let signed_after = self.sheets.keys().copied().collect();
+                    let before_request = self.requests.remove(&(folder, *call));
+                    let signed_after =
+                        before_request.unwrap_or_else(|| self.sheets.keys().copied().collect());
                     self.sheets.insert(
                         *id,
                         History {
@@ -242,10 +260,14 @@ impl World {
 
     fn check(&self) -> Result<(), &'static str> {
         for sheet in self.sheets.values().filter(|it| it.version.is_some()) {
+            let alike = self
+                .sheets
+                .values()
+                .filter(|it| it.version == sheet.version);
+            if alike.count() > 1 {
+                return Err("two sheets have one version");
+            }
             for earlier in sheet.signed_after.iter().map(|id| &self.sheets[id]) {
-                if earlier.version == sheet.version {
-                    return Err("two sheets have one version");
-                }
                 if sheet.fate == Some(Fate::Saved) && earlier.version > sheet.version {
                     return Err("a saved sheet is outranked by an earlier one");
                 }
@@ -276,12 +298,13 @@ impl World {
                 self.workers.fingerprint(),
                 processes,
                 &self.sheets,
+                &self.requests,
             ),
         )
     }
 }
 
-fn post() -> Call {
+fn post(first_call: Option<CallId>) -> Call {
     let post = PostDraft {
         reference: 7,
         version: None,
@@ -293,6 +316,7 @@ fn post() -> Call {
         window: WINDOW,
         strict_quota: None,
         naming: None,
+        first_call,
         content: Content::Postings(0, vec![post]),
     }))
 }
@@ -352,6 +376,14 @@ fn search_rivals(budget: Budget) {
 fn rivals_that_amend_in_turn() {
     search_rivals(Budget {
         posts: 3,
+        ..Budget::default()
+    });
+}
+
+#[test]
+fn rivals_that_reserve_within_their_requests() {
+    search_rivals(Budget {
+        requests: 3,
         ..Budget::default()
     });
 }

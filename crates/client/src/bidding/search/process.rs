@@ -40,7 +40,7 @@ pub struct Process {
     pub submissions: VecDeque<(Vec<Arc<SheetWithValues>>, Vec<Request>)>,
     pub slow_answers: Option<Answers>,
     served: BTreeSet<JobId>,
-    calls: CallId,
+    pub calls: CallId,
     returns: CallId,
     /// The effects that the search has not looked at yet.
     pub seen: Vec<Arc<Effect>>,
