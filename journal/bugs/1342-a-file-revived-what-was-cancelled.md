@@ -12,6 +12,6 @@ The API and `bidder upload` ask too, if a row of a CSV file repeats a value that
 
 **Other ways.** To ask about any bid in a withdrawn slot would stop programs that withdraw and then bid another price.
 
-**Cost.** A program that undoes a withdrawal by `POST` needs the flag, unless it sends bids as JSON. `PUT` does not. Under a rule in which a sender draws lots, no two bids compare equal, and only the page asks.
+**Cost.** A program that undoes a withdrawal by `POST` needs the flag, unless it sends bids as JSON. `PUT` does not.
 
 **Test.** `loads::references::a_file_does_not_bring_back_what_was_cancelled_in_its_round` and `a_file_brings_back_a_withdrawn_bid_only_if_that_is_meant` (cli), and `crates/agent/browser/postings.test.js`.

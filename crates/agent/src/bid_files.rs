@@ -106,6 +106,7 @@ impl BidFile {
 }
 
 /// The indexes of the orders that repeat a bid whose slot has been withdrawn since. Another value is a new bid.
+/// Where this folder cannot read the earlier bid, any value may repeat it.
 pub async fn revived(
     client: &Client,
     window: Window,
@@ -140,7 +141,7 @@ pub async fn revived(
         let are_same = match client.has_signed(sheet, guesses).await {
             // The signing will say what is wrong with them.
             Err(Error::Orders(_)) => continue,
-            outcome => outcome?,
+            outcome => outcome?.unwrap_or_else(|| vec![true; indexes.len()]),
         };
         let compared = indexes.into_iter().zip(are_same);
         revived.extend(compared.filter_map(|(index, is_same)| is_same.then_some(index)));

@@ -61,7 +61,7 @@ impl JournalNames {
         };
         let mut keys_journal = keys_prefix(cluster) + &owner;
         // Each key has pads of its own, and a thief may have those of a former one.
-        if !welcome.former_keys.is_empty() {
+        if welcome.former_keys.first().is_some_and(|it| it.key != *key) {
             keys_journal += &format!("-{:.16}", key.to_string());
         }
         Self {

@@ -1,12 +1,18 @@
 //! Signing in the rounds that were open when the party got its key: rule AC9 of `docs/protocol/governance.md`.
 
-use crate::{Client, Error};
+use crate::{Client, Error, journal::JournalNames};
+use bulkhead_host::{Condition, DiskError, Host};
+use bulkhead_mpc_core::PadKeys;
+use bulkhead_primitives::{Roster, SeedEpoch};
 use bulkhead_protocol::{
-    bidder::{Reply, Request},
+    account::KeyBytes,
+    bidder::{Reply, Request, Welcome},
     later_key::LATER_KEYS_SINCE,
+    ledger::FormerKey,
     sheet::Header,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Whether the operators take the sheets of a later key.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -15,6 +21,24 @@ pub(crate) enum LaterKeys {
     NotAsked,
     NotYet,
     Taken,
+}
+
+/// The pad keys that a folder fetched while it had each former key. Nothing is signed under them.
+pub(crate) type FormerPadKeys = BTreeMap<KeyBytes, BTreeMap<SeedEpoch, Arc<PadKeys>>>;
+
+pub(crate) async fn read_former_pad_keys(
+    host: &Host,
+    roster: &Roster,
+    welcome: &Welcome,
+) -> Result<FormerPadKeys, DiskError> {
+    let mut all = FormerPadKeys::new();
+    for FormerKey { key, .. } in &welcome.former_keys {
+        let names = JournalNames::new(host.clone(), roster, welcome, key);
+        if host.check_journal(names.keys_journal()).await? == Condition::Whole {
+            all.insert(key.to_bytes(), names.pad_keys().await?);
+        }
+    }
+    Ok(all)
 }
 
 impl Client {
@@ -55,6 +79,15 @@ impl Client {
             Some(key) => *key == self.0.key.public().to_bytes(),
             None => header.shard.window.round >= self.first_round_of_key(),
         }
+    }
+
+    /// Those of a sheet that a former key has signed, if this folder has them.
+    pub(crate) fn former_pad_keys(&self, header: &Header) -> Option<Arc<PadKeys>> {
+        let (former, present) = (&self.0.welcome.former_keys, self.0.key.public());
+        let round = header.shard.window.round;
+        let signer = FormerKey::signer(former, present, round, header.later_key())?;
+        let of_signer = self.0.former_pad_keys.get(&signer.to_bytes())?;
+        of_signer.get(&header.epoch).cloned()
     }
 
     async fn are_later_keys_taken(&self) -> bool {

@@ -1,6 +1,8 @@
 //! Placing bids. [`Client::submit`] checks each order and runs the sender's program on it. The rest is up to
 //! [`bidding`](crate::bidding).
 
+mod guesses;
+
 use crate::{
     Client, Error, Listing, RequestName, Ticket,
     bidding::{
@@ -22,10 +24,13 @@ use bulkhead_protocol::{
 use futures::{FutureExt, future::join};
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 /// So many orders go through the sender's program in one heavy task.
 const ORDERS_A_TASK: usize = 2048;
+
+/// It keeps others from testing guesses against a commitment.
+type Nonce = [u8; 32];
 
 /// A bid, an amendment or a withdrawal.
 #[derive(Clone, PartialEq, Eq)]
@@ -228,55 +233,6 @@ impl Client {
         Ok(self.sign_and_send(window, None, content).await?.tickets)
     }
 
-    /// Which of a sheet's bids are just what these orders would make, in the order of the orders. So a folder can test a
-    /// guess at the values that another has signed. Under a rule in which a sender draws lots, no guess holds.
-    pub async fn has_signed(&self, sheet: &Sheet, orders: Vec<Order>) -> Result<Vec<bool>, Error> {
-        let header = &sheet.header;
-        // Under other pads, a short value could match by chance.
-        if !self.is_under_our_key(header) {
-            return Ok(vec![false; orders.len()]);
-        }
-        let window = header.shard.window;
-        let (epoch, listing) = self.listing_for(window.round, &orders).await;
-        let keys = self.window_keys(window, epoch, false).await?;
-        let mut secret = sheet.sealed.to_vec();
-        // A pad comes off as it goes on.
-        let digest = header.digest(self.roster().genesis_of(window));
-        keys.pad_keys.encrypt(&digest, &mut secret);
-
-        let mut clear = &header.clear[..];
-        let mut secret = &secret[..];
-        let mut signed = BTreeMap::new();
-        for bid in header.bids.iter().filter(|bid| !bid.withdrawn) {
-            let Some(form) = self.program().form.inputs.get(usize::from(bid.input)) else {
-                break;
-            };
-            let parts = (
-                clear.split_off(..form.plaintext_bytes),
-                secret.split_off(..form.ciphertext_bytes),
-            );
-            signed.insert((bid.auction, bid.input, bid.slot), parts);
-        }
-        let client = self.clone();
-        let setting = Arc::new(Setting {
-            client,
-            window,
-            listing,
-        });
-        let is_signed = |BidDraft { bid, value, .. }: &BidDraft| {
-            value.as_ref().is_some_and(|Value { prepared, .. }| {
-                let parts = (Some(&prepared.clear[..]), Some(&prepared.sealed[..]));
-                signed.get(&(bid.auction, bid.input, bid.slot)) == Some(&parts)
-            })
-        };
-        Ok(setting
-            .draft_all(orders)
-            .await?
-            .iter()
-            .map(is_signed)
-            .collect())
-    }
-
     async fn draft_orders(&self, window: Window, orders: Vec<Order>) -> Result<Content, Error> {
         let listing = self.listing_for(window.round, &orders);
         let (epoch, listing) = self.unless_key_replaced(listing).await?;
@@ -400,11 +356,11 @@ impl Setting {
         let mut random = self.client.0.host.rng();
         orders
             .iter()
-            .map(|order| self.draft(order, &mut random))
+            .map(|order| self.draft(order, || random.random()))
             .collect()
     }
 
-    fn draft(&self, order: &Order, random: &mut Rng) -> Result<BidDraft, String> {
+    fn draft(&self, order: &Order, nonce: impl FnOnce() -> Nonce) -> Result<BidDraft, String> {
         let participant = self.participant(order)?;
         let Order {
             auction,
@@ -416,7 +372,7 @@ impl Setting {
         let mut value = None;
         if let Some(json) = &order.value {
             let engine = self.client.engine();
-            let outcome = engine.prepare(&participant, input.into(), slot, json, &random.random());
+            let outcome = engine.prepare(&participant, input.into(), slot, json, &nonce());
             value = Some(Value {
                 prepared: outcome.map_err(|error| error.to_string())?,
                 json: serde_json::to_string(json).map_err(|error| error.to_string())?,

@@ -211,7 +211,8 @@ impl Bidder {
                     .client
                     .has_signed(&progress.sheet.sheet, orders)
                     .await?;
-                let places = places.into_iter().zip(hold);
+                // What we cannot read may be a thief's.
+                let places = places.into_iter().zip(hold.unwrap_or_default());
                 recognized.extend(places.filter_map(|(place, holds)| holds.then_some(place)));
             }
         }
