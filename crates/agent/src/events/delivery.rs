@@ -95,6 +95,13 @@ impl Sender {
 impl Webhook {
     /// Ends only if the disk fails.
     pub async fn deliver(&self, events: &Events) -> Result<Infallible> {
+        if self.has_gone_back
+            && let Some(mut endpoint) = self.endpoint().await
+        {
+            // By the next start, there may be as many events as before.
+            let delivered = endpoint.delivered;
+            self.advance(&mut endpoint, delivered).await?;
+        }
         let mut changes = self.changed.subscribe();
         loop {
             tokio::select! {
@@ -179,12 +186,12 @@ for _ in range(2):
         let mut next_line = || lines.next().unwrap().unwrap();
         let url = format!("http://127.0.0.1:{}/price", next_line());
         let home = tempfile::tempdir().unwrap();
-        Webhook::open(home.path())
+        Webhook::open(home.path(), 0)
             .unwrap()
             .set(url.clone(), None, 0)
             .await
             .unwrap();
-        let chosen = Webhook::open(home.path())
+        let chosen = Webhook::open(home.path(), 0)
             .unwrap()
             .endpoint()
             .await

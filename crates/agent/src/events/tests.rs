@@ -86,7 +86,7 @@ async fn delivering(webhook: &Webhook, events: &Events, test: impl Future<Output
 async fn events_come_in_order_through_errors_silence_and_a_kill() {
     let home = tempfile::tempdir().unwrap();
     let (url, mut calls) = receiver().await;
-    let webhook = Webhook::open(home.path()).unwrap();
+    let webhook = Webhook::open(home.path(), 3).unwrap();
     webhook.set(url, None, 0).await.unwrap();
     delivering(&webhook, &start(home.path()).await, async {
         for status in [500, 307, 204] {
@@ -99,7 +99,7 @@ async fn events_come_in_order_through_errors_silence_and_a_kill() {
     })
     .await;
 
-    let webhook = Webhook::open(home.path()).unwrap();
+    let webhook = Webhook::open(home.path(), 3).unwrap();
     let events = start(home.path()).await;
     delivering(&webhook, &events, async {
         for id in [2, 3] {
@@ -111,11 +111,26 @@ async fn events_come_in_order_through_errors_silence_and_a_kill() {
 }
 
 #[tokio::test]
+async fn events_that_take_the_ids_of_lost_ones_are_sent() {
+    let home = tempfile::tempdir().unwrap();
+    let (url, mut calls) = receiver().await;
+    let before_the_loss = Webhook::open(home.path(), 2).unwrap();
+    before_the_loss.set(url, None, 2).await.unwrap();
+    for latest in [0, 3] {
+        let webhook = Webhook::open(home.path(), latest).unwrap();
+        delivering(&webhook, &start(home.path()).await, async {
+            expect(&mut calls, 1).await;
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn a_new_address_gets_a_new_secret_and_what_the_old_one_has_not_taken() {
     let home = tempfile::tempdir().unwrap();
     let (old_url, mut old) = receiver().await;
     let (new_url, mut new) = receiver().await;
-    let webhook = Webhook::open(home.path()).unwrap();
+    let webhook = Webhook::open(home.path(), 3).unwrap();
     let set = async |url: &str, after| {
         webhook.set(url.into(), after, 3).await.unwrap();
         webhook.endpoint().await.unwrap().secret

@@ -34,6 +34,9 @@ struct Store {
 }
 
 pub struct Webhook {
+    /// At this start, since events were lost.
+    #[cfg_attr(target_family = "wasm")]
+    pub(super) has_gone_back: bool,
     store: Arc<Mutex<Store>>,
     /// Tells of the owner's changes.
     pub(super) changed: watch::Sender<()>,
@@ -90,10 +93,18 @@ async fn keep(mut store: OwnedMutexGuard<Store>, endpoint: Option<Endpoint>) -> 
 }
 
 impl Webhook {
-    pub fn open(party_folder: &Path) -> Result<Self> {
-        let mut endpoint = None;
+    /// If the events after `latest` have been lost, their ids will be given to others, which the receiver has not taken.
+    pub fn open(party_folder: &Path, latest: u64) -> Result<Self> {
+        let mut endpoint: Option<Endpoint> = None;
         let file = ChangeFile::open(party_folder.join("webhook.jsonl"), |it| endpoint = it)?;
+        let mut has_gone_back = false;
+        if let Some(ahead) = endpoint.as_mut().filter(|it| it.delivered > latest) {
+            tracing::warn!("the events after {latest} are lost, so the webhook goes on from there");
+            ahead.delivered = latest;
+            has_gone_back = true;
+        }
         Ok(Self {
+            has_gone_back,
             store: Arc::new(Mutex::new(Store {
                 endpoint,
                 file,
