@@ -35,7 +35,6 @@ struct Store {
 
 pub struct Webhook {
     /// At this start, since events were lost.
-    #[cfg_attr(target_family = "wasm")]
     pub(super) has_gone_back: bool,
     store: Arc<Mutex<Store>>,
     /// Tells of the owner's changes.
