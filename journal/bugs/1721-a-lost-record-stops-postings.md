@@ -20,6 +20,6 @@ If the lost record is the one with the postings, their terms in the next round s
 
 **Cost.** The first reader waits some seconds for the workers' search. If only operators that are away have the record, loads become `unknown` although it comes back. Such a load runs again only under a new reference.
 
-**Still open.** An empty folder cannot know a reference whose posting's record is lost, if the posting had no terms or the next record is lost too. It tells of the lost round, but takes that reference if its owner adds it.
+An empty folder cannot know a reference whose posting's record is lost, if the posting had no terms or the next record is lost too. So it [asks about every new reference](1913-a-load-cancelled-in-a-lost-round-is-taken-again.md).
 
 **Tests.** `a_new_folder_can_post_although_an_old_record_is_lost`, and `disaster::lost_rounds` (cli).

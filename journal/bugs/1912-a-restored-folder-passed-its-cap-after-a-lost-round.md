@@ -6,10 +6,8 @@
 
 **Cause.** A lost round counted the bids that the folder or the operators had. Neither had any, so it counted no wins.
 
-**Mend.** If the folder has no bid of that input in a lost round, the round fills the cap.
+**Mend.** A lost round fills the cap if the party's sheets are lost with it, or if the folder has no bid there. A first mend did so only in the second case, and a backup with some of the round's bids then counted only those.
 
-**Cost.** A whole folder that placed nothing there cannot tell that it is whole. Its standing bid stops too, until its owner raises `wins_max`.
+**Cost.** A whole folder cannot tell that it is whole. If it had not read the round, its standing bids stop too, until their owner raises `wins_max`.
 
-**Still open.** A backup that has only some of the round's bids counts only those. That is from reading the code, and has no test. To fill the cap whatever the folder has would mend it, but would stop every standing bid whose agent had not read the round.
-
-**Test.** `a_restored_folder_counts_a_lost_round_against_its_cap` (cli).
+**Tests.** `a_restored_folder_counts_a_lost_round_against_its_cap` and `a_backup_with_only_some_bids_of_a_lost_round_keeps_the_cap` (cli).

@@ -8,6 +8,7 @@
 
 **Mend.** A load has not run if its first round is later, the record with the round's postings is kept, and no folder signed its reference there. The first round alone would not do, since another folder may have posted the reference earlier.
 
-**Cost.** The load is `held` until its owner resumes it, as after any listing that cannot be made again. If the postings' record is lost too, it is still `unknown`.
+**Cost.** The load is `held` until its owner resumes it, as after any listing that cannot be made again.
+If the postings' record is lost too, nobody can tell what another folder did. To resume the load then takes the flag `unrecorded`, and without that it can only end as `unknown`.
 
-**Tests.** `a_load_outlives_a_lost_round_before_its_first` and `a_load_that_another_folder_ran_early_in_a_lost_round_runs_no_more` (cli).
+**Tests.** `a_load_outlives_a_lost_round_before_its_first`, `a_load_is_held_if_a_round_before_its_first_is_lost_with_its_postings` and `a_load_that_another_folder_ran_early_in_a_lost_round_runs_no_more` (cli).

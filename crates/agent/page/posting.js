@@ -18,7 +18,7 @@ const ROUNDS_SHOWN = 6;
 // Another folder of the party may post without the agent hearing of it.
 const RECHECK_MS = 15_000;
 
-const DOUBTS_OF_LOADS = { repost: true, unusual: true };
+const DOUBTS_OF_LOADS = { repost: true, unrecorded: true, unusual: true };
 const DOUBTS = { ...DOUBTS_OF_LOADS, replace: true, reaward: true, revive: true };
 
 /** @type {Record<string, string>} */

@@ -18,6 +18,7 @@ const QUESTIONS = {
   repost: ["You have posted this before. Post it again?", "Post again"],
   reaward: ["This has been awarded already, or may yet be. Let it be awarded a second time?", "Post it for a second award"],
   revive: ["You have cancelled this. Bring it back?", "Bring it back"],
+  unrecorded: ["The exchange has lost a round. Are you sure that this was not awarded or cancelled there?", "I am sure"],
   replace: ["Replace what you have posted?", "Replace"],
 };
 
@@ -75,8 +76,8 @@ export async function send(change) {
  */
 async function confirm(change, problem, flags) {
   const only = flags.length === 1 ? flags[0] : "";
-  // Neither of these may hide behind a harmless question.
-  const grave = ["reaward", "revive"].find((it) => flags.includes(it));
+  // None of these may hide behind a harmless question.
+  const grave = ["reaward", "revive", "unrecorded"].find((it) => flags.includes(it));
   const [question, yes] = QUESTIONS[grave ?? only] ?? ["Is this what you mean?", "Send it anyway"];
   const doubts = problem.rows?.length ? complaints(change, problem) : withCode(sentence(problem.error));
   if (await ask(question, [make("b", `${change.what} has not been sent yet.`), doubts], yes)) {

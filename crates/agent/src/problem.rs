@@ -36,6 +36,8 @@ pub enum Doubt {
     Reaward,
     /// It would bring back a posting that was cancelled.
     Revive,
+    /// The operators have lost a round in which the reference may have been awarded or cancelled.
+    Unrecorded,
     /// A posting has a date in the past or an amount of zero, or withdraws what only another round has.
     Unusual,
     /// A standing bid matches no auction that is open, so its price has not been seen in use.
@@ -50,6 +52,7 @@ impl Doubt {
             Self::Repost => "repost",
             Self::Reaward => "reaward",
             Self::Revive => "revive",
+            Self::Unrecorded => "unrecorded",
             Self::Unusual => "unusual",
             Self::Unmatched => "unmatched",
         }

@@ -52,8 +52,21 @@ impl Client {
         resolved.iter().map(posted).collect()
     }
 
+    /// Whether a refounding has lost the record with all that this party sent in an agreed window. Another of its
+    /// folders may then have sent anything there.
+    pub async fn are_sheets_lost(&self, window: Window) -> bool {
+        let is_of_ancestor = self.roster().lineage().genesis_of(window).is_some();
+        if !is_of_ancestor || window < self.welcome().since {
+            return false;
+        }
+        let shard = self.intake_shard(window);
+        let reading = Box::pin(self.0.own_sheets.in_record(shard));
+        let sheets = self.0.own_sheets.unless_lost(shard, reading).await;
+        sheets.is_none()
+    }
+
     /// A refounding keeps the sheets that have the postings for its first void round, and lists none of them.
-    pub(crate) fn reopened_without_postings(&self, round: u64) -> bool {
+    pub fn reopened_without_postings(&self, round: u64) -> bool {
         let ancestors = self.roster().lineage().0.iter();
         let mut firsts = ancestors.map(|it| it.first_void_round(self.welcome().deployment));
         firsts.rfind(|first| *first <= round) == Some(round)

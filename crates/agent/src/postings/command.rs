@@ -96,7 +96,7 @@ impl Poster<'_> {
         let known = super::describe(self.client, round, &own, &[]);
         let references = doubts::to_look_up(&rows, &known, confirmed);
 
-        let mut uses = Uses::new();
+        let mut uses = Uses::default();
         let mut others = Vec::new();
         if !references.is_empty() {
             others = self.other_versions().await?;

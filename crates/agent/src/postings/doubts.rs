@@ -80,6 +80,11 @@ pub(super) fn find(
     let shape = interface.posted_shape();
     let yesterday = yesterday(now);
     let has_awards = !history::awarding_outputs(interface).is_empty();
+    // Whoever would post it after an award or a cancellation need not know whether there was one.
+    let is_indifferent = confirmed
+        .doubts
+        .is_superset(&[Doubt::Reaward, Doubt::Revive].into());
+    let unrecorded = uses.unrecorded.as_ref().filter(|_| !is_indifferent);
     let mut slips = Vec::new();
     for read in rows {
         let reference = read.reference;
@@ -90,7 +95,7 @@ pub(super) fn find(
             }
         };
         let posted = known.get(&reference);
-        let uses = uses.get(&reference).map_or(&[][..], Vec::as_slice);
+        let uses = uses.of(reference);
         let Some(parameters) = &read.parameters else {
             // It would be saved, while the auction that it was meant for runs.
             if posted.is_none()
@@ -113,6 +118,13 @@ pub(super) fn find(
         } else {
             for (doubt, other) in doubts_of(uses, has_awards) {
                 raise(doubt, format!("reference {reference} {other}"));
+            }
+            if let Some(lost) = unrecorded {
+                let place = lost.place();
+                let reason = format!(
+                    "the operators have lost the postings for {place}, so nobody can tell whether reference {reference} was awarded or cancelled there"
+                );
+                raise(Doubt::Unrecorded, reason);
             }
         }
         if posted.is_some_and(|it| it.is_trace() || (it.content.withdrawn && !confirmed.is_single))
@@ -236,7 +248,7 @@ impl Bidder {
         references: &BTreeSet<u64>,
         source: ListSource,
     ) -> Result<Uses, Problem> {
-        let mut uses = Uses::new();
+        let mut uses = Uses::default();
         if references.is_empty() {
             return Ok(uses);
         }
@@ -289,7 +301,8 @@ impl Bidder {
         let mut calendar = self.calendar();
         while self.may_post() {
             for round in calendar.open.round..first_round_from(calendar.open) {
-                self.listed(round).await;
+                let listed = self.listed(round).await;
+                history::is_unrecorded(self, round, listed.as_deref()).await;
             }
             calendar = self.client.calendar_after(&calendar).await;
         }
@@ -298,6 +311,9 @@ impl Bidder {
 
     /// Reads each round as it ends, so that no posting has to wait for that.
     pub(super) async fn recall_references(&self) -> Infallible {
+        if let Err(error) = Box::pin(history::reread_unrecorded(self)).await {
+            tracing::warn!(%error, "cannot ask again for the party's lost postings");
+        }
         let mut awaited = self.awaited.subscribe();
         while self.may_post() {
             let end = awaited.borrow_and_update().round;

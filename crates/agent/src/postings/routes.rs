@@ -64,6 +64,9 @@ struct Options {
     /// Post references that were cancelled. PUT needs none to undo a withdrawal from the same round.
     #[serde(default)]
     revive: bool,
+    /// You vouch that none was awarded or cancelled in a round that the operators have lost.
+    #[serde(default)]
+    unrecorded: bool,
     /// Post dates that are past and amounts of zero, and withdraw references that only another round has.
     #[serde(default)]
     unusual: bool,
@@ -76,6 +79,7 @@ impl Options {
             (Doubt::Repost, self.repost),
             (Doubt::Reaward, self.reaward),
             (Doubt::Revive, self.revive),
+            (Doubt::Unrecorded, self.unrecorded),
             (Doubt::Unusual, self.unusual),
         ];
         let set = flags.into_iter().filter(|(_, is_set)| *is_set);

@@ -38,15 +38,16 @@ impl StandingBid {
     }
 
     /// For a round whose results are lost. Any of the party's bids there may have won.
-    fn count_as_won(&mut self, bids: &[Bid]) {
+    fn count_as_won(&mut self, bids: &[Bid], are_sheets_lost: bool) {
         let own = Vec::from_iter(bids.iter().filter(|it| it.input == self.terms.input));
-        if own.is_empty() {
-            // The folder may be a backup from before it bid, and the operators have lost the bids too.
-            return self.add_round(self.wins_left());
-        }
         let counting = own.iter().filter(|it| it.may_count());
         let auctions = BTreeSet::from_iter(counting.map(|it| it.auction));
-        self.add_round(auctions.len() as u32);
+        let mut wins = auctions.len() as u32;
+        // The folder may be a backup from before some of its bids, or one of several.
+        if are_sheets_lost || own.is_empty() {
+            wins = wins.max(self.wins_left());
+        }
+        self.add_round(wins);
     }
 
     fn add_round(&mut self, wins: u32) {
@@ -109,6 +110,13 @@ impl Bidder {
                 stages.push(self.results(self.window(round, stage)).await?);
             }
             let is_lost = stages.iter().any(Results::is_lost);
+            let mut lost_inputs = BTreeSet::new();
+            for stage in 0..self.stages() {
+                if is_lost && self.client.are_sheets_lost(self.window(round, stage)).await {
+                    let inputs = self.interface().inputs.iter();
+                    lost_inputs.extend(inputs.filter(|it| it.stage == stage).map(|it| &it.name));
+                }
+            }
             let mut bids = Vec::new();
             if is_lost || (counts_bids && stages.iter().any(|it| !it.auctions.is_empty())) {
                 let Ok(listed) = self.bids(round, ListSource::Operators).await else {
@@ -122,7 +130,7 @@ impl Bidder {
             let mut next = all.clone();
             for standing in next.iter_mut().filter(|it| it.uncounted_round == round) {
                 if is_lost {
-                    standing.count_as_won(&bids);
+                    standing.count_as_won(&bids, lost_inputs.contains(&standing.terms.input));
                 } else {
                     standing.count(&stages, &bid_in, self.interface(), &self.description.party);
                 }

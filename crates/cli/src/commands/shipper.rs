@@ -49,7 +49,13 @@ enum Action {
     /// Ask for loads to be cancelled. Each is free only once its state is cancelled or expired
     Cancel(References),
     /// Let held loads run again, if you know that none of them was cancelled
-    Resume(References),
+    Resume {
+        #[command(flatten)]
+        references: References,
+        /// Vouch that none was awarded in a round that the operators have lost
+        #[arg(long)]
+        unrecorded: bool,
+    },
     /// Print what has happened to this party, in order
     Events {
         /// The id of the last event that you have
@@ -76,6 +82,10 @@ struct AddOptions {
     /// Take references whose auctions have run without an award
     #[arg(long)]
     repost: bool,
+    /// Vouch that none was awarded or cancelled in a round that the operators have lost
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unrecorded: bool,
     /// Take dates that are past and amounts of zero
     #[arg(long)]
     unusual: bool,
@@ -123,7 +133,17 @@ pub fn run(Arguments { home, action }: Arguments) -> Result<()> {
             Action::Add { file, options } => add(&home, &file, &options).await,
             Action::List { search, csv } => list(&home, &search, csv).await,
             Action::Cancel(references) => cancel(&home, references).await,
-            Action::Resume(references) => edit(&home, "resume", references).await.map(drop),
+            Action::Resume {
+                references,
+                unrecorded,
+            } => {
+                let verb = if unrecorded {
+                    "resume?unrecorded=true"
+                } else {
+                    "resume"
+                };
+                edit(&home, verb, references).await.map(drop)
+            }
             Action::Events { after } => events(&home, after).await,
         }
     })

@@ -49,8 +49,20 @@ pub struct Use {
     pub other_version: Option<Arc<str>>,
 }
 
-/// By reference, the oldest first. One that has never been used is left out.
-pub type Uses = BTreeMap<u64, Vec<Use>>;
+#[derive(Default, Clone)]
+pub struct Uses {
+    by_reference: BTreeMap<u64, Vec<Use>>,
+    /// The last round whose postings are lost. It may have had any reference.
+    pub unrecorded: Option<Use>,
+}
+
+/// What one round has made of the party's references.
+#[derive(Default)]
+struct Reading {
+    fates: Vec<(u64, Fate)>,
+    /// Its postings are lost, so it may have had others.
+    is_unrecorded: bool,
+}
 
 /// One version of the rule. The agent reads it through its archive, and a command from the operators.
 pub(crate) trait Source: Sync {
@@ -75,6 +87,13 @@ impl Fate {
 
     pub fn may_be_award(self) -> bool {
         matches!(self, Self::Awarded | Self::Unknown)
+    }
+}
+
+impl Uses {
+    /// The oldest first.
+    pub fn of(&self, reference: u64) -> &[Use] {
+        self.by_reference.get(&reference).map_or(&[], Vec::as_slice)
     }
 }
 
@@ -115,9 +134,18 @@ pub(crate) async fn read_until(source: &impl Source, end: u64) -> Result<()> {
         if round >= end {
             return Ok(());
         }
-        let fates = closed_round(source, round, |_| true).await?;
-        source.history().add(round, fates).await?;
+        let reading = closed_round(source, round, |_| true).await?;
+        source.history().add(round, reading).await?;
     }
+}
+
+/// A lost record may have turned up.
+pub(crate) async fn reread_unrecorded(source: &impl Source) -> Result<()> {
+    for round in source.history().unrecorded_rounds().await {
+        let reading = closed_round(source, round, |_| true).await?;
+        source.history().add(round, reading).await?;
+    }
+    Ok(())
 }
 
 /// Adds every use of these references under one version of the rule. `round_in_hand` is set for the version
@@ -141,16 +169,19 @@ pub(crate) async fn look_up(
     };
     let open = calendar.open;
     let name = Arc::<str>::from(client.program().name.as_str());
+    let use_in = |round, fate| Use {
+        fate,
+        round,
+        other_version: round_in_hand.is_none().then(|| name.clone()),
+    };
     let mut note = |reference, round, fate| {
-        uses.entry(reference).or_default().push(Use {
-            fate,
-            round,
-            other_version: round_in_hand.is_none().then(|| name.clone()),
-        });
+        let own = uses.by_reference.entry(reference).or_default();
+        own.push(use_in(round, fate));
     };
 
     // Later results may be late. They are waited for only if they are about these references.
     read_until(source, open.round.saturating_sub(REMEMBERED_ROUNDS)).await?;
+    let mut unrecorded = source.history().unrecorded_rounds().await.pop_last();
     let (unread_round, found) = source.history().find(references).await;
     for (reference, (round, fate)) in found {
         note(reference, round, fate);
@@ -160,7 +191,7 @@ pub(crate) async fn look_up(
         if Some(round) == round_in_hand || calendar.retired_before(round).is_some() {
             continue;
         }
-        let fates = match open_rounds {
+        let reading = match open_rounds {
             _ if round < open.round => closed_round(source, round, is_wanted).await?,
             _ if client.posting_window(round) < Some(open) => open_round(source, round).await?,
             ListSource::Unchecked => signed(client, round, Fate::Running).await?,
@@ -169,11 +200,17 @@ pub(crate) async fn look_up(
                 signed(client, round, Fate::Running).await?
             }
         };
-        for (reference, fate) in fates {
+        for (reference, fate) in reading.fates {
             if is_wanted(reference) {
                 note(reference, round, fate);
             }
         }
+        if reading.is_unrecorded {
+            unrecorded = Some(round);
+        }
+    }
+    if let Some(round) = unrecorded {
+        uses.unrecorded = Some(use_in(round, Fate::Unknown));
     }
     Ok(())
 }
@@ -205,10 +242,10 @@ async fn closed_round(
     source: &impl Source,
     round: u64,
     is_wanted: impl Fn(u64) -> bool,
-) -> Result<Vec<(u64, Fate)>> {
+) -> Result<Reading> {
     let client = source.client();
     let Some(postings) = source.listed(round).await else {
-        return unlisted(client, round).await;
+        return unlisted(source, round).await;
     };
     let has_run = |it: &Posted| matches!(it.fate, PostingFate::Listed(_));
     let mut awarded = BTreeSet::new();
@@ -235,20 +272,50 @@ async fn closed_round(
             }
         }
     }
-    Ok(fates_of(&postings, |auction| {
+    let fates = fates_of(&postings, |auction| {
         if awarded.contains(&auction) {
             Fate::Awarded
         } else {
             if_unawarded
         }
-    }))
+    });
+    Ok(Reading {
+        fates,
+        is_unrecorded: is_unrecorded(source, round, Some(&postings)).await,
+    })
 }
 
-async fn open_round(source: &impl Source, round: u64) -> Result<Vec<(u64, Fate)>> {
-    match source.listed(round).await {
-        Some(postings) => Ok(fates_of(&postings, |_| Fate::Running)),
-        None => unlisted(source.client(), round).await,
+async fn open_round(source: &impl Source, round: u64) -> Result<Reading> {
+    let Some(postings) = source.listed(round).await else {
+        return unlisted(source, round).await;
+    };
+    Ok(Reading {
+        fates: fates_of(&postings, |_| Fate::Running),
+        is_unrecorded: is_unrecorded(source, round, Some(&postings)).await,
+    })
+}
+
+/// Whether a round's postings are lost, given what [`Source::listed`] has of them. A process asks only once.
+pub(super) async fn is_unrecorded(
+    source: &impl Source,
+    round: u64,
+    listed: Option<&[Posted]>,
+) -> bool {
+    let client = source.client();
+    // Only the record has the withdrawals of a round that has opened again.
+    if listed.is_some_and(|it| !it.is_empty() || !client.reopened_without_postings(round)) {
+        return false;
     }
+    let Some(window) = client.posting_window(round) else {
+        return false;
+    };
+    let answers = &source.history().are_sheets_lost;
+    if let Some(&known) = answers.lock().get(&window) {
+        return known;
+    }
+    let are_lost = client.are_sheets_lost(window).await;
+    answers.lock().insert(window, are_lost);
+    are_lost
 }
 
 fn fates_of(postings: &[Posted], of_auction: impl Fn(AuctionId) -> Fate) -> Vec<(u64, Fate)> {
@@ -262,7 +329,9 @@ fn fates_of(postings: &[Posted], of_auction: impl Fn(AuctionId) -> Fate) -> Vec<
 }
 
 /// For a round whose listing cannot be made again.
-async fn unlisted(client: &Client, round: u64) -> Result<Vec<(u64, Fate)>> {
+async fn unlisted(source: &impl Source, round: u64) -> Result<Reading> {
+    let is_unrecorded = is_unrecorded(source, round, None).await;
+    let client = source.client();
     client.catch_up(round - 1).await?;
     let mut fates = BTreeMap::new();
     // If the postings' own record is lost, their terms in the next still name the references.
@@ -271,12 +340,15 @@ async fn unlisted(client: &Client, round: u64) -> Result<Vec<(u64, Fate)>> {
         let terms = progress.sheet.sheet.header.terms.iter();
         fates.extend(terms.map(|it| (it.posting.reference, Fate::Unknown)));
     }
-    fates.extend(signed(client, round, Fate::Unknown).await?);
-    Ok(Vec::from_iter(fates))
+    fates.extend(signed(client, round, Fate::Unknown).await?.fates);
+    Ok(Reading {
+        fates: Vec::from_iter(fates),
+        is_unrecorded,
+    })
 }
 
 /// By the sheets in this folder.
-async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Vec<(u64, Fate)>> {
+async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Reading> {
     let own = client.own_postings(round).await?;
     let mut fates = Vec::new();
     for posting in describe(client, round, &own, &[]) {
@@ -291,7 +363,10 @@ async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Vec<(u64
             fates.push((posting.reference, Fate::Cancelled));
         }
     }
-    Ok(fates)
+    Ok(Reading {
+        fates,
+        ..Reading::default()
+    })
 }
 
 /// The rule's winner. If it has none, any output that a load could name in `won_by`.

@@ -2,10 +2,11 @@
 //!
 //! The file only saves asking the operators again. If it is lost, old or damaged, the rounds that it lacks are read anew.
 
-use super::Fate;
+use super::{Fate, Reading};
 use crate::{changes::ChangeFile, files, platform, postings::market_of};
 use anyhow::Result;
 use bulkhead_client::Client;
+use bulkhead_primitives::Window;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +30,9 @@ struct Summary {
     refoundings: usize,
     /// By reference: its first award, or else its transfer, or else the last that became of it, with the round.
     fates: BTreeMap<u64, (u64, Fate)>,
+    /// All those whose postings are lost.
+    #[serde(default)]
+    unrecorded_rounds: BTreeSet<u64>,
 }
 
 struct Store {
@@ -37,7 +41,11 @@ struct Store {
     rows_in_file: usize,
 }
 
-pub struct History(Arc<Mutex<Store>>);
+pub struct History {
+    store: Arc<Mutex<Store>>,
+    /// As the operators have answered this process.
+    pub(super) are_sheets_lost: parking_lot::Mutex<BTreeMap<Window, bool>>,
+}
 
 impl Summary {
     fn rows(&self) -> usize {
@@ -52,12 +60,14 @@ impl Summary {
         // Its owner may have given the freight of a cancelled load to somebody else.
         self.fates
             .retain(|_, (round, fate)| *round < void || *fate == Fate::Cancelled);
+        self.unrecorded_rounds.retain(|round| *round < void);
         self.unread_round = self.unread_round.min(void);
         self.refoundings = first_void_rounds.len();
     }
 
     fn extend(&mut self, later: Self) {
         self.unread_round = later.unread_round;
+        self.unrecorded_rounds = later.unrecorded_rounds;
         for (reference, new) in later.fates {
             let old = self.fates.entry(reference).or_insert(new);
             let stays_transferred = old.1 == Fate::Transferred && !new.1.may_be_award();
@@ -98,10 +108,19 @@ impl Store {
         }
     }
 
-    async fn add(&mut self, round: u64, fates: Vec<(u64, Fate)>) -> Result<()> {
+    async fn add(&mut self, round: u64, reading: Reading) -> Result<()> {
         let summary = &mut self.summary;
-        // Two readers may have come to one round.
-        if round != summary.unread_round {
+        let mut fates = reading.fates;
+        let mut unrecorded_rounds = summary.unrecorded_rounds.clone();
+        if round == summary.unread_round {
+            unrecorded_rounds.extend(reading.is_unrecorded.then_some(round));
+        } else if !reading.is_unrecorded && unrecorded_rounds.remove(&round) {
+            fates.retain(|(reference, fate)| {
+                let is_last = summary.fates.get(reference).is_none_or(|it| it.0 <= round);
+                is_last || fate.may_be_award() || *fate == Fate::Transferred
+            });
+        } else {
+            // Two readers may have come to one round.
             return Ok(());
         }
         // If this fails, it is tried again before anything is appended.
@@ -112,7 +131,8 @@ impl Store {
         }
         let dated = |(reference, fate)| (reference, (round, fate));
         let later = Summary {
-            unread_round: round + 1,
+            unread_round: summary.unread_round.max(round + 1),
+            unrecorded_rounds,
             refoundings: summary.refoundings,
             fates: fates.into_iter().map(dated).collect(),
         };
@@ -135,26 +155,33 @@ impl History {
         let mut store = Store::open(path, &void);
         let unread_round = &mut store.summary.unread_round;
         *unread_round = (welcome.since.round + 1).max(*unread_round);
-        Ok(Self(Arc::new(Mutex::new(store))))
+        Ok(Self {
+            store: Arc::new(Mutex::new(store)),
+            are_sheets_lost: Default::default(),
+        })
     }
 
     pub(super) async fn unread_round(&self) -> u64 {
-        self.0.lock().await.summary.unread_round
+        self.store.lock().await.summary.unread_round
+    }
+
+    pub(super) async fn unrecorded_rounds(&self) -> BTreeSet<u64> {
+        self.store.lock().await.summary.unrecorded_rounds.clone()
     }
 
     /// The first round that is not read, and what those before it have of these references.
     pub(super) async fn find(&self, references: &BTreeSet<u64>) -> (u64, Vec<(u64, (u64, Fate))>) {
-        let summary = &self.0.lock().await.summary;
+        let summary = &self.store.lock().await.summary;
         let known = |reference: &u64| Some((*reference, *summary.fates.get(reference)?));
         let found = references.iter().filter_map(known);
         let found = found.filter(|(_, it)| is_remembered(*it, summary.unread_round));
         (summary.unread_round, found.collect())
     }
 
-    pub(super) async fn add(&self, round: u64, fates: Vec<(u64, Fate)>) -> Result<()> {
-        let mut store = self.0.clone().lock_owned().await;
+    pub(super) async fn add(&self, round: u64, reading: Reading) -> Result<()> {
+        let mut store = self.store.clone().lock_owned().await;
         // It goes on if the caller hangs up, or else the next write could run beside it.
-        platform::spawn(async move { store.add(round, fates).await }).await?
+        platform::spawn(async move { store.add(round, reading).await }).await?
     }
 }
 
@@ -162,18 +189,49 @@ impl History {
 mod tests {
     use super::*;
 
+    fn whole(fates: Vec<(u64, Fate)>) -> Reading {
+        Reading {
+            fates,
+            is_unrecorded: false,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_lost_round_is_remembered_until_it_turns_up_and_then_undoes_nothing_later() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("references.jsonl");
+        let mut store = Store::open(path.clone(), &[]);
+        let lost = Reading {
+            fates: Vec::new(),
+            is_unrecorded: true,
+        };
+        store.add(0, lost).await.unwrap();
+        let later = vec![(1, Fate::Cancelled), (2, Fate::Unsold)];
+        store.add(1, whole(later)).await.unwrap();
+
+        let mut store = Store::open(path.clone(), &[]);
+        assert_eq!(store.summary.unrecorded_rounds, [0].into());
+        let found = vec![(1, Fate::Unsold), (2, Fate::Awarded)];
+        store.add(0, whole(found)).await.unwrap();
+        let summary = Store::open(path, &[]).summary;
+        assert_eq!(summary.unrecorded_rounds, [].into());
+        assert_eq!(summary.unread_round, 2);
+        let expected = [(1, (1, Fate::Cancelled)), (2, (0, Fate::Awarded))];
+        assert_eq!(summary.fates, expected.into());
+    }
+
     #[tokio::test]
     async fn an_award_outlasts_later_rounds_and_only_its_refounding_ends_it() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("references.jsonl");
         let mut store = Store::open(path.clone(), &[]);
-        store.add(0, vec![(1, Fate::Awarded)]).await.unwrap();
+        store.add(0, whole(vec![(1, Fate::Awarded)])).await.unwrap();
         let second = vec![(1, Fate::Unsold), (2, Fate::Awarded), (3, Fate::Cancelled)];
-        store.add(1, second).await.unwrap();
+        store.add(1, whole(second)).await.unwrap();
 
         let mut store = Store::open(path.clone(), &[1]);
         assert_eq!(store.summary.unread_round, 1);
-        store.add(1, vec![(4, Fate::Awarded)]).await.unwrap();
+        store.add(1, whole(vec![(4, Fate::Awarded)])).await.unwrap();
         let expected = BTreeMap::from([
             (1, (0, Fate::Awarded)),
             (3, (1, Fate::Cancelled)),

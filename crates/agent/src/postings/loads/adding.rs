@@ -43,6 +43,9 @@ pub(super) struct Options {
     /// Take references whose auctions have run without an award.
     #[serde(default)]
     repost: bool,
+    /// You vouch that none was awarded or cancelled in a round that the operators have lost.
+    #[serde(default)]
+    unrecorded: bool,
     /// Take dates that are past and amounts of zero.
     #[serde(default)]
     unusual: bool,
@@ -148,6 +151,9 @@ impl Bidder {
         confirmed
             .doubts
             .extend(options.unusual.then_some(Doubt::Unusual));
+        confirmed
+            .doubts
+            .extend(options.unrecorded.then_some(Doubt::Unrecorded));
         self.check_unused(next_round, &rows, &confirmed).await?;
 
         let mut earlier_rounds = BTreeMap::new();
@@ -177,6 +183,7 @@ impl Bidder {
             earlier_rounds: Some(earlier_rounds.clone()),
             transfer,
             added_in: None,
+            unrecorded_round: None,
         };
         let adding = self.loads.change(|contents, change| {
             // Once its span is over, a repeat of its request cannot bring it back.
@@ -215,7 +222,7 @@ impl Bidder {
         let signed = self.current_postings(next_round).await?;
         let signed: BTreeSet<_> = signed.iter().map(|it| it.reference).collect();
         refuse_rows(rows, |row| {
-            let uses = uses.get(&row.reference).map_or(&[][..], Vec::as_slice);
+            let uses = uses.of(row.reference);
             let flaw = match doubts::doubts_of(uses, true).first() {
                 Some((_, it)) if it.fate == Fate::Running => format!("{it}; wait for that result"),
                 Some((_, it)) if it.fate != Fate::Unsold => it.to_string(),

@@ -71,6 +71,8 @@ struct Entry {
     transfer: Transfer,
     /// Its first market, once another folder has taken it out of that. This one then posts it no more.
     added_in: Option<String>,
+    /// A lost round before its first, in which another folder may have had it awarded. Its owner has yet to deny that.
+    unrecorded_round: Option<u64>,
 }
 
 /// Each version of the rule has both, and each may be held up.
@@ -85,6 +87,17 @@ impl Entry {
     fn is_reading(&self) -> bool {
         let stands_still = matches!(self.transfer, Transfer::Needed | Transfer::Outgoing);
         self.load.life.state.is_live() && !stands_still
+    }
+
+    /// It is not called free while it may have an award.
+    fn life_after(&self, edit: impl FnOnce(&mut Life)) -> Life {
+        let mut life = self.load.life;
+        edit(&mut life);
+        let is_free = matches!(life.state, LoadState::Cancelled | LoadState::Expired);
+        if is_free && self.unrecorded_round.is_some() {
+            life.state = LoadState::Unknown;
+        }
+        life
     }
 
     fn first_market(&self) -> &String {

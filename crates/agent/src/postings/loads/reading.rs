@@ -7,7 +7,11 @@ use super::{
     store::Contents,
     transfer::Transfer,
 };
-use crate::{bidder::Bidder, postings::is_transfer, results::AuctionResult};
+use crate::{
+    bidder::Bidder,
+    postings::{history, is_transfer},
+    results::AuctionResult,
+};
 use anyhow::Result;
 use bulkhead_client::{Post, account::is_something};
 use bulkhead_protocol::posting::PostingFate;
@@ -280,10 +284,8 @@ impl Bidder {
                 by_auction.entry(result.auction).or_default().push(result);
             }
         }
-        let are_postings_lost = match self.client.posting_window(round) {
-            Some(window) if is_lost => self.results(window).await?.is_lost(),
-            _ => false,
-        };
+        let is_all_lost =
+            is_lost && listing.fates.is_none() && history::is_unrecorded(self, round, None).await;
         let market = self.market();
         let interface = self.interface();
         let shape = interface.parameter_shape();
@@ -320,7 +322,6 @@ impl Bidder {
                 };
                 // Another folder may have posted the reference before its first round here.
                 let may_have_run = load.span.first_round <= Some(round)
-                    || are_postings_lost
                     || listing.signed.contains(&load.reference);
                 match life.auction().map(|auction| by_auction.get(&auction)) {
                     Some(Some(stages)) if stages.iter().any(is_won) => Finding::Awarded,
@@ -336,10 +337,18 @@ impl Bidder {
             };
             for entry in due {
                 let is_last = listing.is_last_for(entry, last_round);
-                change.edit(entry, |life| {
+                let take_in = |life: &mut Life| {
                     life.see(listing.under(entry.load.reference), is_last);
                     life.read(finding_of(entry, life), is_last);
-                });
+                };
+                if is_all_lost {
+                    change.revise(entry, |entry| {
+                        entry.unrecorded_round = Some(round);
+                        entry.load.life = entry.life_after(take_in);
+                    });
+                } else {
+                    change.edit(entry, take_in);
+                }
             }
             Ok(())
         });

@@ -11,7 +11,7 @@ use crate::{
     bidder::{AgentContext, Bidder, TIMEOUT},
     orders,
     postings::rows::{self, NewPosting},
-    problem::Problem,
+    problem::{Doubt, Problem},
     routes::{ReadBack, is_csv},
     spreadsheet,
 };
@@ -29,7 +29,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const PAGE_LOADS: usize = 1_000;
@@ -67,6 +67,15 @@ struct AddedLoads {
 #[derive(Deserialize, ToSchema, PartialEq, Eq, PartialOrd, Ord)]
 struct LoadReference(#[serde(deserialize_with = "crate::digits::number_or_string")] u64);
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Resumption {
+    /// You vouch that none was awarded in a round that the operators have lost.
+    #[serde(default)]
+    unrecorded: bool,
+}
+
 fn find(contents: &Contents, reference: u64) -> Result<&Entry, Problem> {
     contents.entries.get(&reference).ok_or_else(|| {
         let reason = format!("no load has the reference {reference}, so nothing was done");
@@ -80,17 +89,16 @@ fn references_in(body: &[u8]) -> Result<BTreeSet<LoadReference>, Problem> {
     references.map_err(|error| Problem::invalid(format!("a reference is wrong: {error}")))
 }
 
-/// Edits all of these or none, and gives them as they then are.
-async fn edit(
+/// Cancels all of these or none, and gives them as they then are.
+async fn cancel(
     context: &AgentContext,
     references: BTreeSet<LoadReference>,
-    edit: fn(&mut Life),
 ) -> Result<Vec<Load>, Problem> {
     let editing = context.loads.change(|contents, change| {
         let mut loads = Vec::new();
         for LoadReference(reference) in references {
             let entry = find(contents, reference)?;
-            let life = change.edit(entry, edit);
+            let life = change.edit(entry, Life::cancel);
             loads.push(Load {
                 life,
                 ..entry.load.clone()
@@ -216,7 +224,7 @@ async fn cancel_load(
     Path(reference): Path<u64>,
 ) -> Result<(StatusCode, Json<Load>), Problem> {
     let references = [LoadReference(reference)].into();
-    let load = edit(&context, references, Life::cancel).await?.remove(0);
+    let load = cancel(&context, references).await?.remove(0);
     let status = match load.life.state {
         LoadState::Cancelled | LoadState::Expired => StatusCode::OK,
         LoadState::Waiting | LoadState::Open | LoadState::Held => StatusCode::ACCEPTED,
@@ -236,19 +244,22 @@ async fn cancel_load(
     (status = NOT_FOUND, description = "One is no load, so none is cancelled", body = Problem),
 ))]
 async fn cancel_loads(State(context): Shared, body: Bytes) -> Result<Json<Vec<Load>>, Problem> {
-    Ok(Json(
-        edit(&context, references_in(&body)?, Life::cancel).await?,
-    ))
+    Ok(Json(cancel(&context, references_in(&body)?).await?))
 }
 
 /// Let held loads run again
 ///
 /// The caller vouches that none was cancelled from another folder, or since this one's backup. Those that are not held stay as they are.
-#[utoipa::path(post, path = "/v1/loads/resume", request_body = Vec<LoadReference>, responses(
+#[utoipa::path(post, path = "/v1/loads/resume", params(Resumption), request_body = Vec<LoadReference>, responses(
     (status = OK, description = "It is on disk", body = Vec<Load>),
     (status = NOT_FOUND, description = "One is no load, so none is resumed", body = Problem),
+    (status = CONFLICT, description = "One may have been awarded in a lost round, so none is resumed", body = Problem),
 ))]
-async fn resume_loads(State(context): Shared, body: Bytes) -> Result<Json<Vec<Load>>, Problem> {
+async fn resume_loads(
+    State(context): Shared,
+    Query(resumption): Query<Resumption>,
+    body: Bytes,
+) -> Result<Json<Vec<Load>>, Problem> {
     let references = references_in(&body)?;
     let bidder = context.bidder().await?;
     let waiting = context.host.timeout(TIMEOUT, bidder.await_current_loads());
@@ -257,5 +268,26 @@ async fn resume_loads(State(context): Shared, body: Bytes) -> Result<Json<Vec<Lo
             "nothing was resumed, because the agent has not yet read the rounds that it missed";
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
     })??;
-    Ok(Json(edit(&context, references, Life::resume).await?))
+    let resuming = context.loads.change(|contents, change| {
+        let mut loads = Vec::new();
+        for LoadReference(reference) in references {
+            let entry = find(contents, reference)?;
+            let life = change.edit(entry, Life::resume);
+            if let Some(round) = entry.unrecorded_round.filter(|_| life.state.is_live()) {
+                if !resumption.unrecorded {
+                    let reason = format!(
+                        "nothing was resumed, because the operators have lost round {round}, in which another folder may have had load {reference} awarded"
+                    );
+                    return Err(Problem::in_doubt(&reason, [Doubt::Unrecorded].into(), Vec::new()));
+                }
+                change.revise(entry, |entry| {
+                    entry.load.life = life;
+                    entry.unrecorded_round = None;
+                });
+            }
+            loads.push(Load { life, ..entry.load.clone() });
+        }
+        Ok(loads)
+    });
+    Ok(Json(resuming.await?))
 }

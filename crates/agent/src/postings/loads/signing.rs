@@ -150,7 +150,7 @@ impl Bidder {
             .map_err(Problem::into_error)?;
         let mut reason = None;
         references.retain(|reference| {
-            let others = uses.get(reference).into_iter().flatten();
+            let others = uses.of(*reference).iter();
             let mut unread = others.filter(|it| it.other_version.is_some() || it.round > round);
             let Some(rival) = unread.find(|it| it.fate == Fate::Running || it.fate.may_be_award())
             else {

@@ -65,8 +65,7 @@ pub struct Loads {
 impl Change<'_> {
     /// Gives the life as it will be.
     pub fn edit(&mut self, entry: &Entry, edit: impl FnOnce(&mut Life)) -> Life {
-        let mut life = entry.load.life;
-        edit(&mut life);
+        let life = entry.life_after(edit);
         if life != entry.load.life {
             self.lives.push((entry.load.reference, life));
         }

@@ -49,7 +49,7 @@ impl Bidder {
             )
             .await;
         let uses = uses.map_err(Problem::into_error)?;
-        references.retain(|it| !uses.contains_key(it));
+        references.retain(|it| uses.of(*it).is_empty());
         let room = self.client.posting_room(window).await?.postings;
         let spare = room.saturating_sub(kept_rows).min(references.len() as u64);
         references.truncate(spare as usize);

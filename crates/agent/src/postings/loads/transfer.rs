@@ -60,8 +60,7 @@ enum Past {
 }
 
 fn uses_of(uses: &Uses, reference: Option<u64>) -> &[Use] {
-    let found = reference.and_then(|it| uses.get(&it));
-    found.map_or(&[], Vec::as_slice)
+    reference.map_or(&[], |it| uses.of(it))
 }
 
 /// The use after which no load runs under its version. `round` is the first whose listing is not final.
@@ -180,7 +179,7 @@ impl Bidder {
         let marks = entries.iter().filter_map(|it| it.expiry_mark);
         let references = entries.iter().map(|it| it.load.reference);
         let references = references.chain(marks).collect();
-        let mut uses = Uses::new();
+        let mut uses = Uses::default();
         let looking = history::look_up(self, &references, None, ListSource::Operators, &mut uses);
         let outcome = self.host.timeout(TIMEOUT, Box::pin(looking)).await;
         let name = &self.description.deployment;

@@ -23,6 +23,9 @@ pub struct Again {
     /// Post references that were cancelled
     #[arg(long)]
     revive: bool,
+    /// Vouch that none was awarded or cancelled in a round that the operators have lost
+    #[arg(long)]
+    unrecorded: bool,
 }
 
 /// What a file does only if its sender says so, since it is most often an old file that is sent again.
@@ -45,6 +48,7 @@ impl Meant {
             (Doubt::Repost, self.again.repost),
             (Doubt::Reaward, self.again.reaward),
             (Doubt::Revive, self.again.revive),
+            (Doubt::Unrecorded, self.again.unrecorded),
             (Doubt::Unusual, self.unusual),
         ];
         let set = flags.into_iter().filter(|(_, is_set)| *is_set);

@@ -29,7 +29,7 @@ impl Exchange {
     }
 
     /// It goes from every disk and every cold store.
-    fn refound_without(&mut self, round: u64) {
+    fn lose_record(&mut self, round: u64) {
         self.nodes.clear();
         for operator in ALL {
             for record in self.records(operator, round) {
@@ -41,6 +41,10 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    fn refound_without(&mut self, round: u64) {
+        self.lose_record(round);
         self.found_successor(3, once);
         self.spawn(ALL);
     }
@@ -141,10 +145,14 @@ fn workers_get_ready_and_fill_their_cold_stores_beyond_a_lost_record() {
 /// The load is posted in round 0, and runs in round 1.
 fn assert_runs_no_more_without(round: u64, state: &str) {
     let (mut exchange, agent) = with_a_shipper();
-    let add = |reference: u64| {
+    let add_with = |reference: u64, flags: &str| {
         let load = json!([{"reference": reference, "parameters": {"miles": 5}, "inputs": {"terms": {"reserve": 900000, "max_transit": 48}}}]);
-        agent.ask("POST /v1/loads?last_round=19", &load.to_string())
+        agent.ask(
+            &format!("POST /v1/loads?last_round=19{flags}"),
+            &load.to_string(),
+        )
     };
+    let add = |reference| add_with(reference, "");
     let running = agent.start();
     assert_eq!(add(1).0, 200);
     await_saved(&agent, 1, 1);
@@ -164,7 +172,9 @@ fn assert_runs_no_more_without(round: u64, state: &str) {
         problem.to_string().contains("may have been awarded"),
         "{status} {problem}"
     );
-    assert_eq!(add(2).0, 200);
+    assert_eq!(add(2).1["confirm"], json!(["unrecorded"]));
+    assert_eq!(add_with(1, "&unrecorded=true").0, 422);
+    assert_eq!(add_with(2, "&unrecorded=true").0, 200);
     await_saved(&agent, 8, 1);
 }
 
@@ -174,7 +184,6 @@ fn a_load_whose_results_are_lost_runs_no_more() {
 }
 
 #[test]
-#[should_panic(expected = "a reference that has run is taken for new")]
 fn an_empty_folder_knows_a_lost_posting_that_had_no_terms() {
     let (mut exchange, agent) = with_a_shipper();
     let post = |round: u64| {
@@ -229,6 +238,38 @@ fn a_restored_folder_counts_a_lost_round_against_its_cap() {
     assert_eq!(all[0]["won"], 1, "a filled cap has room again");
 }
 
+#[test]
+fn a_backup_with_only_some_bids_of_a_lost_round_keeps_the_cap() {
+    let mut exchange = Exchange::new();
+    let agent = Agent::at(exchange.path("carrier-0"));
+    exchange.pass("budget", 0..1);
+    exchange.list(1);
+    let running = agent.start();
+    let terms = json!({
+        "input": "offers", "value": {"price": 10}, "limits": {"order": {"max": 99}},
+        "expires": "2100-01-01T00:00:00Z", "wins_max": 3,
+    });
+    let request = "PUT /v1/standing-bids/first?unmatched=true";
+    assert_eq!(agent.ask(request, &terms.to_string()).0, 200);
+    agent.until("/v1/rounds/1/bids", |it| it[1]["status"] == "saved");
+    drop(running);
+    exchange.copy("carrier-0", "backup");
+    fs::write(exchange.path("more.csv"), "auction,order\n2,3\n").unwrap();
+    exchange.ok("admin list budget more.csv --round 1");
+    let running = agent.start();
+    agent.until("/v1/rounds/1/bids", |it| it[2]["status"] == "saved");
+    drop(running);
+    exchange.pass("budget", 1..7);
+    exchange.refound_without(1);
+    exchange.copy("backup", "carrier-0");
+
+    let _running = agent.start();
+    let all = agent.until("/v1/standing-bids", |it| {
+        it[0]["uncounted_round"].as_u64() > Some(1)
+    });
+    assert_eq!(all[0]["won"], 3, "a filled cap has room again");
+}
+
 fn add_load(agent: &Agent, reference: u64, first_round: u64) -> (u16, Json) {
     let load = json!([{"reference": reference, "parameters": {"miles": 5}, "inputs": {"terms": {"reserve": 900000, "max_transit": 48}}}]);
     let request = format!("POST /v1/loads?first_round={first_round}&last_round=90");
@@ -236,7 +277,6 @@ fn add_load(agent: &Agent, reference: u64, first_round: u64) -> (u16, Json) {
 }
 
 #[test]
-#[should_panic(expected = "a cancelled reference is taken for new")]
 fn an_empty_folder_knows_a_load_that_was_cancelled_in_a_lost_round() {
     let (mut exchange, agent) = with_a_shipper();
     let running = agent.start();
@@ -296,4 +336,31 @@ fn a_load_that_another_folder_ran_early_in_a_lost_round_runs_no_more() {
     let _running = agent.start();
     let load = agent.until("/v1/loads/1", |it| it["unread_round"].as_u64() > Some(1));
     assert_eq!(load["state"], "unknown");
+}
+
+#[test]
+fn a_load_is_held_if_a_round_before_its_first_is_lost_with_its_postings() {
+    let (mut exchange, agent) = with_a_shipper();
+    let running = agent.start();
+    for reference in [1, 2] {
+        assert_eq!(add_load(&agent, reference, 9).0, 200);
+    }
+    drop(running);
+    exchange.pass("lane", 0..8);
+    exchange.lose_record(0);
+    exchange.refound_without(1);
+
+    let _running = agent.start();
+    let load = agent.until("/v1/loads/1", |it| {
+        it["unread_round"] == 8 || it["state"] == "unknown"
+    });
+    assert_eq!(load["state"], "held", "a load has ended before it was due");
+    let (_, problem) = agent.ask("POST /v1/loads/resume", "[1]");
+    assert_eq!(problem["confirm"], json!(["unrecorded"]));
+    exchange.ok("shipper shipper resume 1 --unrecorded");
+    // Nobody has vouched for the other, so it is not called free.
+    assert_eq!(agent.ask("DELETE /v1/loads/2", "").0, 202);
+    await_saved(&agent, 9, 2);
+    exchange.pass("lane", 8..9);
+    await_states(&agent, &["open", "unknown"]);
 }
