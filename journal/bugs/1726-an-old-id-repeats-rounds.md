@@ -10,4 +10,8 @@
 
 If the folder has both, the id was given twice, and nothing says which the reader saw last. The rounds then come again, as the API says of void rounds. The other reading could skip a true result, as in 1310.
 
+**After an acceptance**, an id of the old version led to the new one's first round, past the old one's unread results. The reader now gets those first, in a stream that ends after them, just as if it had been slow.
+What the old version publishes once the reader has moved on is at `?deployment=NAME`. To mix it into the new version's stream would make existing readers take it for that version's rounds.
+The test is `a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new_one` (cli).
+
 **Test.** `an_id_that_the_last_release_gave_in_a_successor_repeats_no_round` (cli).

@@ -259,8 +259,10 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     const verify = ["verify", await (await download).path(), "--cluster", join(folder, "cluster.toml")];
     assert.match((await run(verify)).stdout, /9223372036854775924/);
     await picture(desk, "awards-of-two-versions");
-    const headers = { "Last-Event-ID": "1-0@0" };
-    const [results] = await events(await overTls(trader, "GET", "/v1/results", { headers }), 1);
-    assert.equal(results.round, 0);
+    for (const [id, round] of Object.entries({ "1-0@0": 2, "2-0@0": 0 })) {
+      const headers = { "Last-Event-ID": id };
+      const [results] = await events(await overTls(trader, "GET", "/v1/results", { headers }), 1);
+      assert.equal(results.round, round);
+    }
   });
 });

@@ -5,6 +5,7 @@
 
 use crate::{bidder::Bidder, results::Results};
 use bulkhead_primitives::{DeploymentId, Window};
+use std::sync::Arc;
 
 impl Bidder {
     pub fn id_of(&self, window: Window) -> String {
@@ -18,12 +19,37 @@ impl Bidder {
         id
     }
 
+    fn window_numbered(&self, numbers: &str) -> Option<Window> {
+        let (round, stage) = numbers.split_once('-')?;
+        Some(self.window(round.parse().ok()?, stage.parse().ok()?))
+    }
+
+    /// The earlier version that this id is of, if it has published windows since, and the first of those.
+    pub async fn unread_before_acceptance(&self, id: &str) -> Option<(Arc<Self>, Window)> {
+        let (numbers, deployment) = split(split(id, '~').0, '@');
+        if numbers == id && self.had_bare_id(self.window_numbered(id)?).await {
+            return None;
+        }
+        let deployment = deployment.map_or(Some(0), |it| it.parse().ok())?;
+        if deployment >= self.client.welcome().deployment {
+            return None;
+        }
+        let mut versions = self.awards.versions.all().await.into_iter();
+        let old = versions.find(|it| it.client.welcome().deployment == deployment)?;
+        let next = old.window_after(id).await?;
+        (next < old.end_of_known_results()).then_some((old, next))
+    }
+
+    /// An agent that has just started may have yet to read some of those before it.
+    pub fn end_of_known_results(&self) -> Window {
+        self.start.open.max(*self.awaited.borrow())
+    }
+
     /// The first window that a reader lacks who has had this id last. `None` if it is no id.
     pub async fn window_after(&self, id: &str) -> Option<Window> {
         let (rest, cluster) = split(id, '~');
         let (numbers, deployment) = split(rest, '@');
-        let (round, stage) = numbers.split_once('-')?;
-        let seen = self.window(round.parse().ok()?, stage.parse().ok()?);
+        let seen = self.window_numbered(numbers)?;
         let is_of_this_version = match deployment {
             Some(number) => seen.deployment == number.parse::<DeploymentId>().ok()?,
             None => seen.deployment == 0 || self.is_only_version().await,

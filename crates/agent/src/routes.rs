@@ -460,6 +460,8 @@ async fn results(
 struct Start {
     /// The first round to send. The default is to send only what is published from now on.
     from: Option<u64>,
+    /// Follow this version of the rule, such as an earlier one in which you still have bids.
+    deployment: Option<String>,
 }
 
 /// Results as they are published
@@ -467,19 +469,37 @@ struct Start {
 /// Server-sent events, one for each window and in order. Each has its results on one `data:` line, and the id
 /// `ROUND-STAGE`, which more may follow. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
 /// The stream ends when the owner accepts a new version of the rule, and is resumed at that one's first round.
+/// If the old one has results that the reader lacks, it first gets those, in a stream that ends after them.
 /// It also ends at a refounding, and is resumed at the first void round. Those results replace the earlier ones.
 #[utoipa::path(get, path = "/v1/results", params(Start), responses(
     (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
 ))]
 async fn stream_results(
     State(context): Shared,
-    Query(Start { from }): Query<Start>,
+    Query(Start { from, deployment }): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let bidder = context.bidder().await?;
+    let accepted = context.bidder().await?;
+    let mut bidder = accepted.clone();
+    if let Some(name) = deployment {
+        let versions = &accepted.awards.versions;
+        let found = context.host.timeout(TIMEOUT, versions.all()).await;
+        found.ok_or_else(Problem::unreachable)?;
+        let unknown = || Problem::new(StatusCode::NOT_FOUND, "the rule has no such version");
+        bidder = versions.named(&name).ok_or_else(unknown)?;
+    }
+    let mut end = None;
     let start = if let Some(id) = headers.get("last-event-id") {
-        let next = bidder.window_after(id.to_str().unwrap_or_default());
-        let next = bidder
+        let id = id.to_str().unwrap_or_default();
+        let next = async {
+            let Some((old, next)) = bidder.unread_before_acceptance(id).await else {
+                return bidder.window_after(id).await;
+            };
+            end = Some(old.end_of_known_results());
+            bidder = old;
+            Some(next)
+        };
+        let next = context
             .host
             .timeout(TIMEOUT, next)
             .await
@@ -491,19 +511,21 @@ async fn stream_results(
         *bidder.awaited.borrow()
     };
     let mut current = context.bidder.subscribe();
-    let followed = bidder.clone();
     let replaced = async move {
-        let is_followed = |it: &Arc<_>| Arc::ptr_eq(it, &followed);
+        let is_followed = |it: &Arc<_>| Arc::ptr_eq(it, &accepted);
         current
             .wait_for(|it| !it.as_ref().is_some_and(is_followed))
             .await
             .ok();
     };
-    let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
+    let events = stream::try_unfold((bidder, start, end), async |(bidder, window, end)| {
+        if Some(window) == end {
+            return Ok(None);
+        }
         let event = Event::default().id(bidder.id_of(window));
         let event = event.data(digits::to_json(&bidder.results(window).await?)?);
         let next = window.next(bidder.stages());
-        anyhow::Ok(Some((event, (bidder, next))))
+        anyhow::Ok(Some((event, (bidder, next, end))))
     });
     Ok(platform::event_stream(events.take_until(replaced)))
 }

@@ -278,6 +278,28 @@ fn a_reader_of_results_skips_no_round_of_a_version_that_the_folder_is_set_up_for
 }
 
 #[test]
+fn a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new_one() {
+    let market = Market::open();
+    market.name_successor();
+    market.close("lane", 2);
+    market.close("lane-2", 1);
+    market.configure(&market.carrier, "lane-2");
+    let _running = market.carrier.start();
+    assert_eq!(market.carrier.id_after("0-0"), "1-0");
+    let rest = market
+        .carrier
+        .events("/v1/results", "\r\nLast-Event-ID: 0-0");
+    assert_eq!(rest.count(), 1);
+    assert_eq!(market.carrier.id_after("1-0"), "0-0@1");
+
+    let mut later = market
+        .carrier
+        .events("/v1/results?deployment=lane", "\r\nLast-Event-ID: 1-0");
+    market.close("lane", 1);
+    assert_eq!(later.next().unwrap()["round"], 2);
+}
+
+#[test]
 fn a_copy_that_took_the_awards_and_events_before_a_result_and_the_rest_after_it_heals() {
     let market = Market::with_an_award();
     let agent = &market.carrier;
