@@ -8,6 +8,6 @@
 
 **Mend.** It no longer asks. Only the auctions up to the bid's own tell whether that is its group's first, and those never change. If it lacks one of those it must still ask, so a round's later bids now wait until a group's input is signed or has failed. Withdrawals do not wait.
 
-**Cost.** In that case later bids wait for up to 20 s in an outage. They are then signed, and the user is told that the group's input was not.
+**Cost.** In that case later bids wait for up to 20 s in an outage. If the group's input then fails, they are refused with it. A bid that is made after that refusal is signed.
 
-**Test.** "Trucks that are stated offline limit the bids that follow" in `crates/wasm/browser/unsaved.test.js`, and the one in `crates/agent/src/arrivals.rs`.
+**Test.** "Trucks that are stated offline limit the bids that follow" in `crates/wasm/browser/unsaved.test.js`, and those in `crates/agent/src/arrivals.rs` and `crates/agent/src/tests/groups.rs`.

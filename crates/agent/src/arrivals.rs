@@ -87,6 +87,8 @@ impl Position {
 struct Requests {
     /// Those that may still be signed. `None` until a request's rows are read.
     unsigned: BTreeMap<Position, Option<BTreeSet<SlotId>>>,
+    /// For each of those, the first slots of the earlier requests that an outage has ended since it came.
+    failed_before: BTreeMap<Position, BTreeSet<SlotId>>,
     /// The latest that has had its turn in each slot, and its window if it has one.
     latest: BTreeMap<SlotId, (Position, Option<Window>)>,
     /// The latest of those windows.
@@ -131,7 +133,8 @@ impl Arrival {
     }
 
     /// Waits until no earlier request for such slots can still be signed. A request's first slot stands for all.
-    pub async fn let_pass(&self, goes_first: impl Fn(&SlotId) -> bool) {
+    /// False if one has [failed](Self::note_outage), which this one's sender could not know.
+    pub async fn let_pass(&self, goes_first: impl Fn(&SlotId) -> bool) -> bool {
         let is_clear = |requests: &Requests| {
             let mut earlier = requests.unsigned.range(..self.position);
             earlier.all(|(_, slots)| match slots {
@@ -141,6 +144,21 @@ impl Arrival {
         };
         // We hold a sender, so this cannot fail.
         self.requests.subscribe().wait_for(is_clear).await.ok();
+        let requests = self.requests.borrow();
+        let failed = requests.failed_before.get(&self.position);
+        !failed.is_some_and(|slots| slots.iter().any(goes_first))
+    }
+
+    /// It will not be signed, since too few operators answer.
+    pub fn note_outage(&self) {
+        self.requests.send_modify(|requests| {
+            let ours = requests.unsigned[&self.position].as_ref();
+            let slot = ours.and_then(BTreeSet::first);
+            for (later, _) in requests.unsigned.range(self.position..).skip(1) {
+                let failed = requests.failed_before.entry(*later).or_default();
+                failed.extend(slot.cloned());
+            }
+        });
     }
 
     /// Waits until no earlier request can still be signed in one of our slots. The window in which
@@ -204,6 +222,7 @@ impl Drop for Arrival {
     fn drop(&mut self) {
         self.requests.send_modify(|requests| {
             requests.unsigned.remove(&self.position);
+            requests.failed_before.remove(&self.position);
         });
     }
 }

@@ -303,25 +303,38 @@ impl Bidder {
         let window = self.window_of(round, input);
         let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
         let client = self.client.for_request();
-        let mut seen = None;
-        if arrival.is_click() {
-            seen = Some(self.sheets_of_other_folders(round).await?);
-        }
-        let (orders, is_repeat) = self.check_request(&request, Run::Real).await?;
-        drop(request);
-        if !is_repeat {
-            if orders.iter().any(|it| it.value.is_some()) {
-                arrival.let_pass(|slot| self.may_limit(slot, round)).await;
+        let checking = async {
+            let mut seen = None;
+            if arrival.is_click() {
+                seen = Some(self.sheets_of_other_folders(round).await?);
             }
-            self.prepare_to_sign(window).await?;
-            if let Some(seen) = seen {
-                self.check_not_overtaken(round, &orders, &seen).await?;
+            let (orders, is_repeat) = self.check_request(&request, Run::Real).await?;
+            drop(request);
+            if !is_repeat {
+                let can_win = orders.iter().any(|it| it.value.is_some());
+                if can_win && !arrival.let_pass(|slot| self.may_limit(slot, round)).await {
+                    let reason = "nothing was sent, because what you gave for a group just before could not be sent, and may have limited this; send both again";
+                    return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason));
+                }
+                self.prepare_to_sign(window).await?;
+                if let Some(seen) = seen {
+                    self.check_not_overtaken(round, &orders, &seen).await?;
+                }
+                arrival.turn(Some(window)).await?;
             }
-            arrival.turn(Some(window)).await?;
+            Ok(orders)
+        };
+        let checked = checking.await;
+        if checked.as_ref().is_err_and(Problem::is_outage) {
+            arrival.note_outage();
         }
+        let orders = checked?;
         let signing = self.signing.read().await;
         let submitted =
             confirming::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
+        if matches!(submitted, Err(Error::Unanswered)) {
+            arrival.note_outage();
+        }
         drop((signing, arrival));
         Ok(Sent {
             bids: Some(numbers.len()),

@@ -4,6 +4,7 @@ mod clock;
 #[expect(dead_code, reason = "the client's tests use the rest")]
 #[path = "../../client/tests/bidder/exchange.rs"]
 mod exchange;
+mod groups;
 mod joining;
 mod signing;
 mod standing;
