@@ -299,7 +299,12 @@ impl Client {
         Ok(returned)
     }
 
-    fn submission(&self, window: Window, naming: Option<Naming>, content: Content) -> Submission {
+    pub(crate) fn submission(
+        &self,
+        window: Window,
+        naming: Option<Naming>,
+        content: Content,
+    ) -> Submission {
         Submission {
             window,
             strict_quota: self.strict_quota(window.round),

@@ -4,23 +4,25 @@
 
 use crate::{
     Client, Error, Fate, RequestName, Ticket,
-    bidding::{Content, Input, Naming, PostDraft, Value, running_window},
+    bidding::{
+        Call, Content, Input, NameMark, Naming, PostDraft, Submission, Value, running_window,
+    },
     driver::Returned,
     orders::{all_or_complaints, check_given_versions},
     quorum_rpc::{Answers, repeated},
     sheet::Subject,
 };
 use bulkhead_engine::Participant;
-use bulkhead_primitives::Window;
+use bulkhead_primitives::{SecretKey, Window};
 use bulkhead_protocol::{
     bidder::{PostedPage, Reply, Request},
-    posting::{Posted, REPLY_POSTINGS_MAX},
-    sheet::Refusal,
+    posting::{Posted, Posting, REPLY_POSTINGS_MAX},
+    sheet::{Refusal, Sheet},
     timing,
 };
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Why a posting is in [`Error::Orders`] although nothing is wrong with it.
 pub const CONTESTED: &str =
@@ -46,10 +48,13 @@ pub struct Post {
 
 impl Post {
     /// No row can replace one with this version.
-    pub const TRANSFER_VERSION: u64 = u64::MAX;
+    pub const TRANSFER_VERSION: u64 = Posting::TRANSFER_VERSION;
 
     /// Why no other post is signed under a reference that has a [transfer](Self::transfer).
     pub const TRANSFERRED: &str = "this reference is a load under a later version of the rule";
+
+    /// The [transfer](Self::transfer) of this reference stands for that of all the party's loads. It needs no quota.
+    pub const HANDOVER: u64 = u64::from_be_bytes(*b"handover");
 
     /// Withdraws a reference whatever else is signed under it in this round, before or after: rule D9.
     pub fn transfer(reference: u64) -> Self {
@@ -97,6 +102,29 @@ impl Client {
         name: Option<RequestName>,
         posts: Vec<Post>,
     ) -> Result<Vec<Ticket>, Error> {
+        self.post_marked(window, name, None, posts).await
+    }
+
+    /// As [`Self::post`], for loads. Any folder of the party [can tell](Self::is_of_loads) their sheets from those
+    /// that are posted by hand, and nobody else can.
+    pub async fn post_loads(&self, window: Window, posts: Vec<Post>) -> Result<Vec<Ticket>, Error> {
+        let mark = mark_of_loads(&self.0.key);
+        self.post_marked(window, None, Some(mark), posts).await
+    }
+
+    /// Whether one of the party's sheets comes of [`Self::post_loads`].
+    pub fn is_of_loads(&self, sheet: &Sheet) -> bool {
+        let mut keys = self.0.former_keys.iter().chain([&self.0.key]);
+        keys.any(|key| mark_of_loads(key).is_on(sheet.header.salt))
+    }
+
+    async fn post_marked(
+        &self,
+        window: Window,
+        name: Option<RequestName>,
+        mark: Option<NameMark>,
+        posts: Vec<Post>,
+    ) -> Result<Vec<Ticket>, Error> {
         let given = |post: &Post| {
             post.version
                 .filter(|_| *post != Post::transfer(post.reference))
@@ -121,7 +149,18 @@ impl Client {
         let Returned {
             tickets,
             sent_terms,
-        } = client.sign_and_send(window, naming, content).await?;
+        } = if mark.is_some() {
+            let submission = Submission {
+                mark,
+                ..client.submission(window, naming, content)
+            };
+            self.0
+                .driver
+                .call(Call::Submit(Arc::new(submission)))
+                .await?
+        } else {
+            client.sign_and_send(window, naming, content).await?
+        };
         let Some(sent) = sent_terms else {
             return Ok(tickets);
         };
@@ -345,6 +384,19 @@ impl Client {
         counts.insert(round, page.listed);
         Some(page)
     }
+}
+
+/// That of a request without rows, which signs no sheet of its own.
+fn mark_of_loads(key: &SecretKey) -> NameMark {
+    let window = Window {
+        deployment: 0,
+        round: 0,
+        stage: 0,
+    };
+    NameMark::new(
+        Naming::new(RequestName::new("loads"), window, subjects_of(&[])),
+        key,
+    )
 }
 
 fn naming_of(window: Window, name: Option<RequestName>, posts: &[Post]) -> Option<Naming> {

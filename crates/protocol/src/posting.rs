@@ -41,6 +41,14 @@ pub struct Posting {
 }
 
 impl Posting {
+    /// No row can replace one with this version.
+    pub const TRANSFER_VERSION: u64 = u64::MAX;
+
+    /// Whether it withdraws its reference whatever else is signed: rule D9.
+    pub fn is_transfer(&self) -> bool {
+        self.version == Self::TRANSFER_VERSION && self.parameters.is_none()
+    }
+
     /// About what it takes in memory.
     pub fn weight_bytes(&self) -> usize {
         let words = self.parameters.as_ref().map_or(0, Vec::len);

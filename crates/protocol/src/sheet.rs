@@ -125,10 +125,11 @@ impl Header {
             && self.postings.iter().all(|it| it.parameters.is_none())
     }
 
-    /// Of all its rows.
+    /// Of the rows that a later one may have to replace. A transfer is none, since it can win nothing.
     pub fn highest_version(&self) -> u64 {
         let bids = self.bids.iter().map(|it| it.version);
-        let postings = self.postings.iter().map(|it| it.version);
+        let replaceable = self.postings.iter().filter(|it| !it.is_transfer());
+        let postings = replaceable.map(|it| it.version);
         let terms = self.terms.iter().map(|it| it.posting.version);
         bids.chain(postings).chain(terms).max().unwrap_or(0)
     }

@@ -27,7 +27,7 @@ pub enum LoadState {
     Awarded,
     Expired,
     Cancelled,
-    /// An auction just like it was awarded, and the operators no longer say under which reference. It runs no more.
+    /// An auction that cannot be told from its own was awarded, or may have been. It runs no more.
     Unknown,
 }
 
@@ -64,7 +64,7 @@ pub enum Finding {
     /// Some award of the round may be the load's.
     Unclear,
     Unawarded,
-    /// It has no award, and the party had changed or withdrawn the load's inputs in its auction.
+    /// It has no award, and its auction may have had other values than the load's.
     Amended,
 }
 

@@ -5,6 +5,7 @@
 //! version of the rule.
 
 mod adding;
+mod amendments;
 mod by_hand;
 mod life;
 mod list;

@@ -22,6 +22,8 @@ pub(super) struct OwnListing {
     pub round: u64,
     /// By reference. `None` if it cannot be made again.
     fates: Option<BTreeMap<u64, PostingFate>>,
+    /// The version that is listed under each of those.
+    pub versions: BTreeMap<u64, u64>,
     /// The references that have gone to a later version of the rule.
     transfers: BTreeSet<u64>,
     /// In the place of `fates`: the references under which any of the party's folders is known to have signed.
@@ -71,8 +73,22 @@ impl OwnListing {
         (has_news && entry.transfer != Transfer::Done).then_some(Transfer::Needed)
     }
 
+    fn has_handover(&self) -> bool {
+        self.transfers.contains(&Post::HANDOVER)
+    }
+
+    /// Any other load first takes in its own row, and its result.
+    fn hands_over_at_once(&self, entry: &Entry) -> bool {
+        let reference = entry.load.reference;
+        let has_row =
+            self.under(reference) != Listed::Nothing || self.transfers.contains(&reference);
+        self.has_handover() && !has_row
+    }
+
     fn is_taken_in_by(&self, entry: &Entry, last_round: Option<u64>) -> bool {
-        self.is_next_for(entry) && self.transfer_for(entry, last_round).is_none()
+        self.is_next_for(entry)
+            && !self.hands_over_at_once(entry)
+            && self.transfer_for(entry, last_round).is_none()
     }
 
     /// `last_round` is the last that can list anything of the party's.
@@ -112,10 +128,16 @@ impl Bidder {
                 }
             }
         }
+        let versions = postings
+            .iter()
+            .flatten()
+            .map(|it| (it.reference, it.version))
+            .collect();
         let fates = postings.map(|all| all.iter().map(|it| (it.reference, it.fate)).collect());
         Ok(OwnListing {
             round,
             fates,
+            versions,
             transfers,
             signed,
         })
@@ -156,9 +178,12 @@ impl Bidder {
         let market = self.market();
         let halting = self.loads.change(|contents, change| {
             for entry in contents.of_market(&market) {
-                if listing.is_next_for(entry)
-                    && let Some(transfer) = listing.transfer_for(entry, last_round)
-                {
+                if !listing.is_next_for(entry) {
+                    continue;
+                }
+                if listing.hands_over_at_once(entry) {
+                    change.revise(entry, Entry::hand_over);
+                } else if let Some(transfer) = listing.transfer_for(entry, last_round) {
                     change.revise(entry, |entry| entry.transfer = transfer);
                 }
             }
@@ -252,23 +277,6 @@ impl Bidder {
         });
     }
 
-    /// By auction and name, from any of the party's folders.
-    async fn inputs_given_by_hand(&self, listing: &OwnListing) -> Result<BTreeSet<(u32, &String)>> {
-        let mut given = BTreeSet::new();
-        if listing.fates.as_ref().is_none_or(BTreeMap::is_empty) {
-            return Ok(given);
-        }
-        self.client.catch_up(listing.round).await?;
-        for progress in self.client.sheets(listing.round).await? {
-            let bids = progress.sheet.sheet.header.bids.iter();
-            for bid in bids.filter(|bid| bid.slot == 0) {
-                let input = self.interface().inputs.get(usize::from(bid.input));
-                given.extend(input.map(|input| (bid.auction, &input.name)));
-            }
-        }
-        Ok(given)
-    }
-
     pub(super) async fn read_for_loads(
         &self,
         listing: &OwnListing,
@@ -289,7 +297,7 @@ impl Bidder {
         let market = self.market();
         let interface = self.interface();
         let shape = interface.parameter_shape();
-        let amended = self.inputs_given_by_hand(listing).await?;
+        let given = self.given_inputs(listing).await?;
         let reading = self.loads.change(|contents, change| {
             let due = contents.of_market(&market);
             let due: Vec<_> = due
@@ -306,29 +314,29 @@ impl Bidder {
                     unclaimed.extend(given_outputs(result).map(|name| (name, words.clone())));
                 }
             }
-            let finding_of = |Entry {
-                                  load,
-                                  won_by,
-                                  inputs,
-                                  ..
-                              }: &Entry,
-                              life: &Life| {
+            let finding_of = |entry: &Entry, life: &Life| {
+                let Entry { load, won_by, .. } = entry;
                 let words = || interface.posted_from_json(self.client.party(), &load.parameters);
                 let has_lookalike = || unclaimed.contains(&(won_by, words().ok()));
                 let is_won = |result| given_outputs(result).any(|name| name == won_by);
-                let is_amended = |name| {
-                    life.auction()
-                        .is_some_and(|it| amended.contains(&(it, name)))
+                let is_other = |result| self.has_other_parameters(entry, result);
+                let is_amended = |result: &AuctionResult| {
+                    self.has_other_parameters(entry, result)
+                        || given.may_differ_from(entry, result.auction)
                 };
                 // Another folder may have posted the reference before its first round here.
                 let may_have_run = load.span.first_round <= Some(round)
                     || listing.signed.contains(&load.reference);
                 match life.auction().map(|auction| by_auction.get(&auction)) {
+                    // It may have been other freight, or this one after a correction.
+                    Some(Some(stages)) if stages.iter().any(|it| is_won(it) && is_other(it)) => {
+                        Finding::Unclear
+                    }
                     Some(Some(stages)) if stages.iter().any(is_won) => Finding::Awarded,
                     // Whoever read the lost results in time may hold an award of this load.
                     Some(_) if is_lost => Finding::Unclear,
                     None if is_lost && listing.fates.is_none() && may_have_run => Finding::Unclear,
-                    Some(Some(_)) if inputs.keys().any(is_amended) => Finding::Amended,
+                    Some(Some(stages)) if is_amended(&stages[0]) => Finding::Amended,
                     Some(Some(_)) => Finding::Unawarded,
                     Some(None) => Finding::Unclear,
                     None if !unclaimed.is_empty() && has_lookalike() => Finding::Unclear,
@@ -336,15 +344,20 @@ impl Bidder {
                 }
             };
             for entry in due {
-                let is_last = listing.is_last_for(entry, last_round);
+                let is_last = listing.is_last_for(entry, last_round) && !listing.has_handover();
                 let take_in = |life: &mut Life| {
                     life.see(listing.under(entry.load.reference), is_last);
                     life.read(finding_of(entry, life), is_last);
                 };
-                if is_all_lost {
+                if is_all_lost || listing.has_handover() {
                     change.revise(entry, |entry| {
-                        entry.unrecorded_round = Some(round);
+                        if is_all_lost {
+                            entry.unrecorded_round = Some(round);
+                        }
                         entry.load.life = entry.life_after(take_in);
+                        if listing.has_handover() && entry.load.life.state.is_live() {
+                            entry.hand_over();
+                        }
                     });
                 } else {
                     change.edit(entry, take_in);

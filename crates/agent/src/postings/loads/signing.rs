@@ -278,7 +278,9 @@ impl Bidder {
         }
         let preparing = self.prepare_to_sign(window).await;
         preparing.map_err(Problem::into_error)?;
-        let posting = self.host.timeout(TIMEOUT, self.client.post(window, posts));
+        let posting = self
+            .host
+            .timeout(TIMEOUT, self.client.post_loads(window, posts));
         let tickets = posting
             .await
             .context("the operators have not saved their inputs")??;

@@ -1,7 +1,7 @@
 //! Loads beside what changes around them: the rule, the party's standing, its quota and their own terms.
 
 use super::{Market, await_saved};
-use crate::{Expect, Turn, bulkhead};
+use crate::{Expect, Turn, agent::Agent, bulkhead};
 use serde_json::{Value as Json, json};
 use std::{
     fs,
@@ -259,4 +259,69 @@ fn a_posting_that_is_saved_two_rounds_ahead_outlasts_a_retirement() {
         status["last_round"], 2,
         "a retirement has dropped a saved posting"
     );
+}
+
+#[test]
+fn a_load_whose_posting_was_changed_on_another_device_is_held() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let phone = Agent::at(market.back_up("phone"));
+    let twin = Agent::at(market.back_up("twin"));
+    let file =
+        "reference,miles,terms.reserve,terms.max_transit\n1,1,900,48\n2,2,900,48\n3,3,900,48\n";
+    let add = |folder: &Agent| {
+        folder
+            .upload("POST /v1/loads?first_round=2&last_round=9", file)
+            .0
+    };
+    let running = twin.start();
+    assert_eq!(add(&twin), 200);
+    drop(running);
+    let _running = [market.shipper.start(), phone.start()];
+    assert_eq!(add(&market.shipper), 200);
+    market.clear(0..1);
+    await_saved(&market.shipper, 2, 3);
+    let lower =
+        r#"{"parameters": {"miles": 1}, "inputs": {"terms": {"reserve": 400, "max_transit": 48}}}"#;
+    for (reference, body) in [(1, lower), (2, r#"{"parameters": {"miles": 2}}"#)] {
+        let request = format!("PUT /v1/rounds/2/postings/{reference}");
+        // The two devices may contest each other's versions.
+        assert!((0..9).any(|_| phone.ask(&request, body).0 == 200));
+    }
+    market.clear(1..3);
+
+    // This folder can read the terms of none of the three.
+    let _running = twin.start();
+    for folder in [&market.shipper, &twin] {
+        folder.until("/v1/loads/1", |it| it["unread_round"] == 3);
+        let state_of = |it| folder.ask(&format!("GET /v1/loads/{it}"), "").1["state"].clone();
+        assert_eq!([1, 2, 3].map(state_of), ["held", "held", "waiting"]);
+    }
+}
+
+#[test]
+fn a_load_is_not_called_awarded_for_other_freight_under_its_reference() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let running = market.shipper.start();
+    for reference in [1, 2] {
+        assert_eq!(market.add(reference, "first_round=3&last_round=9").0, 200);
+    }
+    drop(running);
+    for reference in [1, 2] {
+        let post = format!(r#"bidder {{}} --round 1 post {reference} {{"miles":5{reference}}}"#);
+        bulkhead(&post, &[&market.shipper.home]).succeeds();
+    }
+    market.clear(0..1);
+    let terms = r#"bidder {} --round 1 bid terms 0 {"reserve":900,"max_transit":48}"#;
+    bulkhead(terms, &[&market.shipper.home]).succeeds();
+    market.bid(1, 51);
+    market.clear(1..2);
+
+    let _running = market.shipper.start();
+    let state_of = |reference| {
+        let path = format!("/v1/loads/{reference}");
+        market.shipper.until(&path, |it| it["unread_round"] == 2)["state"].clone()
+    };
+    assert_eq!([1, 2].map(state_of), ["unknown", "held"]);
 }
