@@ -313,9 +313,9 @@ fn a_load_is_not_called_awarded_for_other_freight_under_its_reference() {
         bulkhead(&post, &[&market.shipper.home]).succeeds();
     }
     market.clear(0..1);
+    market.bid(1, 51);
     let terms = r#"bidder {} --round 1 bid terms 0 {"reserve":900,"max_transit":48}"#;
     bulkhead(terms, &[&market.shipper.home]).succeeds();
-    market.bid(1, 51);
     market.clear(1..2);
 
     let _running = market.shipper.start();

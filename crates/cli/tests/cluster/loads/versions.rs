@@ -253,8 +253,7 @@ fn a_load_runs_although_the_old_version_takes_no_postings() {
     let _turn = Turn::take();
     let (_market, new, _running) = with_an_old_quota_of(0);
     add(&new.shipper, &[1], "last_round=9");
-    let is_posted = is_posted_or_else_hindered(&new.shipper, 1, "must first be withdrawn");
-    assert!(is_posted, "the load waits for the old version's quota");
+    await_saved(&new.shipper, 1, 1);
 }
 
 #[test]
