@@ -1,0 +1,159 @@
+//! Leaving a gateway that is silent, unless it is merely slow.
+
+use super::{Connection, SILENCE, decode};
+use crate::dial_budget::Urgency;
+use bulkhead_host::Link;
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    timing,
+};
+use rand::RngExt;
+use std::{ops::Range, time::Duration};
+
+/// A gateway that is needed and says nothing, on a machine that answers, is taken for busy for so long.
+const HANGS_AFTER: Range<Duration> = timing::SUSPECT_AFTER..timing::GIVE_UP_AFTER;
+/// Or for so many times as long, if other operators are slow too.
+const OVERLOAD_PATIENCE: u32 = 4;
+
+impl Connection {
+    /// Waits for a new link on which the gateway says that it has no other. A link that is only
+    /// slow is thus not given up here, nor is the work that is queued on it, as long as its gateway
+    /// still takes connections. If it does not, a sibling is tried beside it.
+    pub(super) async fn replacement<'a>(&'a self, address: &'a str) -> (&'a str, Link) {
+        *self.last_heard.lock() = self.host.now();
+        let mut urgency = Urgency::Pressing;
+        loop {
+            if !self.unresponsive.includes(self.operator) {
+                urgency = Urgency::Pressing;
+            }
+            self.until_turn(urgency).await;
+            self.unresponsive.of(self.operator).await;
+            // A link that is new needs time to answer, and one that brings anything is not dead.
+            let silent_at = *self.last_heard.lock() + self.eager_pause();
+            if self.host.now() < silent_at {
+                self.host.sleep_until(silent_at).await;
+                continue;
+            }
+            let is_merely_slow = tokio::select! {
+                biased;
+                is_merely_slow = self.is_merely_slow() => is_merely_slow,
+                sibling = Box::pin(self.stand_by(address)) => return sibling,
+            };
+            if is_merely_slow {
+                continue;
+            }
+            let pause = self.host.sleep(self.eager_pause());
+            let gateways = self.contact.gateways.iter().map(String::as_str);
+            let mut addresses = gateways.cycle().skip_while(|other| *other != address);
+            if let Some((reached, mut link)) = self.connect(&mut addresses).await {
+                let counted = self
+                    .host
+                    .timeout(
+                        self.step_timeout(timing::STEP_TIMEOUT),
+                        self.count_links(&mut link),
+                    )
+                    .await;
+                match counted.flatten() {
+                    // The new link is the only one.
+                    Some(1) => return (reached, link),
+                    Some(_) => {
+                        // The gateway is there, and busy. More handshakes would not help it.
+                        drop(link);
+                        urgency = Urgency::Optional;
+                        self.host.sleep(SILENCE).await;
+                    }
+                    None => {}
+                }
+            }
+            pause.await;
+        }
+    }
+
+    /// Waits while the gateway's machine acknowledges what we send. True once the gateway has spoken or is
+    /// needed no more. False if the machine falls silent too, or if the gateway seems to hang.
+    async fn is_merely_slow(&self) -> bool {
+        let heard = *self.last_heard.lock();
+        // It is blurred, so that the bidders of a gateway that has stood still do not all call together.
+        let patience = self.host.rng().random_range(HANGS_AFTER);
+        let began = self.host.now();
+        let seems_to_hang = || {
+            let factor = if self.rpc.is_overloaded() {
+                OVERLOAD_PATIENCE
+            } else {
+                1
+            };
+            self.host.now().since(began) >= patience * factor
+        };
+        let link = self.rpc.link(self.operator);
+        let mut written = began;
+        while let Some(link) = link.as_ref().filter(|it| it.is_acknowledged())
+            && !seems_to_hang()
+        {
+            // Only what is written shows that a machine has lost power since.
+            if self.host.now().since(written) >= timing::BACKOFF_MAX {
+                written = self.host.now();
+                link.send(codec::encode(&Request::KeepAlive));
+            }
+            self.host.sleep(timing::HEDGE).await;
+            if *self.last_heard.lock() != heard || !self.unresponsive.includes(self.operator) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Waits at a sibling until that one no longer names `present` as our home. The kernel of a worker
+    /// that hangs acknowledges too, so only its operator can say that it has been replaced.
+    async fn stand_by(&self, present: &str) -> (&str, Link) {
+        let gateways = self.contact.gateways.iter().map(String::as_str);
+        let mut others: Vec<&str> = gateways.filter(|address| *address != present).collect();
+        let first = self.host.rng().random_range(0..others.len().max(1));
+        others.rotate_left(first);
+        // Each is called once, since they may all be overloaded.
+        for other in others {
+            self.until_turn(Urgency::Pressing).await;
+            let trying = self.try_gateway(other);
+            let tried = self.host.timeout(self.eager_pause(), trying).await;
+            if let Some((mut link, Reply::Welcome(_))) = tried.flatten()
+                && self.until_not_home(present, &mut link).await.is_some()
+            {
+                return (other, link);
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Listens to a sibling that has just welcomed us. `None` if it is lost or cut off.
+    async fn until_not_home(&self, present: &str, link: &mut Link) -> Option<()> {
+        // A gateway that is our home names none, so this marks the end of its news.
+        link.sender.send(codec::encode(&Request::Links));
+        let mut is_home = false;
+        loop {
+            let frame = link.receiver.recv().await?;
+            match decode(&frame)? {
+                Reply::Home(home) if home == present => is_home = true,
+                Reply::Home(home) => {
+                    self.note_home(&home);
+                    return Some(());
+                }
+                Reply::Links(_) if is_home => {}
+                Reply::Links(_) => return Some(()),
+                Reply::CutOff => return None,
+                reply => self.dispatch(reply, frame.len()).await?,
+            }
+        }
+    }
+
+    async fn count_links(&self, link: &mut Link) -> Option<u32> {
+        self.greet(link).await?;
+        link.sender.send(codec::encode(&Request::Links));
+        loop {
+            let frame = link.receiver.recv().await?;
+            match decode(&frame)? {
+                Reply::Links(count) => return Some(count),
+                reply => self.dispatch(reply, frame.len()).await?,
+            }
+        }
+    }
+}
