@@ -13,6 +13,7 @@ mod gateways;
 mod one_close;
 mod overload;
 mod stages;
+mod stalls;
 
 use bulkhead_devnet::local::Node;
 use bulkhead_intake::{IntakeMessage, OutageStatus};

@@ -9,7 +9,7 @@ use bulkhead_lab::simulate::Exchange;
 use bulkhead_primitives::{Party, Window};
 use futures::future::join_all;
 
-const TENDER: &str = include_str!("../../../../examples/tender.bh");
+pub(super) const TENDER: &str = include_str!("../../../../examples/tender.bh");
 const CARRIERS: u32 = 60;
 /// A worker then takes about 2,000 sheets a second.
 const SLOWER_BY: u32 = 20;
@@ -44,7 +44,7 @@ impl Meddler for Traffic {
 }
 
 /// A second process of the party.
-async fn start_client(clock: &Clock<'_>, exchange: &Exchange, party: Party) -> Client {
+pub(super) async fn start_client(clock: &Clock<'_>, exchange: &Exchange, party: Party) -> Client {
     let cluster = clock.cluster;
     let history = cluster.history.clone();
     let committee = cluster.scenario.committee;
@@ -64,7 +64,7 @@ async fn start_client(clock: &Clock<'_>, exchange: &Exchange, party: Party) -> C
     Client::start(host, config).await.unwrap()
 }
 
-fn amendment(number: u32) -> Vec<Order> {
+pub(super) fn amendment(number: u32) -> Vec<Order> {
     vec![Order {
         auction: 0,
         input: 0,

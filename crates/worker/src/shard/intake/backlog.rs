@@ -49,6 +49,8 @@ pub struct Backlog {
     others: VecDeque<Party>,
     /// The times and sizes of the batches of the last [`CREDIT_SPAN`].
     batches: VecDeque<(Instant, usize)>,
+    /// The parties that have lately had a whole turn's sheets waiting, and when. No credit holds the others back.
+    large_senders: HashMap<Party, Instant>,
     /// What a party should have on its way, as of the last batch. `None` if we were not busy.
     credit: Option<usize>,
     /// How many sheets fit in [`BATCH_TIME_MAX`]. `None` while no batch has come near that.
@@ -135,10 +137,15 @@ impl Backlog {
             since: now,
             _room: submission.room,
         });
-        if queue.waiting.len() > 1 {
+        let has_place = queue.waiting.len() > 1;
+        let is_rested = now.since(queue.last_turn) >= RESTED_AFTER;
+        if queue.signatures.len() >= CREDIT_SHEETS_MIN {
+            self.large_senders.insert(party, now);
+        }
+        if has_place {
             return;
         }
-        if now.since(queue.last_turn) >= RESTED_AFTER {
+        if is_rested {
             self.rested.push_back(party);
         } else {
             self.others.push_back(party);
@@ -162,7 +169,10 @@ impl Backlog {
         // Sheets also wait while the process stands still, which says nothing of the load.
         let sheets_in_time = self.sheets_in_time.unwrap_or(usize::MAX);
         let is_busy = lately_taken >= BATCH_SHEETS_MIN.min(sheets_in_time);
-        let credit = CREDIT_SHEETS_MIN.max(lately_taken / parties.max(1));
+        // A share for each of thousands that have one sheet would go unused, while the others' sheets were held.
+        self.large_senders
+            .retain(|_, at| now.since(*at) < 2 * CREDIT_SPAN);
+        let credit = CREDIT_SHEETS_MIN.max(lately_taken / self.large_senders.len().max(1));
         self.credit = is_busy.then_some(credit);
 
         let by_speed = (lately_taken / 5)
@@ -180,6 +190,9 @@ impl Backlog {
             if is_busy && queue.is_overdue(now) && now.since(queue.reminded) >= CREDIT_SPAN {
                 queue.reminded = now;
                 queue.account.tell_with_next(&busy(credit));
+            }
+            if queue.signatures.len() >= CREDIT_SHEETS_MIN {
+                self.large_senders.insert(party, now);
             }
             weight_bytes += queue.take_turn(&mut batch);
             queue.last_turn = now;
