@@ -9,15 +9,20 @@
 **Mend.** While it waits for such a gateway, the bidder stands by at a sibling. It moves there as soon as the sibling does not name the silent gateway as its home.
 To move at once would have been simpler, but bidders would then go to and fro between overloaded workers.
 
-**What it may cost, which was not measured.** Each silence of a second at a needed gateway costs a sibling one handshake and an idle link, or every sibling a handshake if none answers in time.
-Under overload that may give back some of 1270's gain. An operator with one gateway pays nothing.
-
 **Result.** All 48 bids counted in six runs of real processes, five with seven workers paused and one with five. Without the mend, 2 of 8 did.
 
-**What is left.**
-- The mend broke a test of 1270, which allows no dial at all while workers stand still. It stays, since refused bids are worse. That demand is now `a_bidder_whose_sheet_waits_dials_beside_no_link` (client), and is expected to fail.
-- With seven paused, 7 of 40 verdicts took about 8 s, and the rest 3 to 4 s. On 8ac24a05 all eight of one run took 3 to 5 s. Refusals had begun at 9.6 s, so the margin is thin. The cause is not known.
-- Earlier forms of the test paused three or seven workers at the same moment, and the bid was not saved in ten simulated minutes. With three, that is so without the mend too.
-  That cluster has idle siblings but no designated spares. The cause was not looked into.
+**What the first form of the mend had wrong.** In those runs 7 of 40 verdicts took about 8 s. The simulator showed the same, and a refused bid too.
+- A sibling sends its calendar with its welcome. That passed for the silent gateway's answer to the roll call, so a bidder that came before the move stopped standing by, and began again 6 s later. It no longer counts as an answer.
+- A sibling says that it is cut off once the paused worker has left it waiting for 2 s, which is just before the move. The bidder hung up and never called it again. It now listens on, and calls the next sibling beside it. A slow handshake is no longer given up either.
+- It dialled the siblings of workers that were only overloaded. While three operators are slow and the close is over 30 s away, it no longer does.
 
-**Test.** `a_bidder_leaves_paused_workers_whose_shard_has_moved` (client) allows 5 simulated seconds. The bid takes 2.9 s, and 9.5 s without the mend.
+These three were not run on real processes with paused workers.
+
+**What it costs.** Within 30 s of a close, or with closes by hand, a silence of some seconds still costs a sibling a handshake. Seven paused workers and seven slow ones look the same on the links that a bidder has, so only a new link can tell them apart. An operator with one gateway pays nothing.
+Further from the close, three workers that hang at once are left after up to 20 s.
+
+**Three paused workers without spares.** A bid then stays unsaved for as long as all three are paused, and the bidder is not the cause. A shard moves to a sibling without a mirror only while five other operators serve it, and here four do.
+It must not move: those three and two cheaters could have saved a sheet that none of the four would show ([156](../156-workers-lost-in-turn.md#what-cannot-be-done)). The bid is saved as soon as one of the three goes on.
+
+**Tests.** In the client: `a_bidder_leaves_paused_workers_whose_shard_has_moved`, `bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off`, `a_bidder_whose_sheet_waits_dials_beside_no_link`
+and `with_three_workers_paused_and_no_spares_a_bid_waits_until_one_is_back`.

@@ -8,8 +8,13 @@ use bulkhead_protocol::{
     bidder::{Reply, Request},
     timing,
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 /// A gateway that is needed and says nothing, on a machine that answers, is taken for busy for so long.
 const HANGS_AFTER: Range<Duration> = timing::SUSPECT_AFTER..timing::GIVE_UP_AFTER;
@@ -106,26 +111,76 @@ impl Connection {
     /// Waits at a sibling until that one no longer names `present` as our home. The kernel of a worker
     /// that hangs acknowledges too, so only its operator can say that it has been replaced.
     async fn stand_by(&self, present: &str) -> (&str, Link) {
+        // Overloaded workers look the same, and are spared the handshakes while no bid is at stake.
+        while self.rpc.is_overloaded() && self.is_close_far() {
+            self.host.sleep(timing::HEDGE).await;
+        }
         let gateways = self.contact.gateways.iter().map(String::as_str);
         let mut others: Vec<&str> = gateways.filter(|address| *address != present).collect();
         let first = self.host.rng().random_range(0..others.len().max(1));
         others.rotate_left(first);
-        // Each is called once, since they may all be overloaded.
-        for other in others {
-            self.until_turn(Urgency::Pressing).await;
-            let trying = self.try_gateway(other);
-            let tried = self.host.timeout(self.eager_pause(), trying).await;
-            if let Some((mut link, Reply::Welcome(_))) = tried.flatten()
-                && self.until_not_home(present, &mut link).await.is_some()
+        let sound_siblings = AtomicUsize::new(0);
+        let mut waits = FuturesUnordered::new();
+        loop {
+            // Each is called once, since they may all be overloaded.
+            if sound_siblings.load(Relaxed) == 0
+                && let Some(other) = others.pop()
             {
-                return (other, link);
+                waits.push(self.wait_at(other, present, &sound_siblings));
+            }
+            tokio::select! {
+                biased;
+                Some(outcome) = waits.next() => {
+                    if let Some(found) = outcome {
+                        return found;
+                    }
+                }
+                () = self.host.sleep(self.eager_pause()) => {}
             }
         }
-        std::future::pending().await
     }
 
-    /// Listens to a sibling that has just welcomed us. `None` if it is lost or cut off.
-    async fn until_not_home(&self, present: &str, link: &mut Link) -> Option<()> {
+    /// Whether there is time to give up a gateway that hangs in the usual way, and still to bid.
+    fn is_close_far(&self) -> bool {
+        let Some(calendar) = self.subscription.likely() else {
+            return false;
+        };
+        let horizon = self.subscription.clock.now(&self.host) + timing::NEAR_CLOSE;
+        let mut windows = self.rpc.first_awaited().into_iter().chain([calendar.open]);
+        windows.all(|window| self.subscription.stays_open_until(window, horizon))
+    }
+
+    /// A sibling says that it is cut off once the worker that hangs has left it waiting too. It will still
+    /// hear of the move, so we stay. But it may have lost its control node, so it does not count as sound.
+    async fn wait_at<'a>(
+        &self,
+        sibling: &'a str,
+        present: &str,
+        sound_siblings: &AtomicUsize,
+    ) -> Option<(&'a str, Link)> {
+        self.until_turn(Urgency::Pressing).await;
+        let (mut link, first) = self.try_gateway(sibling).await?;
+        let is_cut_off = match first {
+            Reply::Welcome(_) => false,
+            Reply::CutOff => true,
+            _ => return None,
+        };
+        if is_cut_off {
+            self.greet(&mut link).await?;
+        }
+        sound_siblings.fetch_add(usize::from(!is_cut_off), Relaxed);
+        let outcome = self.until_not_home(present, &mut link, is_cut_off).await;
+        sound_siblings.fetch_sub(usize::from(!is_cut_off), Relaxed);
+        outcome.map(|()| (sibling, link))
+    }
+
+    /// Listens to a sibling that has just welcomed us. `None` if it is lost, or its news may be stale.
+    async fn until_not_home(
+        &self,
+        present: &str,
+        link: &mut Link,
+        mut is_cut_off: bool,
+    ) -> Option<()> {
         // A gateway that is our home names none, so this marks the end of its news.
         link.sender.send(codec::encode(&Request::Links));
         let mut is_home = false;
@@ -133,13 +188,16 @@ impl Connection {
             let frame = link.receiver.recv().await?;
             match decode(&frame)? {
                 Reply::Home(home) if home == present => is_home = true,
+                Reply::Home(_) | Reply::Links(_) if is_cut_off && !is_home => return None,
                 Reply::Home(home) => {
                     self.note_home(&home);
                     return Some(());
                 }
                 Reply::Links(_) if is_home => {}
                 Reply::Links(_) => return Some(()),
-                Reply::CutOff => return None,
+                Reply::CutOff => is_cut_off = true,
+                // It must not pass for the silent gateway's answer to the roll call, or we would stop standing by.
+                Reply::Calendar(calendar) => self.subscription.hear(self.operator, calendar),
                 reply => self.dispatch(reply, frame.len()).await?,
             }
         }

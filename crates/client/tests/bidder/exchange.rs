@@ -394,7 +394,7 @@ fn boot_worker(machine: &Machine, control: &str, operator: OperatorId, settings:
         cold: false,
         memory_bytes: policy.memory_bytes(),
         disk_bytes: policy.disk_bytes(),
-        has_spares: false,
+        has_spares: policy.spares > 0,
         release: bulkhead_deployment::this_release().clone(),
         retention: settings.retention.clone(),
     };

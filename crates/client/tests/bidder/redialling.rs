@@ -1,15 +1,19 @@
 //! What a bidder's attempts to connect cost an operator that has tens of thousands like it.
 
-use crate::{A_WHILE, exchange::*, test};
+use crate::{A_WHILE, exchange::*, test, test_with};
 use bulkhead_client::{Client, Fate};
 use bulkhead_host::backend::Connection;
 use bulkhead_mpc_core::TripleLayout;
-use bulkhead_primitives::OperatorId;
+use bulkhead_primitives::{OperatorId, Party};
 use bulkhead_protocol::{
     limits::Quota,
     motion::{Bidder, Change, Schedule},
 };
-use bulkhead_simulator::tap::{self, Dial, Tap};
+use bulkhead_simulator::{
+    Machine,
+    tap::{self, Dial, Tap},
+};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use std::{
     io::{self, ErrorKind},
@@ -181,6 +185,89 @@ fn a_bidder_leaves_paused_workers_whose_shard_has_moved() {
         assert!(
             took < Duration::from_secs(5),
             "the bidder has stayed with the paused workers"
+        );
+    });
+}
+
+/// Each operator's worker that has the shard.
+async fn owners(exchange: &Exchange) -> Vec<Machine> {
+    let mut owners = Vec::new();
+    for (operator, status) in exchange.admin.statuses(Duration::from_secs(1)).await {
+        let index = status.workers.iter().position(|it| !it.shards.is_empty());
+        owners.push(exchange.node(operator.0, 1 + index.unwrap()));
+    }
+    owners
+}
+
+/// Those three and two cheaters could have saved a sheet, so no sibling may go on without their disks.
+#[test]
+fn with_three_workers_paused_and_no_spares_a_bid_waits_until_one_is_back() {
+    test(async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        exchange.world.sleep(A_WHILE).await;
+        let owners = owners(&exchange).await;
+        owners[..3].iter().for_each(Machine::pause);
+        let bidding = async {
+            assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+            exchange.world.now()
+        };
+        let resuming = async {
+            exchange.world.sleep(3 * A_WHILE).await;
+            assert!(!exchange.world.paths().contains_key("shard-moved"));
+            owners[0].resume();
+            exchange.world.now()
+        };
+        let (saved, resumed) = futures::join!(bidding, resuming);
+        println!("saved after {:?}", saved.since(resumed));
+        assert!((resumed..resumed + Duration::from_secs(5)).contains(&saved));
+    });
+}
+
+/// Every worker that has the shard is paused 4 s before the close, while bidders come and bid.
+#[test]
+fn bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off() {
+    let mut setup = Setup::default();
+    setup.policy.spares = 1;
+    test_with(setup, async |exchange| {
+        let parties = || (1..=14).map(|number| Party { number, ..CARRIER });
+        let bidder = |party| Bidder {
+            party,
+            key: party_key(party).public().clone(),
+            quota: Quota::UNLIMITED,
+        };
+        let admission = Change::Admit {
+            deployment: 0,
+            bidders: parties().map(bidder).collect(),
+        };
+        exchange.admin.change(admission).await.unwrap();
+        let carriers = join_all(parties().map(|party| exchange.client(party))).await;
+        join_all(carriers.iter().map(|it| send(it, offer(0, 200)))).await;
+        let schedule = Schedule {
+            round: 0,
+            close: exchange.world.now() + A_WHILE,
+            period: Duration::from_secs(10),
+        };
+        let change = Change::Reschedule {
+            deployment: 0,
+            schedule,
+        };
+        exchange.admin.change(change).await.unwrap();
+        let owners = owners(&exchange).await;
+        let paused = schedule.close - Duration::from_secs(4);
+        exchange.world.host().sleep_until_wall_clock(paused).await;
+        owners.iter().for_each(Machine::pause);
+
+        let bid = async |carrier: &Client| {
+            assert_eq!(send(carrier, offer(0, 100)).await, Fate::Saved);
+            exchange.world.now().since(paused)
+        };
+        // The spares pass its requests on, and so find out that the workers are silent.
+        let newcomer = async { bid(&exchange.client(CARRIER).await).await };
+        let (waits, last) = futures::join!(join_all(carriers.iter().map(bid)), newcomer);
+        println!("saved after {waits:?} {last:?}");
+        assert!(
+            waits.iter().all(|wait| *wait < Duration::from_secs(5)),
+            "some bidder was slow to find the spares"
         );
     });
 }

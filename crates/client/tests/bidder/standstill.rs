@@ -92,7 +92,6 @@ fn a_bidder_whose_sheet_waits_sends_it_once_more_and_calls_each_sibling_once_at_
 }
 
 #[test]
-#[should_panic(expected = "it dials workers that may be overloaded")]
 fn a_bidder_whose_sheet_waits_dials_beside_no_link() {
     while_a_sheet_waits(|cost| assert!(cost.calls == 0, "it dials workers that may be overloaded"));
 }
