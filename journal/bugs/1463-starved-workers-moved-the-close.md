@@ -8,5 +8,8 @@
 
 **Tests.** `no_close_moves_when_starved_workers_are_overloaded`, which failed before, and `however_starved_the_workers_are_they_save_what_they_can_and_move_no_close`, in the lab.
 
-**Still open.** With real processes and 10,000 clients, [the close moved in three runs of three](../1270-no-repeats-into-a-queue.md), and the cause was not found. The simulator charges nothing for sockets, and no test there shows it. `benchmarks/starved.py --finish 100` shows the late results.
-Two guesses: an appeal that stays open for 2 s counts as an outage, and so does a sync that waits as long. The runs shared one disk with 40,000 clients' journals.
+**Still open.** With real processes and 10,000 clients, [the close moved in three runs of three](../1270-no-repeats-into-a-queue.md). The simulator charges nothing for sockets, and no test there shows it.
+
+A worker now logs why it is `out of touch with a quorum`. In two runs of `benchmarks/starved.py`, side by side, the close of the round with the bids did not move. In one, that of the next round did, 45 s later.
+Three workers had then had no heartbeat from a fourth for 2 s, and with two operators dead that is an outage. No appeal was open at those three and no sync was late, which had been our two guesses.
+What kept that worker silent is not known. Bidders were fetching results and preparing the next round, and had made 15,000 appeals in those 45 s.
