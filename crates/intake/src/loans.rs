@@ -11,9 +11,9 @@ use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::{
     ledger::Ledger,
     limits::{Pool, Quota},
-    sheet::Bid,
+    sheet::{Bid, Sheet},
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Deref};
 
 /// The kinds of room are numbered. Those after these are the bids of each clearing shard.
 const SHEETS: usize = 0;
@@ -41,6 +41,10 @@ fn tiers(size: u64) -> [(u64, u64); 3] {
 /// What one operator has lent in one shard of one window.
 pub struct Loans {
     pool: Pool,
+    /// The shard's [spare sheets](Ledger::spare_sheets).
+    spare_sheets: u64,
+    /// How many sheets that only withdraw it has, of borrowers and others.
+    withdrawal_sheets: u64,
     /// By kind.
     borrowers: BTreeMap<Party, Vec<Balance>>,
     /// By kind, what counts against each of the [`tiers`].
@@ -56,22 +60,27 @@ struct Balance {
     used: u32,
     /// By the withdrawals that come on top of a quota.
     withdrawn: u32,
+    /// The same, of its later keys. A thief may have used up the rest.
+    withdrawn_after_removal: u32,
     /// What it has of the pool, used or not.
     granted: u32,
 }
 
 impl Balance {
-    /// Whether a sheet that only withdraws gets so much of this kind on top of the quota. A party can take
-    /// back all that it has sent, however empty the pool is. Each kind is judged alone, so its rows stay free
-    /// when its sheet has to come out of the quota.
-    fn may_withdraw(self, amount: u32, quota: Quota, kind: usize) -> bool {
-        let withdrawn = self.withdrawn.saturating_add(amount);
-        if kind == SHEETS {
-            u64::from(withdrawn) <= quota.all_sheets() - quota.sheets
-        } else {
-            withdrawn <= self.used || excess(withdrawn, quota, kind) == 0
+    fn withdrawn_like(&mut self, sheet: &Summary) -> &mut u32 {
+        match sheet.later_key {
+            Some(_) => &mut self.withdrawn_after_removal,
+            None => &mut self.withdrawn,
         }
     }
+}
+
+/// What a sheet's use of one kind of room counts against.
+#[derive(PartialEq)]
+enum Charge {
+    Nothing,
+    Withdrawals,
+    QuotaOrLoan,
 }
 
 fn amounts(sheet: &Summary) -> impl Iterator<Item = (usize, u32)> {
@@ -104,6 +113,8 @@ impl Loans {
     pub fn new(pool: Pool) -> Self {
         Self {
             pool,
+            spare_sheets: 0,
+            withdrawal_sheets: 0,
             borrowers: BTreeMap::new(),
             lent: Vec::new(),
             slots: KeyedMap::default(),
@@ -116,7 +127,7 @@ impl Loans {
     pub fn lend(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) -> bool {
         let has_room = amounts(sheet).all(|(kind, amount)| {
             let balance = self.balance(sheet.party, kind);
-            if sheet.only_withdraws && balance.may_withdraw(amount, quota, kind) {
+            if self.charge(sheet, kind, amount, quota) != Charge::QuotaOrLoan {
                 return true;
             }
             let wanted = excess(balance.used.saturating_add(amount), quota, kind);
@@ -134,17 +145,58 @@ impl Loans {
         has_room && has_slots
     }
 
-    /// The same, room or not.
+    /// A party can take back all that it has sent, however empty the pool is. Each kind is judged alone, so a
+    /// withdrawal's rows stay free when its sheet has to come out of the quota.
+    fn charge(&self, sheet: &Summary, kind: usize, amount: u32, quota: Quota) -> Charge {
+        if !sheet.only_withdraws {
+            return Charge::QuotaOrLoan;
+        }
+        let mut balance = self.balance(sheet.party, kind);
+        let withdrawn = balance.withdrawn_like(sheet).saturating_add(amount);
+        let is_on_top = if kind == SHEETS {
+            u64::from(withdrawn) <= self.sheets_on_top(sheet, quota)
+        } else if self.spare_sheets > 0 && sheet.is_single_withdrawal() {
+            return Charge::Nothing;
+        } else {
+            withdrawn <= balance.used || excess(withdrawn, quota, kind) == 0
+        };
+        if is_on_top {
+            Charge::Withdrawals
+        } else {
+            Charge::QuotaOrLoan
+        }
+    }
+
+    /// As many as a party that borrows nothing gets.
+    fn sheets_on_top(&self, sheet: &Summary, quota: Quota) -> u64 {
+        let own = match sheet.later_key {
+            Some(_) => quota.all_sheets(),
+            None => quota.all_sheets() - quota.sheets,
+        };
+        if self.withdrawal_sheets < self.spare_sheets {
+            own.saturating_add(self.spare_sheets / 2)
+        } else {
+            own
+        }
+    }
+
+    /// Counts the sheet, room or not.
     fn count(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) {
         let party = sheet.party;
         for (kind, amount) in amounts(sheet) {
+            let charge = self.charge(sheet, kind, amount, quota);
             let balance = of_kind(self.borrowers.entry(party).or_default(), kind);
-            if sheet.only_withdraws && balance.may_withdraw(amount, quota, kind) {
-                balance.withdrawn = balance.withdrawn.saturating_add(amount);
-            } else {
-                balance.used = balance.used.saturating_add(amount);
-                let wanted = excess(balance.used, quota, kind);
-                self.grant(party, kind, wanted);
+            match charge {
+                Charge::Nothing => {}
+                Charge::Withdrawals => {
+                    let withdrawn = balance.withdrawn_like(sheet);
+                    *withdrawn = withdrawn.saturating_add(amount);
+                }
+                Charge::QuotaOrLoan => {
+                    balance.used = balance.used.saturating_add(amount);
+                    let wanted = excess(balance.used, quota, kind);
+                    self.grant(party, kind, wanted);
+                }
             }
         }
         for (auction, slots, more) in Vec::from_iter(self.further_slots(party, bids, quota)) {
@@ -235,11 +287,11 @@ impl Intake {
     }
 
     /// Whether we may sight a sheet that is within its party's ceiling. If so, it has been counted.
-    /// `read_bids` gives `None` if the disk has failed.
-    pub(crate) fn lend<B: AsRef<[Bid]>>(
+    /// `read` gives `None` if the disk has failed.
+    pub(crate) fn lend<S: Deref<Target = Sheet>>(
         &mut self,
         sheet: &Summary,
-        read_bids: impl FnOnce() -> Option<B>,
+        read: impl FnOnce() -> Option<S>,
         ledger: &Ledger,
     ) -> bool {
         let Some(deployment) = ledger.deployment(sheet.deployment) else {
@@ -253,27 +305,37 @@ impl Intake {
             return true;
         };
         let pool = deployment.lendable(sheet.round);
+        let spare_sheets = ledger.spare_sheets(deployment, sheet.round);
         if self.loans.is_none() {
-            self.loans = self.count_book(pool, quota_of);
+            self.loans = self.count_book(pool, spare_sheets, quota_of);
         }
-        let (Some(loans), Some(bids)) = (&mut self.loans, read_bids()) else {
+        let (Some(loans), Some(whole)) = (&mut self.loans, read()) else {
             return false;
         };
         loans.pool = pool;
+        loans.spare_sheets = spare_sheets;
+        loans.withdrawal_sheets = self.book.usage.withdrawal_sheets();
         if let Some(leases) = self.leases.take() {
             loans.renew(leases, quota_of);
         }
-        loans.lend(sheet, bids.as_ref(), quota)
+        loans.lend(sheet, &whole.header.bids, quota)
     }
 
     /// Or each restart would lend the whole pool again.
-    fn count_book(&self, pool: Pool, quota_of: impl Fn(Party) -> Option<Quota>) -> Option<Loans> {
+    fn count_book(
+        &self,
+        pool: Pool,
+        spare_sheets: u64,
+        quota_of: impl Fn(Party) -> Option<Quota>,
+    ) -> Option<Loans> {
         let mut loans = Loans::new(pool);
+        loans.spare_sheets = spare_sheets;
         for &index in &self.book.indexes {
             let sheet = self.store.at(index);
             if let Some(quota) = quota_of(sheet.party()) {
                 loans.count(sheet.summary(), &sheet.read().ok()?.header.bids, quota);
             }
+            loans.withdrawal_sheets += u64::from(sheet.summary().only_withdraws);
         }
         Some(loans)
     }
