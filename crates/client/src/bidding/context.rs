@@ -25,6 +25,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 pub(crate) struct Identity {
     pub key: SecretKey,
     pub former_keys: Vec<FormerKey>,
+    /// Their sheets have the marks of these.
+    pub former_secrets: Vec<SecretKey>,
     pub party: Party,
     pub deployment: DeploymentId,
     pub program: Program,

@@ -58,6 +58,7 @@ impl Workers {
             shards: Default::default(),
             key: bidder_key(PARTY),
             former_keys: Vec::new(),
+            former_secrets: Vec::new(),
             party: PARTY,
             deployment: WINDOW.deployment,
             program: self

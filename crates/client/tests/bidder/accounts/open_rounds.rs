@@ -143,6 +143,62 @@ fn the_stolen_pads_open_no_bid_that_the_owner_makes_in_an_open_round() {
     });
 }
 
+/// Finding 1931.
+#[test]
+fn a_repeat_after_a_recovery_brings_no_withdrawn_bid_back() {
+    test(|exchange| async move {
+        let (code, mut record) = open_account(&exchange).await;
+        set_reserves(&exchange, 500).await;
+        let is_repeat = async |client: &Client| {
+            let name = Some(bulkhead_client::RequestName::new("a name"));
+            let tickets = client.submit_named(WINDOW, name, vec![offer(0, 400)]).await;
+            let ticket = tickets.unwrap().remove(0);
+            let is_repeat = ticket.is_repeat;
+            assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+            is_repeat
+        };
+        let (phone, _) = start(&exchange, "phone", &record).await.unwrap();
+        assert!(!is_repeat(&phone).await);
+        assert_eq!(send(&phone, withdrawal(0)).await, Fate::Saved);
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        assert!(is_repeat(&laptop).await);
+        exchange.admin.close(WINDOW).await;
+        assert_eq!(private_outputs(&laptop, WINDOW).await, [(0, Json::Null)]);
+    });
+}
+
+#[test]
+fn a_later_key_gets_its_pads_although_two_cheaters_withhold_them() {
+    test(|exchange| async move {
+        let (code, mut record) = open_account(&exchange).await;
+        set_reserves(&exchange, 500).await;
+        drop(recover(&exchange, &code, &mut record, "laptop").await);
+        let keys = AccountKeys::open(&record, &key_of("laptop")).unwrap();
+        let config = Config {
+            key: keys.working_key("carrier"),
+            former_keys: keys.former_keys("carrier"),
+            ..exchange.config(CARRIER)
+        };
+        let withhold = |operator: OperatorId, reply| match reply {
+            Reply::PadKeys { .. } if [0, 5, 6].contains(&operator.0) => Vec::new(),
+            reply => vec![reply],
+        };
+        let host = boot_lied_to(&exchange.world.machine("spare"), vec![Arc::new(withhold)]);
+        let laptop = Client::start(host, config).await.unwrap();
+        let fate = exchange
+            .world
+            .host()
+            .timeout(A_WHILE, send(&laptop, offer(0, 400)))
+            .await;
+        assert_eq!(fate, Some(Fate::Saved));
+        exchange.admin.close(WINDOW).await;
+        assert_eq!(
+            private_outputs(&laptop, WINDOW).await,
+            [(0, json!({"price": 500, "transit": 1}))]
+        );
+    });
+}
+
 #[test]
 fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_withdrawal() {
     test(|exchange| async move {
@@ -209,7 +265,6 @@ fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid() {
 }
 
 #[test]
-#[should_panic(expected = "a party that borrows gets no new room to withdraw")]
 fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
     test(|exchange| async move {
         let pool = Pool {
@@ -245,6 +300,8 @@ fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
             verdict.is_some_and(|it| it.unwrap().fate == Fate::Saved)
         };
         assert!(is_saved(&thief, withdrawal(1)).await);
+        // This one stays, so the owner's withdrawal is no sweep.
+        assert!(is_saved(&thief, offer(2, 1)).await);
         let mut price = 1;
         while is_saved(&thief, offer(0, price)).await {
             price += 1;
@@ -299,7 +356,6 @@ fn wins_despite_pending_withdrawal(replaces_key: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a pending withdrawal has died with its key")]
 fn a_device_that_stays_sends_what_was_pending_when_the_key_changed() {
     assert!(!wins_despite_pending_withdrawal(false));
     assert!(

@@ -108,7 +108,8 @@ impl ShardServer {
             kept.statement.appeal == appeal && kept.statement.calendar == calendar.digest()
         };
         let facts = kept.filter(is_current).unwrap_or_else(|| {
-            let owner = deployment.pad_owners(window.round)(appeal.party);
+            // Only the present key signs, under its own pads in every round (AC9).
+            let owner = deployment.pad_owners(u64::MAX)(appeal.party);
             let held = seeds.pad_keys(deployment.id, owner);
             Signed::new(appeal.answer(&calendar, &held, roster), roster, *me, key)
         });
