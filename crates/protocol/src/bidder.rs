@@ -40,6 +40,10 @@ use std::{ops::Range, time::Duration};
 /// The largest request that a gateway takes.
 pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 
+/// The first half of the cursor with which a bidder begins to read its sheets. No hash is this low. A bidder that knows
+/// no [later keys](crate::later_key) has zeros there.
+pub const FIRST_CURSOR: [u8; 16] = 1u128.to_be_bytes();
+
 /// A [`Request::Watch`] that names more auctions than this may be answered with all of the window's,
 /// since the worker need not keep so long a list.
 pub const EXACT_WATCH_MAX: usize = 1 << 10;

@@ -113,9 +113,8 @@ impl Submission {
         if matches!(self.content, Content::AfterTerms(..)) {
             return Ok(None);
         }
-        let mut keys = [&context.me.key]
-            .into_iter()
-            .chain(context.me.former_secrets.iter().rev());
+        let me = context.me.clone();
+        let mut keys = [&me.key].into_iter().chain(me.former_secrets.iter().rev());
         if let Some(orders_by_sheet) =
             keys.find_map(|key| self.signed_elsewhere(register, NameMark::new(naming, key)))
         {
