@@ -55,6 +55,6 @@ The repeats and appeals that bidders now [put off](1270-no-repeats-into-a-queue.
 - Workers on new disks give up a record on a store's mere error. Five of them would tell bidders of a false loss.
 - A report for a refounding trusts the worker's note of its cold records.
 - A dry run of a named repeat shows values that the real request ignores.
-- After a change of key, `state_facts` hashes the old key's pads. A refounding with later keys, and their seal beyond 16,384 sheets.
+- A refounding with later keys.
 - `verify/history/history.py` fails with a TypeError on a generated workload of `budget`.
 - `verify/market` has no confirming rule, no removed device and no lost round.

@@ -21,7 +21,15 @@ The commands, the page and the phone needed no new action: they bid, withdraw an
 **Cost.** New circuits, which differ only for such sheets, so a deployed rule needs protocol 13 and no switch. A new kind of entry. An account that changes its key can send a second allowance of withdrawals in the two open rounds, for which the capacity does not pay.
 
 **What a thief can still do** before it is removed, and only in the two open rounds: use up the quota of bids, equivocate, or, with a rewritten client, take all draws or get more bids counted than one quota of withdrawals covers. Those are signed acts of the party, and P127 keeps them.
-`a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid` (client) is expected to fail.
+`a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid` and `a_thief_that_has_equivocated_keeps_the_owner_from_no_auction` (client) are expected to fail.
+Operators cannot tell a theft from an owner that replaces its own key. So a new quota of bids would be one for every account, which the capacity does not pay for (P245) and a hard limit forbids (P246).
+
+**Two mistakes in this mend** were found by reading, and no release had them.
+
+| mistake | mend | test |
+| --- | --- | --- |
+| An appeal for facts hashed the old key's pads. If three operators withheld theirs, a later key never got its own | It hashes the present key's | `a_later_key_gets_its_pads_although_two_cheaters_withhold_them` (client) |
+| With its second allowance, a later key could have more sheets than a party seal lists. Its removal then waited for the close | No key gets more than 16,384, unless administrators grant more | `a_party_seal_can_list_all_sheets_of_any_key_and_its_sweeps` (intake) |
 
 **Tests.** `accounts::open_rounds` (client), `accounts::theft` (cli), `accounts::tests::later_keys` (protocol) and the model `later_keys`.
 

@@ -1,13 +1,23 @@
-# What is pending when an account's key changes is never sent (finding 1904, open)
+# What was pending when an account's key changed was never sent (finding 1904)
 
 **Found by** an independent test of later keys and the rolling upgrade.
 
-**How it shows.** A withdrawal is `pending` in an outage, and the recovery code is replaced or another device is removed. The agent comes back with the new key while the round is open. The withdrawal stays `pending` until the close, is then refused, and the bid wins.
-The status is true throughout. A repeat under the same `Idempotency-Key` stays pending too; one without a name is saved at once. A load whose posting was pending has lost its round in the same way.
+**How it showed.** A withdrawal was `pending` in an outage, and the recovery code was replaced or another device removed. The agent came back with the new key while the round was open. The withdrawal stayed `pending` until the close, was then refused, and the bid won.
+A repeat under the same `Idempotency-Key` stayed pending too. A load whose posting was pending lost its round in the same way.
 
-**Cause.** The former key's party seals strike the sheet, and nothing signs its rows again under the later key.
+**Cause.** The former key's party seals strike the sheet, and nothing signed its rows again under the later key.
 
-**Why it is open.** There was no time for an attempt, and signing again at the start would be wrong. A later key's versions outrank the former key's, so an old row could replace what the owner has saved since.
-The client must first know that the seals have struck the sheet, and must never sign again a thief's sheet that it took back from the operators.
+**Mend.** Rule V8, in `client::stranded`, so the agent, the commands and the phone all have it. A process signs again what its own folder has signed under a former key, if that has no quorum of receipts. A posting gets its terms again.
 
-**Test.** `a_device_that_stays_sends_what_was_pending_when_the_key_changed` (client) is expected to fail. It first checks that the withdrawal counts if the key stays.
+| danger | what prevents it |
+| --- | --- |
+| An old row replaces what the owner has saved since | It first reserves, and reads the party's sheets from five operators. It leaves out each row that has a higher version, in the same step that signs |
+| A thief's sheet gets the new key's signature | Sheets that were taken back from the operators are never signed again |
+| Each start signs it once more | The new sheet is such a higher version |
+| The request's repeat tells of the struck sheet | The name passes to the new sheets, and is synced with them |
+
+The first plan was to learn from the log that the seals had struck the sheet. That is not needed: if the old sheet counts too, the new one says the same.
+
+**Cost.** The rows count twice against a strict quota, and if they do not fit they stay pending. So do sheets whose versions a caller gave, since that caller answers for them, and all sheets under protocol 12, where a later key cannot sign.
+
+**Tests.** `a_device_that_stays_sends_what_was_pending_when_the_key_changed` and `accounts::stranded` (client).

@@ -1,4 +1,4 @@
-# After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, open)
+# After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, partly open)
 
 **Found by** an independent test of later keys and the rolling upgrade. It came with the mend of 1430.
 
@@ -6,7 +6,12 @@
 
 **Cause.** The old `OwnSheets::read` takes a later key's sheet for a forgery, stops reading, and counts that as a finished reading.
 
-**Why it is open.** There was no time for an attempt. The mistake is in a released client, so operators would have to withhold their answer from such a client where a later key has signed.
-An account avoids it by upgrading all its devices before it removes one or replaces its code.
+**Mend.** The mistake is in a released client, so operators withhold their answer from it. A newer client begins a reading with a cursor that the old one never sends, which needs no new request.
+A worker that holds a later key's sheet does not answer the old cursor until the window is agreed. The old agent then says that it cannot check its list.
 
-**Test.** None yet. It needs the binary of 8ac24a05, so it belongs in `verify/upgrades`.
+**Cost.** Such an agent has no list of that round, in which it could not sign anyway.
+
+**Still open.** Once the window is agreed, the old agent's list of that round can still lack sheets. Its results and awards are right. It reads its sheets before it tells a round's results, so to withhold them for good would stop it for good.
+No answer can show it a sheet whose signature it cannot check. An account avoids this by upgrading all its devices before it removes one or replaces its code.
+
+**Test.** `an_earlier_release_gets_no_list_of_an_open_window_that_it_would_misread` (client). What is left is in the old binary alone, which CI does not have, so no test is expected to fail.

@@ -40,7 +40,7 @@ impl Trading {
             quota: Quota {
                 bids: 600,
                 sheets: 1,
-                slots: if party.number == TRADER { 256 } else { 1 },
+                slots: if party.number == TRADER { 150 } else { 1 },
                 postings: 0,
                 borrows,
             },
@@ -71,8 +71,8 @@ impl Trading {
         self.version += 1;
         let mut header = header(SHARD, party(number), self.version);
         let bid = |place: u32| Bid {
-            auction: place / 256,
-            slot: place as u8,
+            auction: place / 150,
+            slot: (place % 150) as u8,
             withdrawn,
             ..header.bids[0]
         };
