@@ -148,8 +148,9 @@ fn spare_sheets_take_nothing_from_a_loan() {
 fn after_a_flood_a_party_without_sheets_can_withdraw_all_that_stands() {
     for borrows in [false, true] {
         let mut trading = Trading::new(borrows, SPARE_SHEETS);
-        trading.withdraw_singly(TRADER + 1);
-        trading.withdraw_singly(TRADER + 2);
+        for flooder in [TRADER + 1, TRADER + 2] {
+            while trading.send(flooder, 0..1, true) {}
+        }
         assert!(trading.bid(0..600));
         let first = trading.withdraw_singly(TRADER);
         assert!(first < 20 && !trading.withdraw(first..first + 255));
@@ -180,7 +181,8 @@ fn a_withdrawal_under_an_older_version_is_no_sweep() {
 fn a_party_seal_can_list_all_sheets_of_any_key_and_its_sweeps() {
     let bench = Trading::new(true, 4 * PARTY_SEAL_SHEETS_MAX).bench;
     let intake = &bench.nodes[0].intake;
-    for later_key in [None, Some(Box::new([1; 32]))] {
+    let key = bidder_key(party(TRADER)).public().to_bytes();
+    for later_key in [Some(Box::new(key)), None] {
         let mut usage = Usage::default();
         let mut taken = 0;
         for only_withdraws in [false, true] {
