@@ -15,3 +15,4 @@ A worker that holds a later key's sheet does not answer the old cursor until the
 No answer can show it a sheet whose signature it cannot check. An account avoids this by upgrading all its devices before it removes one or replaces its code.
 
 **Test.** `an_earlier_release_gets_no_list_of_an_open_window_that_it_would_misread` (client). What is left is in the old binary alone, which CI does not have, so no test is expected to fail.
+On real processes, an agent of 8ac24a05 answered 200 with the withdrawn bid before the mend, and 503 after it. After the close it had the right results, and listed the withdrawn bid as `saved`.
