@@ -1,9 +1,9 @@
-//! The way out for a party that has no sheet left: rule Q10 of `docs/protocol/inputs.md`.
+//! The way out for a party that has no room left to withdraw: rule Q10 of `docs/protocol/inputs.md`.
 //!
 //! A *sweep* is a sheet that withdraws all the party's bids that still stand, or all its postings, or very many. It
-//! is taken beyond any quota of sheets. Such a party can place nothing new, so it has few sweeps to send.
+//! is taken beyond the quota. A party without sheets can place nothing new, so it has few sweeps to send.
 
-use crate::{Intake, Summary, hashing::KeyedMap, store::Indexes};
+use crate::{Intake, Summary, hashing::KeyedMap, quota::Allowance, store::Indexes};
 use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -16,7 +16,7 @@ const SWEEP_ROWS: usize = 256;
 /// So many places in a party seal are kept for sweeps.
 pub(crate) const KEPT_SEAL_PLACES: u64 = 16;
 
-/// What stands of the parties that have run out of sheets.
+/// What stands of the parties that have run out of room.
 #[derive(Default)]
 pub(crate) struct Sweeps {
     by_party: KeyedMap<Party, Placed>,
@@ -110,10 +110,11 @@ impl Intake {
         ledger: &Ledger,
     ) -> bool {
         let deployment = ledger.deployment(sheet.deployment);
-        // Without spare sheets, peers would not follow the books that they make at first.
+        // They come with protocol 13, as spare sheets do.
         let are_taken = deployment.is_some_and(|it| ledger.spare_sheets(it, sheet.round) > 0);
         if !are_taken
             || !sheet.only_withdraws
+            || !self.book.usage.has_room(sheet, Allowance::SWEEPS, ledger)
             || self.book.usage.check_seal_room(sheet, 0, ledger).is_err()
         {
             return false;

@@ -166,6 +166,16 @@ fn after_a_flood_a_party_without_sheets_can_withdraw_all_that_stands() {
 }
 
 #[test]
+fn sweeps_have_one_more_quota_of_rows_and_no_more() {
+    let mut trading = Trading::new(false, SPARE_SHEETS);
+    let rows = fixtures::QUOTA.bids as u32;
+    let mut bid_and_withdraw = || trading.send(0, 0..1, false) && trading.send(0, 0..rows, true);
+    assert_eq!([(); 3].map(|()| bid_and_withdraw()), [true, true, false]);
+    trading.lose_every_disk();
+    trading.assert_just_the_saved_count();
+}
+
+#[test]
 fn a_withdrawal_under_an_older_version_is_no_sweep() {
     let mut trading = Trading::new(false, SPARE_SHEETS);
     trading.version = 1_000;
