@@ -165,6 +165,9 @@ pub enum Note {
     VoucherPage(Window, Option<VoucherPage>),
     /// Passes on the sender's siblings' [`SiblingMessage::NewShardUnableFor`], by the shards' indices.
     NewShardsUnableFor(Window, Vec<(u16, Duration)>),
+    /// Answered only by those who have synced the window's voucher.
+    WhoKeepsVoucher(Window),
+    KeepsVoucher(Window),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean

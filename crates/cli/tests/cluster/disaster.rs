@@ -223,7 +223,11 @@ impl Exchange {
         let plan = self.at(0, "refound plan").succeeds();
         assert_eq!(self.at(6, "refound plan").succeeds(), plan);
         let hash = plan.split_whitespace().last().unwrap();
-        let sign = format!("refound sign {hash}");
+        let mut sign = format!("refound sign {hash}");
+        if plan.contains("STOPPED") {
+            let refusal = self.at(2, &sign).args(["--root", "root-2.key"]).fails();
+            sign += &format!(" {}", refusal.split('`').nth(1).unwrap());
+        }
         assert!(self.at(2, &sign).fails().contains("--root"));
         for operator in 2..ALL.end {
             run(&mut self.at(operator, &format!("{sign} --root root-{operator}.key")));
@@ -586,7 +590,7 @@ fn an_offer_whose_round_is_void_is_ended_before_that_round_makes_another() {
 }
 
 #[test]
-fn so_is_one_that_honest_survivors_void_under_a_rule_with_state() {
+fn so_is_one_under_a_rule_with_state() {
     assert_a_void_offer_is_ended(true);
 }
 
@@ -626,15 +630,10 @@ fn assert_a_void_offer_is_ended(has_state: bool) {
             assert_eq!(events(agent, story.len()), story.join(", "));
         }
     };
-    let make_first_offer = |exchange: &Exchange| {
+    exchange.hide(|exchange| {
         make_offer(exchange);
         assert_told(&["offered 0"]);
-    };
-    if has_state {
-        make_first_offer(&exchange);
-    } else {
-        exchange.hide(make_first_offer);
-    }
+    });
 
     assert!(exchange.refound(3, once).contains("VOID: round 0 and"));
     assert_told(&["offered 0", "voided 0"]);

@@ -3,11 +3,12 @@
 
 use super::{State, accounts::ChosenNumbers, later_key_seals::LaterKeySeals};
 use crate::release::ProtocolVersion;
+use bulkhead_primitives::{OperatorId, SeedEpoch};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 const ADDITIONS_SINCE: ProtocolVersion = 13;
 
@@ -15,6 +16,7 @@ const ADDITIONS_SINCE: ProtocolVersion = 13;
 pub(super) struct Additions {
     pub later_key_seals: LaterKeySeals,
     pub chosen_numbers: ChosenNumbers,
+    pub missed_seeds: BTreeSet<(SeedEpoch, OperatorId)>,
 }
 
 /// A state as protocol 12 encodes it.

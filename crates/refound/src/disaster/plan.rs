@@ -65,7 +65,7 @@ impl Plan {
             erased.insert(epoch);
         }
         let salvaged = old.deployments().iter().map(|it| survivors.salvage(it));
-        let salvaged: Vec<_> = salvaged.collect::<Result<_>>()?;
+        let salvaged = Vec::from_iter(salvaged);
 
         let void_from = salvaged.iter().map(|it| it.first_void).collect();
         let reporters = BTreeSet::from_iter(reports.keys().copied());
@@ -81,6 +81,9 @@ impl Plan {
                         ..window
                     },
                 );
+            }
+            if salvage.is_stopped {
+                remembered.stop(salvage.first_remembered.deployment);
             }
         }
         let successor = remembered.successor(void_from, losses);
@@ -119,6 +122,20 @@ impl Plan {
             .filter(is_unvouched)
             .map(|it| it.round)
             .collect()
+    }
+
+    /// Fails unless the administrator has named every rule that the plan stops. Its state is then gone for good.
+    pub fn check_stops(&self, named: &[String]) -> Result<()> {
+        for (deployment, salvage) in self.old.deployments().iter().zip(&self.salvaged) {
+            let name = &deployment.program.name;
+            ensure!(
+                !salvage.is_stopped || named.contains(name),
+                "these reports lack the secret state that round {} of {name} leaves, or its seeds. Get every \
+                 survivor's report. If the plan still stops that rule, sign it with `--stop {name}`",
+                salvage.first_void - 1
+            );
+        }
+        Ok(())
     }
 
     /// That of the new genesis, which covers the losses.
@@ -253,11 +270,12 @@ fn describe(to: &mut fmt::Formatter, deployment: &Deployment, salvage: &Salvage)
         "  VOID: round {first_void} and all later ones, with {} sheets of bids and {} posted auctions",
         salvage.void_sheets, salvage.void_postings
     )?;
-    if let Some(Window { round, stage, .. }) = salvage.last_agreed_void {
-        writeln!(
+    if salvage.is_stopped {
+        return writeln!(
             to,
-            "  VOID: results that bidders may have read, up to stage {stage} of round {round}"
-        )?;
+            "  STOPPED: its secret state cannot be carried past round {}, so no further round opens",
+            first_void - 1
+        );
     }
     if deployment.schedule.close != Time::NEVER {
         writeln!(

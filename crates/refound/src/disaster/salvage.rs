@@ -4,7 +4,6 @@
 //! it. A false claim can only stall the successor, as all that is fetched is checked against the log.
 
 use super::DisasterReport;
-use anyhow::{Result, ensure};
 use bulkhead_primitives::{SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     ledger::{Deployment, Ledger, REMEMBERED_ROUNDS},
@@ -27,8 +26,8 @@ pub(super) struct Salvage {
     /// The successor computes the rounds from this one up to the void ones, on their agreed bids.
     pub first_unstored: u64,
     pub first_void: u64,
-    /// The last window that is void although it was agreed. Somebody may have its results.
-    pub last_agreed_void: Option<Window>,
+    /// No agreed window is void. A plan's hash covers this all the same, as it did in the last release.
+    last_agreed_void: Option<Window>,
     /// How many sheets of void rounds the survivors have, saved or not.
     pub void_sheets: usize,
     /// How many auctions were listed for void rounds by postings.
@@ -41,6 +40,9 @@ pub(super) struct Salvage {
     /// The windows from this one up to the void rounds are cut.
     #[serde(skip)]
     pub first_cut: Option<Window>,
+    /// The state from which the first void round would begin is not to be had, so no further round opens.
+    #[serde(skip)]
+    pub is_stopped: bool,
 }
 
 fn windows_of(deployment: &Deployment, round: u64) -> impl Iterator<Item = Window> {
@@ -83,7 +85,7 @@ impl Survivors<'_> {
             all.any(|books| books.has(book))
         };
         let mut sealed = self.ledger.seals(shard).iter().map(|it| it.statement.book);
-        self.have_record(shard) || sealed.all(|book| book.sheets == 0 || is_held(book))
+        sealed.all(|book| book.sheets == 0 || is_held(book))
     }
 
     fn have_records(&self, deployment: &Deployment, round: u64) -> bool {
@@ -91,10 +93,18 @@ impl Survivors<'_> {
             .all(|it| self.have_record(it))
     }
 
-    fn have_bids_and_seeds(&self, deployment: &Deployment, round: u64) -> bool {
-        self.shards_of(deployment, round)
-            .all(|it| self.have_agreed_set(it))
+    /// Whether the shard is stored, or can be computed.
+    fn can_serve(&self, deployment: &Deployment, shard: Shard, first_remembered: u64) -> bool {
+        let Window { round, stage, .. } = shard.window;
+        let can_compute = self.have_agreed_set(shard)
             && self.have_seeds(deployment.epoch_of(round))
+            && (stage > 0 || self.have_state_for(deployment, round, first_remembered));
+        can_compute || self.have_record(shard)
+    }
+
+    fn can_finish(&self, deployment: &Deployment, round: u64, first_remembered: u64) -> bool {
+        self.shards_of(deployment, round)
+            .all(|it| self.can_serve(deployment, it, first_remembered))
     }
 
     /// Whether the secret state from which a round begins is stored, or will be computed.
@@ -110,48 +120,39 @@ impl Survivors<'_> {
     /// All rounds before a stored one have been published, and must never run again. So if one of them
     /// cannot be finished, the successor forgets it, and it is lost rather than void.
     fn first_to_remember(&self, deployment: &Deployment) -> u64 {
-        let agreed = deployment.first_remembered().round..deployment.first_open().round;
-        let last_stored = if self.ledger.may_cut_rounds_of(deployment) {
-            let is_stored = |window: &Window| {
-                let mut shards = deployment.sharding(window.round).shards_of(*window);
-                *window < deployment.first_open() && shards.all(|it| self.have_record(it))
-            };
-            deployment
-                .windows()
-                .filter(is_stored)
-                .last()
-                .map(|it| it.round)
-        } else {
-            agreed
-                .clone()
-                .rfind(|it| self.have_records(deployment, *it))
+        let is_stored = |window: &Window| {
+            let mut shards = deployment.sharding(window.round).shards_of(*window);
+            *window < deployment.first_open() && shards.all(|it| self.have_record(it))
         };
-        let mut first = agreed.start;
-        for round in agreed.start..last_stored.unwrap_or(agreed.start) {
-            let can_finish = self.have_bids_and_seeds(deployment, round)
-                && self.have_state_for(deployment, round, first);
-            if !can_finish && !self.have_records(deployment, round) {
+        let last_stored = deployment.windows().filter(is_stored).last();
+        let earliest = deployment.first_remembered().round;
+        let mut first = earliest;
+        for round in earliest..last_stored.map_or(earliest, |it| it.round) {
+            if !self.can_finish(deployment, round, first) {
                 first = round + 1;
             }
         }
         first
     }
 
-    /// For a round that cannot be kept whole. `None` if it has to be void, or no stage of it is agreed.
-    fn first_to_cut(&self, deployment: &Deployment, round: u64) -> Option<Window> {
-        let have_seeds = self.have_seeds(deployment.epoch_of(round));
-        let can_serve =
-            |shard| self.have_record(shard) || (have_seeds && self.have_agreed_set(shard));
+    /// For a round that cannot be kept whole. `None` if no stage of it is agreed.
+    fn first_to_cut(
+        &self,
+        deployment: &Deployment,
+        round: u64,
+        first_remembered: u64,
+    ) -> Option<Window> {
+        let can_serve = |shard| self.can_serve(deployment, shard, first_remembered);
         let is_whole = |window: Window| {
             window < deployment.first_open()
                 && deployment.sharding(round).shards_of(window).all(can_serve)
         };
         let first = windows_of(deployment, round).find(|it| !is_whole(*it))?;
         let has_begun = Window { stage: 0, ..first } < deployment.first_open();
-        (has_begun && self.ledger.may_cut_rounds_of(deployment)).then_some(first)
+        has_begun.then_some(first)
     }
 
-    pub fn salvage(&self, deployment: &Deployment) -> Result<Salvage> {
+    pub fn salvage(&self, deployment: &Deployment) -> Salvage {
         let first_open = deployment.first_open();
         let first_remembered = self.first_to_remember(deployment);
         // A round has one epoch, so it is kept whole only if all its stages are agreed.
@@ -161,9 +162,9 @@ impl Survivors<'_> {
         let unstored = lost_rounds.split_off(&first_remembered);
         let hopeless = unstored
             .iter()
-            .find(|it| !self.have_bids_and_seeds(deployment, **it));
+            .find(|it| !self.can_finish(deployment, **it, first_remembered));
         let first_broken = *hopeless.unwrap_or(&first_open.round);
-        let first_cut = self.first_to_cut(deployment, first_broken);
+        let first_cut = self.first_to_cut(deployment, first_broken, first_remembered);
         let first_void = match first_cut {
             Some(_) => first_open.round + u64::from(first_open.stage > 0),
             None => first_broken,
@@ -174,35 +175,31 @@ impl Survivors<'_> {
         let first_unstored = unstored.range(first_in_image..).next();
         let first_unstored = first_unstored.map_or(first_open.round.max(first_void), |it| *it);
 
-        for &round in unstored.range(..first_void).chain([&first_void]) {
-            let will_run = round < deployment.first_future_round();
-            ensure!(
-                !will_run || self.have_state_for(deployment, round, first_remembered),
-                "these reports lack the secret state that round {} of {} has left, or its seeds. It takes another operator's report",
-                round - 1,
-                deployment.program.name
-            );
-        }
+        // The state from before a cut lacks the effects of results that stand.
+        let has_state = deployment.program.form.state_key.is_some();
+        let lacks_state = (has_state && first_cut.is_some())
+            || !self.have_state_for(deployment, first_void, first_remembered);
+        let is_stopped = lacks_state && first_void < deployment.first_future_round();
 
-        let last_agreed = first_open.previous(deployment.program.form.stages);
         let void_rounds = first_void..deployment.first_future_round();
         let posted = void_rounds.filter_map(|round| deployment.posted(round));
         let fates = posted.flat_map(|it| &it.postings).map(|(_, it)| it.fate);
-        Ok(Salvage {
+        Salvage {
             first_unstored,
             first_void,
-            last_agreed_void: last_agreed.filter(|it| it.round >= first_void),
+            last_agreed_void: None,
             void_sheets: self.sheets_from(deployment, first_void),
             void_postings: fates
                 .filter(|it| matches!(it, PostingFate::Listed(_)))
                 .count(),
             lost_rounds,
             first_cut,
+            is_stopped,
             first_remembered: Window {
                 round: first_remembered,
                 ..Window::first(deployment.id)
             },
-        })
+        }
     }
 
     fn sheets_from(&self, deployment: &Deployment, round: u64) -> usize {

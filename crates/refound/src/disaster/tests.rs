@@ -154,6 +154,14 @@ fn a_motion_that_may_be_final_on_the_lost_disks_is_kept() {
 fn one_copy_of_a_record_suffices_and_state_is_never_lost_in_silence() {
     let cluster = Cluster::converted();
     let honest = cluster.true_reports(0..3);
+    let signable = |reports: &[DisasterReport]| {
+        let plan = cluster.plan_from(reports).unwrap();
+        plan.check_stops(&["budget".into()]).unwrap();
+        let text = plan.to_string();
+        let outcome = plan.check_stops(&["lane".into()]);
+        assert_eq!(outcome.is_err(), text.contains("STOPPED"), "{text}");
+        outcome.map(|()| text)
+    };
     let without_round = |round, survivors: usize| {
         let mut reports = honest.clone();
         for holdings in reports[..survivors]
@@ -162,7 +170,7 @@ fn one_copy_of_a_record_suffices_and_state_is_never_lost_in_silence() {
         {
             holdings.records.retain(|window| window.round != round);
         }
-        cluster.plan_from(&reports).map(|plan| plan.to_string())
+        signable(&reports)
     };
     assert_eq!(without_round(2, 2).unwrap(), without_round(2, 0).unwrap());
     assert!(
@@ -174,7 +182,7 @@ fn one_copy_of_a_record_suffices_and_state_is_never_lost_in_silence() {
 
     let mut reports = honest.clone();
     reports[0].commitments.clear();
-    assert!(refusal(cluster.plan_from(&reports)).contains("seeds"));
+    assert!(refusal(signable(&reports)).contains("seeds"));
 }
 
 #[test]

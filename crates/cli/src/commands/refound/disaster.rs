@@ -106,8 +106,10 @@ impl Procedure for Disaster<'_> {
         Ok(plan.to_string())
     }
 
-    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>) -> Result<String> {
-        let consent = self.site.sign(&self.chosen_plan(chosen)?, root)?;
+    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>, stop: &[String]) -> Result<String> {
+        let plan = self.chosen_plan(chosen)?;
+        plan.check_stops(stop)?;
+        let consent = self.site.sign(&plan, root)?;
         chosen
             .place
             .write_own(self.site.operator(), "signature", &consent)

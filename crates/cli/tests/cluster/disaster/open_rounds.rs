@@ -25,7 +25,6 @@ fn the_published_stage_of_an_open_round_stands_after_a_refounding() {
 }
 
 #[test]
-#[should_panic(expected = "a published stage has a second result")]
 fn the_published_stage_of_a_rule_with_state_stands_too() {
     assert_the_published_stage_stands(
         "state per (); state unused: u8 {read: nobody, trust: all} = 0;",

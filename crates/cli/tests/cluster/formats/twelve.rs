@@ -105,6 +105,35 @@ fn assert_the_webhook_goes_on(site: &Site, shipper: &Agent, receiver: &TcpListen
 }
 
 #[test]
+fn a_refounding_before_protocol_13_voids_no_published_round() {
+    let _turn = Turn::take();
+    let (_receiver, site) = unpack();
+    for file in files_in(&site.path("")) {
+        if file.to_string_lossy().contains("journal-record-d0-r9-") {
+            fs::remove_dir_all(file.parent().unwrap()).ok();
+        }
+    }
+    let step = |words: &str, operator| {
+        site.run(&format!(
+            "refound {words} --config operator-{operator}/operator.toml"
+        ))
+    };
+    let refusal = step("report", 0).fails();
+    for operator in 0..3 {
+        step(
+            &format!("report {}", refusal.split('`').nth(1).unwrap()),
+            operator,
+        )
+        .succeeds();
+    }
+    let plan = step("plan", 0).succeeds();
+    assert!(
+        plan.contains("CUT: round 9 ") && !plan.contains("VOID: round 9"),
+        "{plan}"
+    );
+}
+
+#[test]
 fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let _turn = Turn::take();
     let (receiver, site) = unpack();

@@ -6,23 +6,24 @@
 //!
 //! So are all the stages of an agreed round that the survivors can neither serve nor finish, since bidders
 //! may have read its results.
+//!
+//! State passes from a round to the next only through its last stage. So a rule with state is *stopped* at a cut.
 
 use super::{Deployment, OPEN_ROUNDS};
 use crate::{ledger::Ledger, release::ProtocolVersion};
-use bulkhead_primitives::{Digest, Window};
+use bulkhead_primitives::{DeploymentId, Digest, Window};
 use std::ops::Range;
 
 const CUTS_SINCE: ProtocolVersion = 13;
 
 impl Ledger {
-    /// State passes from a round to the next only through its last stage.
-    pub fn may_cut_rounds_of(&self, deployment: &Deployment) -> bool {
-        self.protocol() >= CUTS_SINCE && deployment.program.form.state_key.is_none()
-    }
-
     /// Cuts these windows, which end with a round. Only [`Self::successor`] may follow, which must void
     /// the next round.
     pub fn cut(&mut self, windows: Range<Window>) {
+        // A node of an earlier protocol would compute them, with no bids.
+        if self.protocol() < CUTS_SINCE {
+            self.state.releases.raise_protocol(CUTS_SINCE);
+        }
         let deployment = &mut self.state.deployments[windows.start.deployment as usize];
         deployment.cut(&windows);
         let stages = deployment.program.form.stages;
@@ -32,6 +33,13 @@ impl Ledger {
             self.state.enacted.note(fact);
             window = window.next(stages);
         }
+    }
+
+    /// Ends a deployment with its last agreed round. Only [`Self::successor`] may follow.
+    pub fn stop(&mut self, deployment: DeploymentId) {
+        let deployment = &mut self.state.deployments[deployment as usize];
+        deployment.retire();
+        deployment.first_future_round = deployment.first_open.round;
     }
 
     /// The ledger never forgets this.

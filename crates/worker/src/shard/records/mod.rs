@@ -15,3 +15,4 @@ pub mod voucher_store;
 pub mod voucher_transfer;
 pub mod vouching;
 pub mod watchers;
+pub mod withholding;

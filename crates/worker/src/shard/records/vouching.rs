@@ -1,6 +1,6 @@
 //! Making the [voucher] of each stored window, and putting it into the log: rules T1 to T3.
 //!
-//! All this comes after a window's results have left, and no result ever waits for it. One task
+//! All this comes after a window's results have left, unless `withholding` has them wait for it. One task
 //! goes through the windows in order. It asks its counterparts until it has a window's voucher, so
 //! a lost message or a restart costs only time. A voucher that the others have finished first, or
 //! whose seeds are gone, comes by `voucher_transfer`.
@@ -259,7 +259,9 @@ impl Draft {
         let worker = &server.worker;
         if !server.archive.is_stored(window) {
             server.archive.stored(window).await;
-            worker.host.sleep(DELIVERY_TIME).await;
+            if !server.is_withheld(window) {
+                worker.host.sleep(DELIVERY_TIME).await;
+            }
         }
         let seeds = worker.view.find(|view| view.seeds_of(window)).await;
         let announcement = server.archive.announcement(window).await;

@@ -58,6 +58,11 @@ impl Watchers {
         }
     }
 
+    pub fn into_watches(self) -> impl Iterator<Item = (Subscriber, Vec<Watch>)> {
+        let all = self.0.into_iter();
+        all.map(|(subscriber, watches)| (subscriber, Arc::unwrap_or_clone(watches)))
+    }
+
     pub fn certify(&self, head: &SignedHead) {
         for (subscriber, _) in &self.0 {
             subscriber.tell(SiblingMessage::Certified(head.clone()));

@@ -61,21 +61,37 @@ impl Exchange {
     }
 }
 
+impl Exchange {
+    /// Operator 2 stays away from here on.
+    fn renew_without_a_survivor(&mut self) {
+        self.ok("keygen --out new.key");
+        self.ok("roster sign 2 --root root-2.key --key new.key --out rotation.json");
+        self.ok("roster rotate rotation.json");
+        self.nodes.remove(&2);
+        fs::rename(self.path("new.key"), self.path("operator-2/identity.key")).unwrap();
+        until(|| {
+            let status = self.run("status --admin-key 0=admin.key").output();
+            String::from_utf8_lossy(&status.unwrap().stdout).contains("epoch 1,")
+        });
+    }
+}
+
+/// The buyer has just read round 2.
+fn with_a_budget_under_seeds_that_a_survivor_missed() -> Exchange {
+    let mut exchange = Exchange::new();
+    exchange.renew_without_a_survivor();
+    for round in 0..3 {
+        exchange.list(round + 1);
+        exchange.offer(0, round, 100);
+        exchange.close(round);
+    }
+    exchange.assert_bought(2, 100, 700);
+    exchange
+}
+
 fn with_a_survivor_that_missed_the_seeds_of_round_2() -> Exchange {
     let mut exchange = Exchange::of_gifts();
-    exchange.ok("keygen --out new.key");
-    exchange.ok("roster sign 2 --root root-2.key --key new.key --out rotation.json");
-    exchange.ok("roster rotate rotation.json");
-    exchange.nodes.remove(&2);
-    fs::rename(
-        exchange.path("new.key"),
-        exchange.path("operator-2/identity.key"),
-    )
-    .unwrap();
-    until(|| {
-        let status = exchange.run("status --admin-key 0=admin.key").output();
-        String::from_utf8_lossy(&status.unwrap().stdout).contains("epoch 1,")
-    });
+    exchange.renew_without_a_survivor();
     // Only the last of these opens under the new seeds.
     for round in 0..3 {
         exchange.give(round, 10 + round as u32);
@@ -104,14 +120,63 @@ fn a_published_round_that_nobody_can_finish_does_not_run_again() {
 }
 
 #[test]
-#[should_panic(expected = "a kept award has no proof")]
-fn an_award_can_be_proved_although_the_disaster_came_before_its_voucher() {
-    let mut exchange = with_a_survivor_that_missed_the_seeds_of_round_2();
+fn a_result_under_a_rule_with_state_is_kept_from_the_moment_that_it_can_be_read() {
+    let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
+    let plan = exchange.refound(3, once);
+    assert!(plan.contains("kept: rounds 0 to 2"), "{plan}");
+    for round in 0..3 {
+        exchange.assert_bought(round, 100, 900 - 100 * round as u32);
+        exchange.ok(&format!("bidder carrier-0 --round {round} prove award 0"));
+    }
+}
+
+#[test]
+fn a_rule_with_state_stops_at_a_published_round_whose_records_are_destroyed() {
+    let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
     exchange.nodes.clear();
     for operator in 0..2 {
-        let voucher = format!("operator-{operator}/worker-0/journal-voucher-d0-r2-s0-0");
-        fs::remove_dir_all(exchange.path(&voucher)).unwrap();
+        fs::remove_dir_all(exchange.journal(operator, 0, "record-d0-r2-s0-0")).ok();
     }
+    let plan = exchange.refound(3, once);
+    assert!(
+        plan.contains("CUT: round 2 ") && plan.contains("STOPPED"),
+        "{plan}"
+    );
+    for round in [2, 3] {
+        let bid = format!(r#"bidder carrier-1 --round {round} bid offers 0 {{"price":1}}"#);
+        exchange.run(&bid).fails();
+    }
+    let refusal = exchange.run("bidder carrier-1 --round 2 results").fails();
+    assert!(refusal.contains("may have had awards"), "{refusal}");
+
+    // It stays stopped, and its rounds stay readable.
+    let plan = exchange.refound(3, once);
+    assert!(
+        !plan.contains("VOID") && !plan.contains("STOPPED"),
+        "{plan}"
+    );
+    exchange.assert_bought(1, 100, 800);
+}
+
+#[test]
+#[should_panic(expected = "a refounding has stopped a rule with state")]
+fn a_rule_with_state_goes_on_although_a_survivor_has_missed_the_last_seeds() {
+    let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
+    let plan = exchange.found_successor(3, once);
+    assert!(
+        !plan.contains("STOPPED"),
+        "a refounding has stopped a rule with state"
+    );
+}
+
+#[test]
+fn an_award_can_be_proved_although_the_disaster_comes_as_soon_as_it_is_read() {
+    let mut exchange = Exchange::of_gifts();
+    exchange.renew_without_a_survivor();
+    (0..2).for_each(|round| exchange.give(round, 10));
+    exchange.ok("bidder member-0 --round 2 bid gift 0 12");
+    exchange.ok("admin close gifts --round 2");
+    exchange.ok("bidder member-0 --round 2 results");
     exchange.refound(3, once);
     exchange.ok("bidder member-0 --round 1 prove award 0");
     let proof = exchange
