@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{collections::BTreeSet, time::Duration};
 
-const CONTENTS: &str = "contents";
+/// The note in each volume's folder that has its [`Layout::Contents`].
+pub const CONTENTS: &str = "contents";
 /// The numbers of the volumes that have a fault. Without this note, a restart would hide them until the
 /// scrub next comes by.
 const FAULTS: &str = "lost";

@@ -21,7 +21,7 @@ pub mod real;
 mod scrub;
 mod series;
 
-pub use keeper::{Keeper, Layout};
+pub use keeper::{CONTENTS, Keeper, Layout};
 pub use series::{ColdSeries, Contents, Numbered, Part};
 
 use bulkhead_primitives::{Digest, OperatorId, codec};

@@ -168,6 +168,8 @@ pub enum Note {
     /// Answered only by those who have synced the window's voucher.
     WhoKeepsVoucher(Window),
     KeepsVoucher(Window),
+    /// Answers a probe for a record from before a refounding.
+    MayBeCold(Window),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean

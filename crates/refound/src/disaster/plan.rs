@@ -73,6 +73,9 @@ impl Plan {
         let mut remembered = old.clone();
         for salvage in &salvaged {
             remembered.forget_before(salvage.first_remembered);
+            for round in &salvage.lost_rounds {
+                remembered.declare_lost(salvage.first_remembered.deployment, *round);
+            }
             if let Some(window) = salvage.first_cut {
                 remembered.cut(
                     window..Window {

@@ -74,7 +74,7 @@ pub(super) fn follow_keys(cluster: &Cluster, reports: &[Signed<DisasterReport>])
 }
 
 /// Trusts nothing but the cluster's keys.
-fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRef)> {
+pub(super) fn replay(end: &LogEnd, cluster: &Cluster) -> Result<(Ledger, BlockRef)> {
     let genesis = end.genesis.statement.clone();
     let founders = genesis.roster().context("it is in another format")?;
     ensure!(

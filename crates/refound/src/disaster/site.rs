@@ -6,7 +6,7 @@ use super::{
     DisasterReport, Plan,
     inventory::Inventory,
     kept_rounds::KeptRounds,
-    report::{CheckedReport, entries},
+    report::{CheckedReport, entries, replay},
 };
 use crate::{
     Consent,
@@ -27,7 +27,7 @@ use bulkhead_protocol::{
     ledger::{Entry, Ledger},
     operator::Operator,
 };
-use bulkhead_worker::refounding::outlasts_disaster;
+use bulkhead_worker::refounding::{AllHoldings, ask_cold_store, outlasts_disaster};
 
 /// What a log that is given up proves against operators. The successor keeps only their names.
 pub struct Accusations {
@@ -41,6 +41,7 @@ pub struct Accusations {
 pub struct Site<'a> {
     key: SecretKey,
     me: OperatorId,
+    cluster_file: Cluster,
     folders: NodeFolders<'a>,
     vault: Remains,
     cold: Option<Retention>,
@@ -73,6 +74,7 @@ impl<'a> Site<'a> {
         Ok(Self {
             key,
             me: OperatorId(place as u8),
+            cluster_file: cluster.clone(),
             folders,
             vault,
             cold,
@@ -126,13 +128,25 @@ impl<'a> Site<'a> {
                 .map(|(holders, seed)| seed.commitment(*epoch, *holders))
         });
         let cold = self.cold_store_of(roster.genesis());
+        let log = runtime.block_on(read_log_end(&control.host(), cold.as_ref(), genesis))?;
+        let (ledger, _) = replay(&log, &self.cluster_file)?;
         let report = DisasterReport {
-            log: runtime.block_on(read_log_end(&control.host(), cold.as_ref(), genesis))?,
+            log,
             is_rebuilding: self.vault.is_rebuilding,
             commitments: seeds.collect(),
-            shards: Inventory::of(&self.folders, &roster)?.total(),
+            shards: self.holdings(&ledger)?,
         };
         Ok(Signed::new(report, &roster, self.me, &self.key))
+    }
+
+    /// What our workers' folders and our cold store have between them.
+    fn holdings(&self, ledger: &Ledger) -> Result<AllHoldings> {
+        let mut all = Inventory::of(&self.folders, ledger.roster())?.total();
+        if let Some(cold) = &self.cold {
+            let asking = ask_cold_store(&mut all, cold, ledger, self.me);
+            self.folders.runtime.block_on(asking);
+        }
+        Ok(all)
     }
 
     /// `None` if the ledger in our report blames nobody.
@@ -181,9 +195,8 @@ impl<'a> Site<'a> {
         };
         // A disk that was mounted after the report may have rounds that the plan gives up.
         ensure!(
-            self.folders.control.plan_begun().is_some()
-                || *reported == Inventory::of(&self.folders, plan.old.roster())?.total(),
-            "this operator's workers' folders are not as its report says. {AGAIN}"
+            self.folders.control.plan_begun().is_some() || *reported == self.holdings(&plan.old)?,
+            "this operator's workers' folders or cold store are not as its report says. {AGAIN}"
         );
         Ok(())
     }

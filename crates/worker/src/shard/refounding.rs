@@ -3,6 +3,7 @@
 
 pub use super::records::{
     archive::{intake_journal, record_journal},
+    cold_holdings::ask_cold_store,
     voucher_store::voucher_journal,
 };
 

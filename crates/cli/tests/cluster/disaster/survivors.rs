@@ -1,6 +1,7 @@
 //! Whatever is on any disk of an honest survivor is kept. Operators 0 to 2 survive.
 
 mod absences;
+mod cold_stores;
 mod dead_spares;
 mod siblings;
 

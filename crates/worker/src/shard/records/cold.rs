@@ -84,6 +84,7 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
     let Some(retention) = &worker.config.retention else {
         return Ok(None);
     };
+    server.searches.set_store_unheard(true);
     let journal = format!("horizon-d{}-{}", server.deployment, server.index);
     let remembered = match worker.host.open_journal(&journal).await {
         Ok((_, mut records)) => records.pop().and_then(|it| codec::decode(&it).ok()),
@@ -96,7 +97,7 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
         .filter(|it| (it.window.deployment, it.index) == (server.deployment, server.index))
         .map(|it| it.window);
     let layout = WindowLayout::new(server, retention);
-    let store = layout.store.clone();
+    let store = layout.parts.store.clone();
     let mover = Mover {
         server: server.clone(),
         keeper: Keeper::with_layout(layout, store, retention.scrub_time),
@@ -162,6 +163,7 @@ impl Mover {
         let server = self.server.clone();
         let number = self.keeper.read_horizon().await?;
         let horizon = self.follow_horizon().await?;
+        server.searches.set_store_unheard(false);
         self.keeper.inspect(number, server.worker.host.now()).await;
         self.follow_faults();
 
@@ -298,7 +300,7 @@ impl Mover {
         if horizon >= before {
             return server.vouchers.forget_needs(before..horizon);
         }
-        self.keeper.layout.store.count_loss();
+        self.keeper.layout.parts.store.count_loss();
         tracing::warn!(path = "cold-store-lost", from = %horizon, to = %before, "the cold store has lost windows, which will be fetched again");
         let mut window = horizon;
         while window < before {

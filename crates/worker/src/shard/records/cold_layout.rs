@@ -5,7 +5,7 @@
 
 use crate::shard::ShardServer;
 use bulkhead_cold_store::{ColdStore, Failure, HORIZON, Layout, Retention};
-use bulkhead_primitives::{Digest, Window};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Roster, Window};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -20,32 +20,45 @@ pub(in crate::shard) struct Contents {
     pub voucher: Vec<Digest>,
 }
 
-pub(super) struct WindowLayout {
-    server: Arc<ShardServer>,
+/// One shard's folders in an operator's store.
+pub(super) struct Parts {
+    roster: Roster,
+    deployment: DeploymentId,
     /// This cluster's part.
     pub store: ColdStore,
     ancestors: BTreeMap<Digest, ColdStore>,
 }
 
-impl WindowLayout {
-    pub fn new(server: &Arc<ShardServer>, retention: &Retention) -> Self {
-        let worker = &server.worker;
-        let shard = format!("d{}-{}", server.deployment, server.index);
-        let store_of = |genesis: &Digest| retention.of(genesis, worker.me).store.within(&shard);
-        let ancestors = worker.roster.lineage().0.iter();
+impl Parts {
+    pub fn new(
+        retention: &Retention,
+        roster: &Roster,
+        me: OperatorId,
+        (deployment, index): (DeploymentId, u16),
+    ) -> Self {
+        let shard = format!("d{deployment}-{index}");
+        let store_of = |genesis: &Digest| retention.of(genesis, me).store.within(&shard);
+        let ancestors = roster.lineage().0.iter();
         Self {
-            server: server.clone(),
-            store: store_of(worker.roster.genesis()),
+            roster: roster.clone(),
+            deployment,
+            store: store_of(roster.genesis()),
             ancestors: ancestors
                 .map(|it| (it.genesis, store_of(&it.genesis)))
                 .collect(),
         }
     }
 
+    pub fn folder(&self, window: Window) -> ColdStore {
+        let genesis = self.roster.genesis_of(window);
+        let part = self.ancestors.get(genesis).unwrap_or(&self.store);
+        part.within(&format!("r{:012}-s{}", window.round, window.stage))
+    }
+
     /// Until we have moved a window ourselves, an ancestor's horizon holds for the rounds that are kept.
-    async fn stored_horizon(&self) -> Result<Window, Failure> {
-        let roster = &self.server.worker.roster;
-        let first = Window::first(self.server.deployment);
+    pub async fn stored_horizon(&self) -> Result<Window, Failure> {
+        let roster = &self.roster;
+        let first = Window::first(self.deployment);
         let mut ancestors = roster.lineage().0.iter().rev();
         let mut store = &self.store;
         let mut round = u64::MAX;
@@ -61,15 +74,31 @@ impl WindowLayout {
             round = round.min(ancestor.first_void_round(first.deployment));
         }
     }
+}
+
+pub(super) struct WindowLayout {
+    server: Arc<ShardServer>,
+    pub parts: Parts,
+}
+
+impl WindowLayout {
+    pub fn new(server: &Arc<ShardServer>, retention: &Retention) -> Self {
+        let worker = &server.worker;
+        let shard = (server.deployment, server.index);
+        Self {
+            server: server.clone(),
+            parts: Parts::new(retention, &worker.roster, worker.me, shard),
+        }
+    }
 
     /// A kept round's objects are in an ancestor's part of the store. If the horizon beside them goes,
     /// ours falls too. Gives what it is then.
     async fn check_ancestors_horizons(&self, mut horizon: Window) -> Result<Window, Failure> {
-        if self.ancestors.is_empty() {
+        if self.parts.ancestors.is_empty() {
             return Ok(horizon);
         }
-        let is_adopted = self.store.has_note::<()>(ADOPTED).await?;
-        for part in self.ancestors.values() {
+        let is_adopted = self.parts.store.has_note::<()>(ADOPTED).await?;
+        for part in self.parts.ancestors.values() {
             if part.has_note::<Window>(HORIZON).await? {
                 continue;
             }
@@ -77,11 +106,11 @@ impl WindowLayout {
             if is_adopted {
                 horizon = Window::first(horizon.deployment);
             }
-            self.store.put_note(HORIZON, &horizon).await?;
+            self.parts.store.put_note(HORIZON, &horizon).await?;
             part.put_note(HORIZON, &horizon).await?;
         }
         if !is_adopted {
-            self.store.put_note(ADOPTED, &()).await?;
+            self.parts.store.put_note(ADOPTED, &()).await?;
         }
         Ok(horizon)
     }
@@ -110,10 +139,7 @@ impl Layout for WindowLayout {
 
     fn folder(&self, number: u64) -> Option<ColdStore> {
         let window = self.window_numbered(number);
-        let genesis = self.server.worker.roster.genesis_of(window);
-        let part = self.ancestors.get(genesis).unwrap_or(&self.store);
-        self.has_shard(window)
-            .then(|| part.within(&format!("r{:012}-s{}", window.round, window.stage)))
+        self.has_shard(window).then(|| self.parts.folder(window))
     }
 
     fn end(&self) -> u64 {
@@ -130,25 +156,25 @@ impl Layout for WindowLayout {
     }
 
     async fn read_horizon(&self) -> Result<u64, Failure> {
-        let horizon = self.stored_horizon().await?;
+        let horizon = self.parts.stored_horizon().await?;
         Ok(self.number_of(self.check_ancestors_horizons(horizon).await?))
     }
 
     async fn write_horizon(&self, horizon: u64) -> Result<(), Failure> {
         let horizon = self.window_numbered(horizon);
-        self.store.put_note(HORIZON, &horizon).await
+        self.parts.store.put_note(HORIZON, &horizon).await
     }
 
     async fn renew_horizon(&self, horizon: u64) -> Result<(), Failure> {
         self.write_horizon(horizon).await?;
-        for part in self.ancestors.values() {
+        for part in self.parts.ancestors.values() {
             if part.has_note::<Window>(HORIZON).await.is_err() {
                 part.put_note(HORIZON, &self.window_numbered(horizon))
                     .await?;
             }
         }
-        if self.store.has_note::<()>(ADOPTED).await.is_err() {
-            self.store.put_note(ADOPTED, &()).await?;
+        if self.parts.store.has_note::<()>(ADOPTED).await.is_err() {
+            self.parts.store.put_note(ADOPTED, &()).await?;
         }
         Ok(())
     }

@@ -2,7 +2,9 @@
 
 pub mod archive;
 pub mod cold;
+pub mod cold_holdings;
 pub(super) mod cold_layout;
+pub mod losses;
 pub mod page_index;
 pub mod piece_reader;
 pub mod query_queue;

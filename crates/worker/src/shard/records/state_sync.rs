@@ -17,7 +17,7 @@ use crate::{
     wire::Note,
 };
 use bulkhead_host::{Fetch, Fetcher, Overlap};
-use bulkhead_primitives::{Instant, OperatorId, Window};
+use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     record::{FIRST_PROBE, PIECE_BYTES, Piece, SignedId},
     timing::{self, PieceTimeout},
@@ -37,8 +37,6 @@ const HEDGE_AFTER: Duration = Duration::from_secs(2);
 /// How long we wait for a piece before we probe whether it is lost.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 const PIECES_AT_ONCE: usize = 4;
-/// How often all peers are asked for a record before it is given up.
-const SEARCHES_MIN: u32 = 3;
 
 /// Where each peer's pieces of each record that we are fetching go.
 #[derive(Default)]
@@ -46,9 +44,13 @@ pub struct Downloads(Mutex<BTreeMap<(Window, OperatorId), mpsc::Sender<Piece>>>)
 
 impl Downloads {
     pub fn wants(&self, from: OperatorId, piece: &Piece) -> bool {
+        self.is_open(from, piece.shard.window)
+    }
+
+    pub fn is_open(&self, from: OperatorId, window: Window) -> bool {
         self.0
             .lock()
-            .get(&(piece.shard.window, from))
+            .get(&(window, from))
             .is_some_and(|download| !download.is_closed())
     }
 
@@ -86,37 +88,6 @@ pub async fn adopt(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
     }
 }
 
-/// For each record from before a refounding that no peer has given: since when, and how often.
-#[derive(Default)]
-struct VainSearches(BTreeMap<Window, (Instant, u32)>);
-
-impl VainSearches {
-    /// Gives the record up if that is due: rule G10. To be wrong costs no result, since nobody takes a lost
-    /// round for one without awards, and the search goes on.
-    fn add(&mut self, server: &ShardServer, window: Window) {
-        let roster = &server.worker.roster;
-        // Without a disaster, some honest operator has every record.
-        if roster.lineage().genesis_of(window).is_none() || server.archive.is_lost(window) {
-            return;
-        }
-        let now = server.worker.host.now();
-        let (since, count) = self.0.entry(window).or_insert((now, 0));
-        // A worker that is cut off knows nothing of what its peers have.
-        if !server
-            .reach
-            .has_heard_quorum_since(roster.committee(), *since)
-        {
-            return;
-        }
-        *count += 1;
-        if *count >= SEARCHES_MIN {
-            tracing::error!(path = "record-lost", shard = %server.shard(window), "no operator gives a record from before a refounding");
-            server.archive.give_up(window);
-            self.0.remove(&window);
-        }
-    }
-}
-
 /// Fetches the records that the archive lacks and no live window will bring. One that nobody has
 /// for now does not hold up the others.
 pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
@@ -124,7 +95,6 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
     // This comes first, so that nothing is fetched which the cold store is known to have.
     let _keeper = super::cold::start(&server).await?;
     let mut laps = 1;
-    let mut searches = VainSearches::default();
     let mut rota = Rota::From(0);
     loop {
         let mut is_stuck = true;
@@ -153,7 +123,7 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
             }
             let Some(record) = fetched else {
                 if !server.archive.is_stored(window) {
-                    searches.add(&server, window);
+                    server.note_vain_search(window);
                 }
                 continue;
             };
@@ -162,7 +132,7 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
                 server.archive.hope_again();
             }
             server.archive.store_fetched(record).await?;
-            searches.0.remove(&window);
+            server.searches.end(window);
             is_stuck = false;
         }
         laps = if is_stuck { laps.saturating_add(1) } else { 1 };

@@ -1,0 +1,106 @@
+//! A record is called lost if the cold stores lack it, and only then.
+
+use super::{ALL, Exchange, SHARDS, SURVIVORS, every_shard, once};
+use crate::{Expect, files_in, processes::until};
+use std::{fs, os::unix::fs::symlink, path::PathBuf};
+
+impl Exchange {
+    /// The survivors have rounds 0 to 2 only in their cold stores. No node runs.
+    fn with_cold_rounds() -> Self {
+        let mut exchange = Self::new();
+        exchange.trade(0..7);
+        exchange.await_cold(SURVIVORS);
+        exchange.nodes.clear();
+        exchange
+    }
+
+    fn await_cold(&self, operators: std::ops::Range<u8>) {
+        for operator in operators {
+            for shard in SHARDS {
+                let contents = format!("d0-{shard}/r000000000002-s0/contents");
+                until(|| !self.objects(operator, &contents).is_empty());
+                until(|| {
+                    !self
+                        .journal(operator, 0, &format!("record-d0-r2-s0-{shard}"))
+                        .exists()
+                });
+            }
+        }
+    }
+
+    fn objects(&self, operator: u8, part: &str) -> Vec<PathBuf> {
+        let mut files = files_in(&self.path(&format!("operator-{operator}/cold")));
+        files.retain(|it| it.to_string_lossy().contains(part));
+        files
+    }
+
+    /// Starts the nodes while all access to these folders ends in an error.
+    fn assert_round_0_outlasts_errors_in(&mut self, folders: &[PathBuf]) {
+        for folder in folders {
+            fs::rename(folder, folder.with_extension("away")).unwrap();
+            symlink(folder, folder).unwrap();
+        }
+        self.spawn(ALL);
+        let refusal = self
+            .run("bidder buyer-0 --round 0 --patience 40 results")
+            .fails();
+        assert!(
+            !refusal.contains("may have had awards"),
+            "a store's error passes for a loss: {refusal}"
+        );
+        for folder in folders {
+            // In one step, or the store would seem empty in between.
+            symlink(folder.with_extension("away"), folder.with_extension("back")).unwrap();
+            fs::rename(folder.with_extension("back"), folder).unwrap();
+        }
+        self.assert_bought(0, 100, 900);
+    }
+}
+
+#[test]
+fn a_plan_declares_the_records_that_the_cold_stores_lack() {
+    let mut exchange = Exchange::with_cold_rounds();
+    for operator in SURVIVORS {
+        for object in exchange.objects(operator, "d0-1/r000000000001-") {
+            fs::remove_file(object).unwrap();
+        }
+    }
+    let plan = exchange.found_successor(3, once);
+    assert!(plan.contains("LOST: records of rounds 1\n"), "{plan}");
+}
+
+#[test]
+fn a_plan_keeps_cold_records_of_which_no_worker_has_a_note() {
+    let mut exchange = Exchange::with_cold_rounds();
+    for (operator, shard) in every_shard() {
+        fs::remove_dir_all(exchange.journal(operator, 0, &format!("horizon-d0-{shard}"))).unwrap();
+    }
+    let plan = exchange.refound(3, once);
+    exchange.assert_all_kept(&plan, 7);
+}
+
+#[test]
+fn no_party_is_told_of_a_loss_while_the_only_store_with_a_record_gives_errors() {
+    let mut exchange = Exchange::with_cold_rounds();
+    for operator in 1..3 {
+        for object in exchange.objects(operator, "d0-0/r000000000000-") {
+            fs::remove_file(object).unwrap();
+        }
+    }
+    exchange.found_successor(3, once);
+    let contents = exchange.objects(0, "d0-0/r000000000000-s0/contents");
+    exchange.assert_round_0_outlasts_errors_in(&[contents[0].parent().unwrap().into()]);
+}
+
+#[test]
+fn nor_by_workers_that_have_no_note_of_what_their_failing_stores_hold() {
+    let mut exchange = Exchange::with_cold_rounds();
+    exchange.found_successor(3, once);
+    let mut folders = Vec::new();
+    for operator in SURVIVORS {
+        fs::remove_dir_all(exchange.journal(operator, 0, "horizon-d0-0")).unwrap();
+        let horizon = exchange.objects(operator, "d0-0/horizon");
+        folders.push(horizon[0].parent().unwrap().into());
+    }
+    exchange.assert_round_0_outlasts_errors_in(&folders);
+}

@@ -1,0 +1,99 @@
+//! Deciding that a record from before a refounding is lost: rule G10.
+//!
+//! A worker first *gives up* a record, so that nothing waits for it. It tells parties of a loss only if,
+//! besides, nobody says that a cold store may have it. A store's error is no loss.
+
+use crate::{shard::ShardServer, wire::Note};
+use bulkhead_primitives::{Instant, OperatorId, Window};
+use bulkhead_protocol::ledger::LOSSES_NOTED_SINCE;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+
+/// How often all peers are asked for a record before it is given up.
+const SEARCHES_MIN: u32 = 3;
+
+#[derive(Default)]
+pub struct Searches(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// For each record that no peer has given: since when, and how often.
+    in_vain: BTreeMap<Window, (Instant, u32)>,
+    /// For how many more searches a peer's word counts that its store may have the record.
+    claimed: BTreeMap<Window, u32>,
+    is_store_unheard: bool,
+}
+
+impl Searches {
+    /// Whether we have a cold store that has not yet told this process its horizon.
+    pub fn set_store_unheard(&self, is_unheard: bool) {
+        self.0.lock().is_store_unheard = is_unheard;
+    }
+
+    pub fn end(&self, window: Window) {
+        let mut state = self.0.lock();
+        state.in_vain.remove(&window);
+        state.claimed.remove(&window);
+    }
+}
+
+impl ShardServer {
+    /// Whether parties are told that the window is lost.
+    pub(in crate::shard) fn is_lost(&self, window: Window) -> bool {
+        let is_claimed = self.searches.0.lock().claimed.contains_key(&window);
+        (self.archive.is_lost(window) && !is_claimed) || self.worker.view().ledger.is_cut(window)
+    }
+
+    /// Without a disaster, some honest operator has every record.
+    fn can_be_lost(&self, window: Window) -> bool {
+        self.worker.roster.lineage().genesis_of(window).is_some()
+    }
+
+    /// Answers a peer's probe at once, since the store may never give the record.
+    pub(in crate::shard) fn claim_if_cold(&self, peer: OperatorId, window: Window) {
+        let is_unheard = self.searches.0.lock().is_store_unheard;
+        if self.can_be_lost(window)
+            && (is_unheard || self.archive.is_cold(window))
+            && self.worker.view().ledger.protocol() >= LOSSES_NOTED_SINCE
+        {
+            self.tell(peer, &Note::MayBeCold(window));
+        }
+    }
+
+    pub(in crate::shard) fn hear_claim(&self, peer: OperatorId, window: Window) {
+        // Otherwise one cheater could keep parties waiting for a record that no report had.
+        if !self.downloads.is_open(peer, window)
+            || self.worker.view().ledger.is_declared_lost(window)
+        {
+            return;
+        }
+        if self.archive.is_lost(window) {
+            tracing::warn!(path = "record-claimed", peer = peer.0, shard = %self.shard(window), "an operator says that its cold store may have a record, and does not give it");
+        }
+        self.searches.0.lock().claimed.insert(window, SEARCHES_MIN);
+    }
+
+    /// Gives the record up if that is due. The search goes on all the same.
+    pub(super) fn note_vain_search(&self, window: Window) {
+        let mut state = self.searches.0.lock();
+        if let Some(left @ 1..) = state.claimed.remove(&window) {
+            state.claimed.insert(window, left - 1);
+        }
+        if !self.can_be_lost(window) || self.archive.is_lost(window) || state.is_store_unheard {
+            return;
+        }
+        let now = self.worker.host.now();
+        let (since, count) = state.in_vain.entry(window).or_insert((now, 0));
+        // A worker that is cut off knows nothing of what its peers have.
+        let committee = self.worker.roster.committee();
+        if !self.reach.has_heard_quorum_since(committee, *since) {
+            return;
+        }
+        *count += 1;
+        if *count >= SEARCHES_MIN {
+            tracing::error!(path = "record-lost", shard = %self.shard(window), "no operator gives a record from before a refounding");
+            self.archive.give_up(window);
+            state.in_vain.remove(&window);
+        }
+    }
+}
