@@ -5,6 +5,8 @@ use crate::{agent::Agent, example};
 use serde_json::json;
 use std::fs;
 
+const STATE: &str = "state per (); state unused: u8 {read: nobody, trust: all} = 0;";
+
 #[test]
 #[should_panic(expected = "a saved bid is void")]
 fn a_saved_bid_of_an_open_round_counts_after_a_refounding() {
@@ -26,12 +28,21 @@ fn the_published_stage_of_an_open_round_stands_after_a_refounding() {
 
 #[test]
 fn the_published_stage_of_a_rule_with_state_stands_too() {
-    assert_the_published_stage_stands(
-        "state per (); state unused: u8 {read: nobody, trust: all} = 0;",
+    assert_the_published_stage_stands(STATE);
+}
+
+#[test]
+#[should_panic(expected = "a refounding has stopped a rule with state")]
+fn a_rule_with_state_goes_on_after_a_disaster_between_its_stages() {
+    let plan = assert_the_published_stage_stands(STATE);
+    assert!(
+        !plan.contains("STOPPED"),
+        "a refounding has stopped a rule with state"
     );
 }
 
-fn assert_the_published_stage_stands(declarations: &str) {
+/// Gives the plan.
+fn assert_the_published_stage_stands(declarations: &str) -> String {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
     let source = fs::read_to_string(example("best_and_final")).unwrap();
@@ -47,18 +58,22 @@ fn assert_the_published_stage_stands(declarations: &str) {
     let agent = Agent::at(exchange.path("carrier"));
     let close_and_read = |exchange: &Exchange| {
         let _agent = agent.start();
-        if agent.until("/v1/status", |it| it["window"].is_object())["window"]["round"] == 0 {
+        let status = agent.until("/v1/status", |it| {
+            it["window"].is_object() || it["last_round"].is_number()
+        });
+        if status["window"]["round"] == 0 {
             exchange.ok("admin close rule --round 0 --stage 0");
         }
         let stages = agent.until("/v1/rounds/0/results", |it| it[0].is_object());
         stages[0]["auctions"][0]["public"].clone()
     };
     let first = close_and_read(&exchange);
-    exchange.refound(3, once);
+    let plan = exchange.refound(3, once);
     // The agent shows what it has stored until it has heard of the successor.
     exchange.copy("unused", "carrier");
     let second = close_and_read(&exchange);
     assert_eq!(first, second, "a published stage has a second result");
+    plan
 }
 
 /// Operator 2 cheats, and operators 0 and 1 have missed the withdrawal. So the reports are the same as
