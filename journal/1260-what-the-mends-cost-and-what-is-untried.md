@@ -52,8 +52,6 @@ The repeats and appeals that bidders now [put off](1270-no-repeats-into-a-queue.
 
 - The secrecy of masks through a refounding, a change of roster and a removed device. Equivocating and overdrawing bidders on real processes. Every promise about time.
 - Rules with stages under an operator's procedures, stores that fill, and a new folder after thousands of rounds.
-- Workers on new disks give up a record on a store's mere error. Five of them would tell bidders of a false loss.
-- A report for a refounding trusts the worker's note of its cold records.
 - A dry run of a named repeat shows values that the real request ignores.
 - A refounding with later keys.
 - `verify/history/history.py` fails with a TypeError on a generated workload of `budget`.

@@ -5,7 +5,7 @@
 **How it shows.** After three or four lost disks, the bids and postings of the open rounds are void, although some survivor has each saved sheet. Bidders are told, and must bid again.
 The published stages of a round whose last stage was not agreed were void too, and got a second result.
 
-## Published stages: mended, for rules without state
+## Published stages: mended
 Rule G11 keeps such a round, and *cuts* its later stages. The ledger notes each for good, control nodes keep its place in the chain of heads, and workers call it [lost](1721-a-lost-record-stops-postings.md). No type changes its bytes.
 
 | design | why, or why not |
@@ -17,8 +17,11 @@ Rule G11 keeps such a round, and *cuts* its later stages. The ledger notes each 
 
 **Cost.** The round's loads become `unknown`, where they were `held`, and run again only under new references. Standing bids count their bids there as won. An agent of 8ac24a05 waits at the stage that is cut until it is upgraded.
 
-**Still open.** Before protocol 13 the round is void, since operators of both releases must make the same plan. So it is under a rule with state. There the next round would have to start from a carry in the middle of a round, which has aborts and
-the variables of groups in it. That takes new circuits, and a hidden last stage would then stand although the state lacks it. No example has both stages and state.
+**Before protocol 13** a cut raises the protocol, so every operator must upgrade before it joins such a plan.
+
+**A rule with state is stopped at the cut.** State is written only by a round's last stage. To go on from the state before the round would be right for some rules, and wrong for one whose first stage awards what its last one debits.
+It would be wrong for any rule if a cheating survivor hides that the last stage ran. A plan cannot tell these apart, so it declares the loss of the state, and each signer must name the rule.
+That costs such a rule its state in every disaster between two stages. No example has both stages and state.
 
 ## Saved bids and postings: the attempt
 Commit 3300220a leaves the open rounds open, under their old genesis and seeds, with the survivors' books. That takes nine lines, since recovery after a power cut does the rest. On real processes:

@@ -15,9 +15,13 @@ A field in the ledger would have been plainer than the stand-in, but a cluster m
 
 **Cost.** Outputs that went to a party before its admission, in the lost epochs, cannot be read. If the survivor had only missed a renewal, the three disks together still have every lasting part. We did not build a way to piece those together.
 
-**What cannot be mended.** Secret state under the lost seed is gone, and `plan` still refuses such a cluster. An agreed round under it that no survivor has stored is [cut, or with state void](1851-a-published-round-was-void.md). If two survivors could rebuild either, two cheaters could read it.
+**What cannot be mended.** Secret state under the lost seed is gone, since two cheaters could read it if two survivors could rebuild it. The plan stops that rule, and the rest of the cluster goes on.
+Results under such seeds are [withheld until five have stored them](1851-a-published-round-was-void.md).
 
 A second look found only two ways round, and we built neither. State could stay under the old seeds until all seven have the new ones. But then one absent operator would keep it under the seeds that a stolen key had,
 which is what a renewal must end. Or a plan could go back to the last state under whole seeds, which gives every round since a second result.
 
-**Test.** `a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds`.
+Two more fail too. To use no seeds until they are on enough disks takes all seven, since each seed has only five holders. One cheater could then stop every renewal.
+And the others could keep the absent operator's seeds sealed to its key. But two cheaters would keep those for good, and a later theft of that key would open bids whose seeds are erased.
+
+**Test.** `a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds`. Its twin for a rule with state is expected to fail.

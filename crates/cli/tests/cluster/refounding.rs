@@ -362,6 +362,22 @@ fn bids_that_the_old_release_saved_can_be_proved() {
 }
 
 #[test]
+#[should_panic(expected = "a carried bid has no proof")]
+fn so_can_those_of_a_round_that_is_still_open() {
+    let (_turn, site) = (Turn::take(), Site::unpack("running"));
+    site.refound(0..7, |command| drop(command.succeeds()));
+    let _nodes = site.start(0..7);
+    site.await_all_ready();
+    let mut prove = site.party("budget/carrier-0", 3, "prove bids 0");
+    let while_open = prove.output().unwrap();
+    site.close_round_3();
+    site.party("budget/carrier-0", 3, "prove award 0")
+        .succeeds();
+    prove.succeeds();
+    assert!(while_open.status.success(), "a carried bid has no proof");
+}
+
+#[test]
 fn a_retired_rule_keeps_its_results() {
     let (_turn, site) = (Turn::take(), Site::unpack("retired"));
     site.refound(0..7, |command| drop(command.succeeds()));
