@@ -1,31 +1,25 @@
 //! A record is called lost if the cold stores lack it, and only then.
 
-use super::{ALL, Exchange, SHARDS, SURVIVORS, every_shard, once};
+use super::{ALL, Exchange, SURVIVORS, every_shard, once};
 use crate::{Expect, files_in, processes::until};
 use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
 impl Exchange {
-    /// The survivors have rounds 0 to 2 only in their cold stores. No node runs.
+    /// Rounds 0 to 2 are only in the survivors' cold stores. No node runs.
     fn with_cold_rounds() -> Self {
         let mut exchange = Self::new();
         exchange.trade(0..7);
-        exchange.await_cold(SURVIVORS);
+        for (operator, shard) in every_shard() {
+            let record = exchange.journal(operator, 0, &format!("record-d0-r2-s0-{shard}"));
+            until(|| !record.exists());
+        }
         exchange.nodes.clear();
-        exchange
-    }
-
-    fn await_cold(&self, operators: std::ops::Range<u8>) {
-        for operator in operators {
-            for shard in SHARDS {
-                let contents = format!("d0-{shard}/r000000000002-s0/contents");
-                until(|| !self.objects(operator, &contents).is_empty());
-                until(|| {
-                    !self
-                        .journal(operator, 0, &format!("record-d0-r2-s0-{shard}"))
-                        .exists()
-                });
+        for operator in SURVIVORS.end..ALL.end {
+            for object in exchange.objects(operator, "/d0-") {
+                fs::remove_file(object).unwrap();
             }
         }
+        exchange
     }
 
     fn objects(&self, operator: u8, part: &str) -> Vec<PathBuf> {
