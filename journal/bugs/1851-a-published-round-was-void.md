@@ -19,7 +19,7 @@
 | Withhold every result | With all seeds left, the survivors compute the round again from their books. So every round would pay, and only damage beside the disaster would be covered |
 | Withhold only while some operator may lack the seeds | Chosen |
 
-**Cost.** None while all seven have the seeds. Otherwise results wait for the record, the voucher and one question: COST. That lasts until the absent operator computes again, and a cheater can bring it about by staying away.
+**Cost.** None while all seven have the seeds. Otherwise results wait for the record, the voucher and one question. That lasts until the absent operator computes again, and a cheater can bring it about by staying away.
 Meanwhile the latest results need five live workers in each shard, where three could give them. Operators of 8ac24a05 must upgrade before they join a plan with a cut.
 
 **What is left.** Seeds that were made under protocol 12 are not noted, so results under them are not withheld. Such a round can be cut, but gets no second result.

@@ -13,7 +13,7 @@ const ABSENTEE: usize = 0;
 #[derive(Clone, Copy, PartialEq)]
 enum Safeguard {
     Withholds,
-    /// Without it, a worker waits only for its own disk.
+    /// Without it, a worker waits only for its own record.
     AwaitsAQuorum,
     /// Without it, it waits only for records.
     AwaitsVouchers,
@@ -85,7 +85,7 @@ impl MissedSeeds {
         let is_stored = if self.has(Safeguard::AwaitsAQuorum) {
             self.claims(state, has_stored) >= QUORUM
         } else {
-            has_stored(&state.operators[by])
+            state.operators[by].has_record
         };
         let all_have_seeds = state.operators[ABSENTEE].has_voted || self.cheater == Some(ABSENTEE);
         self.has(Safeguard::Withholds) && !all_have_seeds && !is_stored

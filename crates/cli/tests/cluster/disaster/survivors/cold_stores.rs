@@ -1,8 +1,11 @@
 //! A record is called lost if the cold stores lack it, and only then.
 
 use super::{ALL, Exchange, SURVIVORS, every_shard, once};
-use crate::{Expect, files_in, processes::until};
-use std::{fs, os::unix::fs::symlink, path::PathBuf};
+use crate::{Running, files_in, processes::until};
+use std::{fs, os::unix::fs::symlink, path::PathBuf, thread, time::Duration};
+
+/// Long enough for workers to give a record up.
+const OUTAGE: Duration = Duration::from_secs(30);
 
 impl Exchange {
     /// Rounds 0 to 2 are only in the survivors' cold stores. No node runs.
@@ -35,12 +38,12 @@ impl Exchange {
             symlink(folder, folder).unwrap();
         }
         self.spawn(ALL);
-        let refusal = self
-            .run("bidder buyer-0 --round 0 --patience 40 results")
-            .fails();
+        let mut reading = self.run("bidder buyer-0 --round 0 --patience 600 results");
+        let mut reader = Running(reading.spawn().unwrap());
+        thread::sleep(OUTAGE);
         assert!(
-            !refusal.contains("may have had awards"),
-            "a store's error passes for a loss: {refusal}"
+            reader.0.try_wait().unwrap().is_none(),
+            "a store's error passes for a loss"
         );
         for folder in folders {
             // In one step, or the store would seem empty in between.
