@@ -50,6 +50,7 @@ impl Exchange {
             symlink(folder.with_extension("away"), folder.with_extension("back")).unwrap();
             fs::rename(folder.with_extension("back"), folder).unwrap();
         }
+        assert!(reader.0.wait().unwrap().success());
         self.assert_bought(0, 100, 900);
     }
 }
