@@ -14,4 +14,4 @@ If the folder has both, the id was given twice, and nothing says which the reade
 What the old version publishes once the reader has moved on is at `?deployment=NAME`. To mix it into the new version's stream would make existing readers take it for that version's rounds.
 The test is `a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new_one` (cli).
 
-**Test.** `an_id_that_the_last_release_gave_in_a_successor_repeats_no_round` (cli).
+**Test.** `an_id_that_the_last_release_gave_in_a_successor_repeats_no_round` (cli). `an_id_that_the_last_release_gave_twice_repeats_no_round` is expected to fail.

@@ -2,7 +2,7 @@
 //!
 //! A folder may rest for any time, its owner may cancel at any time, and a sheet that is not saved may or may
 //! not count. The search in the agent's `postings::loads::tests` has restored folders and lost listings within one
-//! version, which are left out here, as are refoundings. The old version may have one round that takes no rows.
+//! version, which are left out here, as are refoundings. Only a handover leaves an old version that has a round without a quota.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -190,7 +190,7 @@ impl Model for Versions {
             state.versions[OLD].closed = closed;
             state
         };
-        [None, Some(1), Some(LAST)].map(with_closed).into()
+        [None, Some(1)].map(with_closed).into()
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
@@ -226,6 +226,7 @@ impl Model for Versions {
             Action::Cancel => folder.is_cancelling = true,
             Action::Read => self.read(folder, &versions[folder.version])?,
             Action::Sign => self.sign(folder, &mut versions[folder.version])?,
+            Action::Transfer { .. } if versions[OLD].closed.is_some() => return None,
             Action::Transfer { counts, is_saved } if folder.needs_transfer => {
                 let old = &mut versions[OLD];
                 let next = &mut old.rows[old.open + 1];
@@ -238,7 +239,10 @@ impl Model for Versions {
             }
             Action::HandOver if folder.needs_transfer => {
                 let old = &mut versions[OLD];
-                old.handover.get_or_insert(old.open + 1);
+                let next = old.open + 1;
+                if next == LAST || old.closed == Some(next) {
+                    old.handover.get_or_insert(next);
+                }
             }
             Action::RelyOnHandover if folder.needs_transfer => {
                 let old = &versions[OLD];

@@ -49,6 +49,22 @@ fn every_void_posting_gets_an_event_after_two_refoundings() {
 
 #[test]
 fn an_id_that_the_last_release_gave_in_a_successor_repeats_no_round() {
+    // It may be the void round's.
+    assert_eq!(resume_by_ids_of_the_last_release(), 0);
+}
+
+#[test]
+#[should_panic(expected = "a true round comes again")]
+fn an_id_that_the_last_release_gave_twice_repeats_no_round() {
+    assert_eq!(
+        resume_by_ids_of_the_last_release(),
+        1,
+        "a true round comes again"
+    );
+}
+
+/// Gives the round that follows the id which both the void round 0 and the true one had.
+fn resume_by_ids_of_the_last_release() -> serde_json::Value {
     let (mut exchange, agent) = with_a_shipper();
     let running = agent.start();
     exchange.hide(|exchange| {
@@ -80,6 +96,5 @@ fn an_id_that_the_last_release_gave_in_a_successor_repeats_no_round() {
     }
     let _running = agent.start();
     assert_eq!(round_after("1-0"), 2);
-    // This one may be the void round's.
-    assert_eq!(round_after("0-0"), 0);
+    round_after("0-0")
 }

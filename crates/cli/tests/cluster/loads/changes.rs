@@ -325,3 +325,24 @@ fn a_load_is_not_called_awarded_for_other_freight_under_its_reference() {
     };
     assert_eq!([1, 2].map(state_of), ["unknown", "held"]);
 }
+
+#[test]
+#[should_panic(expected = "it will run with other terms than before")]
+fn a_load_is_held_if_another_device_has_run_it_as_a_load_with_other_terms() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let phone = Agent::at(market.back_up("phone"));
+    let _running = [market.shipper.start(), phone.start()];
+    assert_eq!(market.add(1, "first_round=5&last_round=9").0, 200);
+    let lower = "reference,miles,terms.reserve,terms.max_transit\n1,1,400,48\n";
+    assert_eq!(phone.upload("POST /v1/loads?last_round=1", lower).0, 200);
+    await_saved(&phone, 1, 1);
+    market.clear(0..2);
+    let load = market
+        .shipper
+        .until("/v1/loads/1", |it| it["unread_round"] == 2);
+    assert_eq!(
+        load["state"], "held",
+        "it will run with other terms than before"
+    );
+}
