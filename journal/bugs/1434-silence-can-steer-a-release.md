@@ -11,6 +11,11 @@
 | 7a49b5c8 | Whether a single input was given is as untrusted as its value | 28 are refused, `lane` among them |
 | 3cc376c4 | An open input may not meet another party's sealed one of its stage | `vetted` is refused, as any rule with a harmless announcement would be. So is `guessing_game`, rightly: an operator can show Bob the first guess |
 
-Left to try: let `endorse` cover an input's presence too, and tell a lot from an announcement by whether the sealed bid can force every outcome.
+`guessing_game` now seals that guess.
+
+**A third attempt** (da9df883) lets any `endorse` of an input cover its presence, and has an announcement say that it is one, with `endorse .. to {read: all, trust: all}`. It refuses both rules of the tests, and spares deployed ones.
+It is unfinished. It also refuses `private_load`, which only answers each carrier that asks, and the `endorse` that it demands for a count draws the warning `unused-endorse`. The previous release's `vetted` would need an edit too.
+
+Left to try: finish that, by telling a list's slots from its length.
 
 **Test.** `silence_steers_no_release_without_an_endorsement` and `no_lot_is_drawn_from_an_open_input_and_a_sealed_one` (compiler) are expected to fail.
