@@ -17,4 +17,15 @@ The result is still the central program's on the listed auctions, and each carri
 
 **Test.** `no_poster_changes_the_number_of_anothers_auction` (protocol) is expected to fail.
 
-[A second reading](../1272-a-second-review-of-changed-tests.md#three-arguments) agrees for numbers from 0. A random first number would be a mend, at the cost of programs that count from 0, and is left to try.
+[A second reading](../1272-a-second-review-of-changed-tests.md#three-arguments) agrees for numbers from 0.
+
+## A random first number
+
+It would keep P62, and the rules count from 0 only in a workload's file. By reading, it breaks these:
+
+- The previous release's `docs/running.md` says that a lone posted load "is auction 0 of round 1", and its commands bid on 0.
+- A number is a place in the listing in `protocol::shards`, `protocol::terms` and the worker's `listing`, which are hashed into the circuits. So it is in the check of a sheet, the gateway and the audit.
+- The ledger has no such coin. Operators would have to open one in each round, after the postings are fixed.
+
+**No numbering keeps that page and ends the steering.** A lone load has the number 0, so its ties go to the lower carrier. If no other posting may change that for any two carriers, every posted load's number must be 0 in the 24 bits that carriers' numbers have.
+A round could then have 256 loads, and no tie would go to each carrier half the time, as `lane` must have it. So the mend has to break programs that follow that page. It has not been built.
