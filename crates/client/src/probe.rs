@@ -13,6 +13,9 @@
 //! a sheet in the round must then have its result in time. So it goes on writing to each link in turn, and
 //! asks for no answer. A machine that has come back resets the link, and the bidder then calls the roll.
 //!
+//! A quorum may answer the roll and yet give too few receipts. So an operator that has to be sent a sheet again
+//! is asked for its calendar too, and counts as unresponsive if it is silent, whoever else answers.
+//!
 //! Nothing here decides what a bidder believes. A cheater can only bring about one roll call in
 //! each turn.
 
@@ -23,6 +26,7 @@ use bulkhead_protocol::{
     bidder::{Reply, Request},
     timing,
 };
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
@@ -50,6 +54,8 @@ pub(crate) struct Unresponsive {
     /// Those that have said nothing of a certified window, while too few speak for some shard. A
     /// quorum of gateways may answer the roll and yet have lost that shard's workers.
     missed: Mutex<BTreeMap<Window, BTreeSet<OperatorId>>>,
+    /// Those that are silent while they owe a receipt.
+    owing: Mutex<BTreeSet<OperatorId>>,
     changed: Notify,
     /// When the roll call began, if one is under way.
     called: Mutex<Option<Instant>>,
@@ -60,7 +66,9 @@ pub(crate) struct Unresponsive {
 impl Unresponsive {
     pub fn includes(&self, operator: OperatorId) -> bool {
         let is_missed = self.missed.lock().values().any(|it| it.contains(&operator));
-        is_missed || self.operators.lock().contains(&operator)
+        is_missed
+            || self.owing.lock().contains(&operator)
+            || self.operators.lock().contains(&operator)
     }
 
     pub fn set_missed(&self, window: Window, operators: BTreeSet<OperatorId>) {
@@ -81,6 +89,11 @@ impl Unresponsive {
             }
             changed.await;
         }
+    }
+
+    fn set_owing(&self, operators: BTreeSet<OperatorId>) {
+        *self.owing.lock() = operators;
+        self.changed.notify_waiters();
     }
 
     fn set(&self, operators: BTreeSet<OperatorId>) {
@@ -125,6 +138,35 @@ fn is_calendar(reply: &Reply) -> bool {
 
 impl Prober {
     pub async fn run(self) {
+        futures::future::join(self.probe_in_turn(), self.probe_the_overdue()).await;
+    }
+
+    async fn probe_the_overdue(&self) {
+        let mut asked = Instant::LONG_AGO;
+        let mut probes = BTreeMap::new();
+        loop {
+            if probes.is_empty() {
+                self.rpc.until_overdue_after(asked).await;
+            }
+            for operator in self.rpc.overdue_after(asked) {
+                probes.entry(operator).or_insert_with(|| {
+                    let probe = self.rpc.probe([operator], &Request::Calendar, is_calendar);
+                    probe.pausing(timing::RESEND_MAX..=timing::RESEND_MAX)
+                });
+            }
+            asked = self.host.now();
+            self.host.sleep(self.rpc.timeout(timing::HEARTBEAT)).await;
+            // A sheet that still waits is sent again more often than this, even under overload.
+            let owing = self.rpc.overdue_after(asked - 2 * timing::RESEND_MAX);
+            probes.retain(|operator, probe| {
+                owing.contains(operator) && probe.next().now_or_never().is_none()
+            });
+            self.unresponsive
+                .set_owing(probes.keys().copied().collect());
+        }
+    }
+
+    async fn probe_in_turn(&self) {
         let mut random = self.host.rng();
         let mut turn = random.random_range(0..self.committee.size());
         let mut last_probe = self.host.now();

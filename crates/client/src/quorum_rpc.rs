@@ -42,6 +42,8 @@ struct State<Reply> {
     /// How many of the questions were probes.
     probes: u64,
     awaits_receipts: bool,
+    /// When each was last sent a sheet again, while receipts are awaited.
+    overdue: BTreeMap<OperatorId, Instant>,
     /// Those that have been sent something again on their present links, since that was last asked.
     reminded: BTreeSet<OperatorId>,
     round_trips: timing::RoundTrips,
@@ -108,6 +110,7 @@ impl<Reply> QuorumRpc<Reply> {
             sent: 0,
             probes: 0,
             awaits_receipts: false,
+            overdue: BTreeMap::new(),
             reminded: BTreeSet::new(),
             round_trips: Default::default(),
             answer_times: AnswerTimes::default(),
@@ -142,8 +145,30 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// For a frame that is no question, and is sent again because nothing came of it.
     pub fn note_reminder(&self, operator: OperatorId) {
-        self.state.lock().reminded.insert(operator);
+        let mut state = self.state.lock();
+        state.reminded.insert(operator);
+        if state.links.contains_key(&operator) {
+            state.overdue.insert(operator, self.host.now());
+        }
         self.shortage.notify_waiters();
+    }
+
+    /// Those that have been sent a sheet again after that moment. There are none once every sheet has its fate.
+    pub fn overdue_after(&self, moment: Instant) -> BTreeSet<OperatorId> {
+        let state = self.state.lock();
+        let recent = state.overdue.iter().filter(|(_, at)| **at > moment);
+        recent.map(|(operator, _)| *operator).collect()
+    }
+
+    /// Waits until there are some.
+    pub async fn until_overdue_after(&self, moment: Instant) {
+        loop {
+            let shortage = self.shortage.notified();
+            if !self.overdue_after(moment).is_empty() {
+                return;
+            }
+            shortage.await;
+        }
     }
 
     /// Waits for a sign that the links that we have may not be enough.
@@ -265,7 +290,11 @@ impl<Reply> QuorumRpc<Reply> {
     }
 
     pub fn set_awaits_receipts(&self, awaits_receipts: bool) {
-        self.state.lock().awaits_receipts = awaits_receipts;
+        let mut state = self.state.lock();
+        state.awaits_receipts = awaits_receipts;
+        if !awaits_receipts {
+            state.overdue.clear();
+        }
     }
 
     /// Grows with everything new that is asked or sent, except probes.

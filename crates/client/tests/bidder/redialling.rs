@@ -6,6 +6,7 @@ use bulkhead_host::backend::Connection;
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{OperatorId, Party};
 use bulkhead_protocol::{
+    bidder::Reply,
     limits::Quota,
     motion::{Bidder, Change, Schedule},
 };
@@ -270,4 +271,35 @@ fn bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off
             "some bidder was slow to find the spares"
         );
     });
+}
+
+/// Two gateways have lost their control nodes. They answer a roll call, and give no receipts.
+#[test]
+fn a_bidder_leaves_one_lost_worker_whose_receipt_it_needs_though_a_quorum_answers() {
+    for lose in [Machine::pause, Machine::crash_silently] {
+        let mut setup = Setup::default();
+        setup.policy.spares = 1;
+        test_with(setup, async move |exchange| {
+            let lie: Lie = Arc::new(|operator, reply| {
+                (operator.0 < 5 || !matches!(reply, Reply::Receipt(_))).then_some(reply)
+            });
+            let carrier = exchange.client_hearing(CARRIER, lie).await;
+            assert_eq!(send(&carrier, offer(0, 200)).await, Fate::Saved);
+            exchange.world.sleep(A_WHILE).await;
+            let owners = owners(&exchange).await;
+            for operator in [5, 6] {
+                exchange.node(operator, 0).crash();
+            }
+            exchange.world.sleep(A_WHILE).await;
+            lose(&owners[0]);
+            let lost = exchange.world.now();
+            assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+            let took = exchange.world.now().since(lost);
+            println!("saved after {took:?}");
+            assert!(
+                took < Duration::from_secs(5),
+                "the bidder has stayed with the lost worker"
+            );
+        });
+    }
 }

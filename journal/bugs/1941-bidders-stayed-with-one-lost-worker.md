@@ -1,0 +1,14 @@
+# 1941: Bidders stayed with one lost worker while a quorum of gateways answered
+
+**Found by** an independent check of clients' requests against the promises.
+
+**How it showed.** Two operators' control nodes were down, and a third lost its worker's machine 4 s before the close. Its spare served after 2.5 s and the close moved, but no agent dialled the spare for 8 to 15 s. With a period of 10 s, 12 of 12 postings were refused.
+
+**Cause.** A bidder looked for another gateway only if fewer than five operators answered its roll call, and gateways that give no receipts answered too. It also probed one operator every 2 s, so the dead link's turn could take 10 s.
+
+**Mend.** An operator that has to be sent a sheet again is also asked for its calendar. If it is silent for a second, the bidder looks for another of its gateways, whoever else answers.
+
+**Cost.** One small question beside a sheet that is sent again, once a second at most. No operator has two such questions open.
+
+**Test.** `a_bidder_leaves_one_lost_worker_whose_receipt_it_needs_though_a_quorum_answers` (client). The bid takes 3.1 s with the worker paused, and 4.0 s with its machine lost. Without the mend, the first took 10.3 s.
+The case was not run again on real processes.
