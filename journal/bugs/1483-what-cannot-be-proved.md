@@ -2,6 +2,6 @@
 
 **How it showed.** A review of the documents and the journal listed it. An award cannot be proved beyond 262,144 outputs or 64 MiB, and an older proof can need the older release. A posting has no proof that it was saved.
 
-**Mend.** None has been tried yet.
+**Mend.** None is in place. The bound on size is the client's guard against a false list of outputs, and it could take a larger one on the word of three operators. A proof of a posting takes a new kind of claim.
 
-**Test.** None shows it. No attempt was made to reproduce it.
+**Test.** `a_saved_posting_can_be_proved_as_a_bid_can` (client) is expected to fail. A test with 262,145 outputs had not ended after five minutes, so none shows the bound on size.
