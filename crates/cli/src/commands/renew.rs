@@ -4,7 +4,7 @@ use bulkhead_protocol::admin::Request;
 
 /// Call for new seeds now, without waiting for the epoch to end
 ///
-/// The others join in once three operators have called, and the ceremony waits ten minutes for all
+/// The others join in once three operators have called, and the ceremony waits ten seconds for all
 /// seven before any five will do. The new seeds are used from the next round to open. `bulkhead
 /// status` shows how far it has got.
 #[derive(Debug, clap::Args)]
