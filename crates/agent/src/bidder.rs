@@ -332,7 +332,13 @@ impl Attendance<'_> {
                     None => std::future::pending().await,
                 }
             };
-            if !names.insert(unjoined) {
+            if names.insert(unjoined) {
+                continue;
+            }
+            // A version that leaves the party out does not tell it of its own successor.
+            let known = names.len();
+            names.extend(configured.client.other_versions().await);
+            if names.len() == known {
                 self.context.host.sleep(ADMISSION_RETRY).await;
             }
         }

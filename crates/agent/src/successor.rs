@@ -138,7 +138,8 @@ impl Bidder {
     /// Waits for a successor, offers it, and gives its name once the owner has accepted.
     pub async fn offer_successor(&self) -> String {
         let name = self.await_successor().await;
-        let successor = self.awards.versions.await_named(&name).await;
+        let successor = self.awards.versions.await_next(self, &name).await;
+        let name = successor.description.deployment.clone();
         let old = self.description.clone();
         let new = successor.description.clone();
         let offer = self.host.compute(move || Offer::between(&old, new)).await;

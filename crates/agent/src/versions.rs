@@ -59,6 +59,26 @@ impl Versions {
             .find(|it| it.description.deployment == name)
     }
 
+    /// The successor of this name. If that leaves the party out, the rule's last version, once it admits the party.
+    pub async fn await_next(&self, present: &Bidder, successor: &str) -> Arc<Bidder> {
+        // Two versions may have one successor, so only the last is sure to descend from ours.
+        let is_last = |it: &Arc<Bidder>| {
+            it.client.welcome().deployment > present.client.welcome().deployment
+                && it.calendar().successor.is_none()
+        };
+        let mut changes = self.0.subscribe();
+        loop {
+            let is_complete = changes.borrow_and_update().is_complete;
+            if let Some(bidder) = self.named(successor) {
+                return bidder;
+            }
+            if is_complete && let Some(last) = self.so_far().into_iter().find(is_last) {
+                return last;
+            }
+            changes.changed().await.ok();
+        }
+    }
+
     pub async fn await_named(&self, name: &str) -> Arc<Bidder> {
         let mut changes = self.0.subscribe();
         loop {

@@ -329,7 +329,8 @@ impl<'a> Windows<'a> {
         Ok(())
     }
 
-    fn auction_bids_max(&self) -> u64 {
+    /// The most bids in one auction that default quotas are cut for.
+    pub fn auction_bids_max(&self) -> u64 {
         let budget = self.deployment.auction_bids_max();
         match &self.engine {
             // One auction must leave time for the others.

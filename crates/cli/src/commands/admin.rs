@@ -1,3 +1,5 @@
+mod defaults;
+mod earlier_admission;
 mod limits;
 mod line;
 mod listing;
@@ -185,7 +187,7 @@ enum Action {
     ///
     /// They are admitted to it with the names and keys that they have, or under a new number if a name is taken. Each party's agent shows what
     /// it releases differently, and bids nothing under it until the party accepts. The old rule runs
-    /// until it is retired. Run this again to carry over parties that were admitted since.
+    /// until it is retired. Run this again if it is cut short, or to carry over parties that were admitted since.
     Succeed {
         /// The name under which the old version is deployed
         deployment: String,

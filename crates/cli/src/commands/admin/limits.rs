@@ -1,6 +1,10 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
-use super::{AdminSession, line, party, pool};
+use super::{
+    AdminSession,
+    defaults::{Defaults, exceeds},
+    line, party, pool,
+};
 use crate::{
     access,
     deployment::{Compilation, check_disk},
@@ -179,11 +183,18 @@ impl AdminSession {
         };
         ensure!(!keys.is_empty(), "the file names no party");
         let parties: Vec<_> = keys.iter().map(|(party, _)| *party).collect();
-        let (room, batches) = plan_batches(&deployment, &keys, options)?;
+        let (mut room, mut batches) = plan_batches(&deployment, &keys, options)?;
         // Nobody's quota is lowered, and no batch is admitted, if some newcomer cannot come.
         let newcomers = batches.concat();
         deployment.are_newcomers(&newcomers)?;
         line::check_newcomers(&self.ledger().await?, deployment.id, &interface, &newcomers)?;
+        if let Some(earlier) = self
+            .earlier_admission(&deployment, &newcomers, options)
+            .await?
+        {
+            room = RoomToMake::default();
+            batches = vec![earlier];
+        }
 
         let mut lines = room.describe(&interface);
         if let Some(change) = room.change(&deployment) {
@@ -402,12 +413,36 @@ pub(super) fn plan(
     // A quota that the administrators chose is theirs to change. A default follows the size of its
     // role, until there is a pool.
     let mut lowered = Vec::new();
+    let mut larger = Vec::new();
     for (party, quota) in members {
         let default = share_of(party).unwrap_or(crowd::founders_quota(quota));
-        if capacity.pool == Pool::NONE && quota == old_defaults[&party.role] && quota != default {
+        if capacity.pool != Pool::NONE || quota == default {
+            continue;
+        }
+        if quota == old_defaults[&party.role] {
             lowered.push((party, default));
+        } else if exceeds(quota, 1, default) {
+            larger.push((party, quota, default));
         }
     }
+    // An earlier default that is smaller stays, or it would take the room that was made for others.
+    if !larger.is_empty() {
+        let defaults = Defaults::of(deployment, &[])?;
+        larger.retain(|(party, quota, _)| defaults.has(party.role, *quota));
+    }
+    if !larger.is_empty() {
+        let mut all = lowered.clone();
+        all.extend(larger.iter().map(|(party, _, default)| (*party, *default)));
+        // Today's default may have more of another kind, whose room has gone to chosen quotas.
+        if let Ok(plan) = fitted(deployment, all, newcomers.clone()) {
+            return Ok(plan);
+        }
+    }
+    fitted(deployment, lowered, newcomers)
+}
+
+fn fitted(deployment: &Deployment, lowered: Quotas, newcomers: Quotas) -> Result<Plan> {
+    let capacity = deployment.capacity();
     let changes = [lowered.as_slice(), &newcomers].concat();
     let with_pool = pool::opened_for(deployment, capacity, &changes)?;
     check_fit(deployment, with_pool.unwrap_or(capacity), &changes)?;

@@ -90,6 +90,16 @@ impl AdminSession {
             }
             Err(error) => bail!(error),
         };
+        if let Change::Succeed {
+            deployment,
+            successor,
+            ..
+        } = motion.change
+            && let Some(old) = ledger.deployment(deployment)
+            && let Some(new) = ledger.deployment(successor)
+        {
+            super::successor::check_link(old, new)?;
+        }
         let changes = std::slice::from_ref(&motion.change);
         if self.is_alone {
             side_by_side::check(&ledger, &[], changes)?;

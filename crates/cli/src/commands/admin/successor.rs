@@ -2,18 +2,38 @@
 
 use super::{
     AdminSession,
+    defaults::{Defaults, members_of},
+    interface_of,
     limits::{QuotaOptions, RoomToMake, check_fit, describe},
     pool,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bulkhead_deployment::{crowd, sizing, time::Windows};
-use bulkhead_primitives::Party;
+use bulkhead_primitives::{DeploymentId, Party};
 use bulkhead_protocol::{
-    ledger::{Deployment, Line},
+    admin::BIDDERS_IN_A_MOTION,
+    ledger::{Deployment, Ledger, Line},
     limits::Quota,
     motion::{Bidder, Change, Program},
 };
 use std::collections::BTreeMap;
+
+/// The parties of one version that a later one still lacks.
+struct Remaining {
+    /// Under their new numbers, with their old quotas.
+    bidders: Vec<Bidder>,
+    /// A line for each that is left out.
+    left_out: Vec<String>,
+    /// The names of those whose accounts can have no number of their own.
+    stuck: Vec<String>,
+}
+
+#[derive(Default)]
+struct Report {
+    lines: Vec<String>,
+    admitted: Vec<(Party, Quota)>,
+    stuck: Vec<String>,
+}
 
 impl AdminSession {
     pub(super) async fn succeed(
@@ -22,86 +42,32 @@ impl AdminSession {
         new_name: &str,
         options: QuotaOptions,
     ) -> Result<String> {
-        let (old, old_interface) = self.find(old_name).await?;
+        let (old, _) = self.find(old_name).await?;
         let (new, new_interface) = self.find(new_name).await?;
-        let members = old.quotas(old.first_future_round());
-        let ledger = self.ledger().await?;
-        let line = Line::of(ledger.deployments(), &[old.id, new.id]);
-
-        // Parties go by name, since the new rule may declare its roles in another order.
-        let mut bidders = Vec::new();
-        let mut lines = Vec::new();
-        for (&member, &quota) in &members {
-            let name = old_interface.party_name(member);
-            let Some(admission) = old.admission(member) else {
-                continue;
-            };
-            let key = admission.key.clone();
-            if new.party_with_key(&key).is_some() {
-                continue;
-            }
-            let Some(party) = new_interface.party_named(&name) else {
-                lines.push(format!("`{new_name}` has no role for {name}"));
-                continue;
-            };
-            if let Some(version) = line.revoked_in(&key.to_bytes()) {
-                lines.push(format!("{name} is revoked in `{}`", version.program.name));
-                continue;
-            }
-            bidders.push(Bidder { party, key, quota });
-        }
-        // Only the members of a family can have another number.
-        let is_member = |party: Party| new_interface.roles[usize::from(party.role)].family;
-        let numbers = ledger.numbers_in_successor(&old, &new, &bidders, is_member);
-        let mut stuck = Vec::new();
-        for (mut bidder, number) in std::mem::take(&mut bidders).into_iter().zip(numbers) {
-            let name = new_interface.party_name(bidder.party);
-            let Some(number) = number else {
-                stuck.push(name);
-                continue;
-            };
-            if number != bidder.party.number {
-                bidder.party.number = number;
-                let renamed = new_interface.party_name(bidder.party);
-                // Only the members of a family have numbers.
-                if new_interface.party_named(&renamed).is_none() {
-                    lines.push(format!("{name} has another key in `{new_name}`"));
-                    continue;
-                }
-                lines.push(format!(
-                    "{name} is {renamed} in `{new_name}`, so that each owner has one number of its own"
-                ));
-            }
-            bidders.push(bidder);
-        }
-        let old_parties = bidders.iter().filter_map(|it| old.party_with_key(&it.key));
-        let old_roles = Vec::from_iter(old_parties.map(|party| party.role));
-
-        let room = choose_quotas(&old, &new, &mut bidders, &old_roles, options)?;
-        if let Some(change) = room.change(&new) {
-            self.enact(&new, change).await?;
-        }
-        let quotas = Vec::from_iter(bidders.iter().map(|it| (it.party, it.quota)));
-
-        // An administrator who comes after the others have done it must not start another motion.
-        let is_linked = old.successor().is_some_and(|it| it.id == new.id);
-        if !is_linked || !bidders.is_empty() {
-            self.enact(
-                &old,
-                Change::Succeed {
-                    deployment: old.id,
-                    successor: new.id,
-                    bidders,
-                },
-            )
+        check_link(&old, &new)?;
+        let mut report = Report::default();
+        self.carry_over(old.id, new.id, options, &mut report)
             .await?;
+        // A version in between may have lacked a role that the new one has again.
+        let ledger = self.ledger().await?;
+        for earlier in ledger.deployments().iter().rev() {
+            if later_versions(&ledger, earlier).any(|it| it.id == old.id) {
+                self.carry_over(earlier.id, new.id, options, &mut report)
+                    .await?;
+            }
         }
+
+        let Report {
+            mut lines,
+            admitted,
+            stuck,
+        } = report;
         lines.extend(self.revoke_escaped(new.id).await?);
         lines.push(format!(
             "`{new_name}` succeeds `{old_name}`; admitted {} to it",
-            quotas.len()
+            admitted.len()
         ));
-        lines.extend(describe(&new_interface, &quotas));
+        lines.extend(describe(&new_interface, &admitted));
         let done = lines.join("\n");
         ensure!(
             stuck.is_empty(),
@@ -109,6 +75,218 @@ impl AdminSession {
             stuck.join(", ")
         );
         Ok(done)
+    }
+
+    /// Each motion follows from the ledger alone, so an administrator who comes late arrives at the others' next one.
+    async fn carry_over(
+        &self,
+        from: DeploymentId,
+        to: DeploymentId,
+        options: QuotaOptions,
+        report: &mut Report,
+    ) -> Result<()> {
+        let mut carried = BTreeMap::new();
+        loop {
+            let ledger = self.ledger().await?;
+            let version = |id| ledger.deployment(id).context("the log lacks a version");
+            let old = version(from)?;
+            let new = version(to)?;
+            let Remaining {
+                mut bidders,
+                left_out,
+                stuck,
+            } = Remaining::of(&ledger, old, new)?;
+            if old.successor().is_some() && bidders.is_empty() {
+                report.lines.extend(left_out);
+                report.stuck.extend(stuck);
+                return report.add_admitted(old, new, carried.into_values());
+            }
+
+            let old_parties = bidders.iter().filter_map(|it| old.party_with_key(&it.key));
+            let old_roles = Vec::from_iter(old_parties.map(|party| party.role));
+            // No batch is admitted unless all fit.
+            let room = choose_quotas(old, new, &mut bidders, &old_roles, options)?;
+            let change = room.change(new).unwrap_or_else(|| {
+                keep_first_batch(&mut bidders);
+                carried.extend(bidders.iter().map(|it| (it.party, it.clone())));
+                if is_next(old, new) {
+                    Change::Succeed {
+                        deployment: from,
+                        successor: to,
+                        bidders,
+                    }
+                } else {
+                    Change::Admit {
+                        deployment: to,
+                        bidders,
+                    }
+                }
+            });
+            ensure!(
+                !ledger.has_enacted(&ledger.next_motion(change.clone()).id()),
+                "these parties were carried over before, and `{}` no longer knows their keys",
+                new.program.name
+            );
+            self.enact(new, change).await?;
+            self.progress.notify_one();
+        }
+    }
+}
+
+/// A link is for good, and nothing is changed for one that the ledger will refuse.
+pub(super) fn check_link(old: &Deployment, new: &Deployment) -> Result<()> {
+    ensure!(new.id > old.id, "a successor must have been deployed later");
+    match old.successor() {
+        Some(successor) => ensure!(
+            successor.id == new.id,
+            "the deployment has another successor, `{}`; give that one a successor of its own",
+            successor.name
+        ),
+        None => ensure!(
+            new.last_round().is_none(),
+            "`{}` is retired, and a successor cannot be replaced; deploy the rule under another --name",
+            new.program.name
+        ),
+    }
+    Ok(())
+}
+
+/// Whether no version lies between the two.
+fn is_next(old: &Deployment, new: &Deployment) -> bool {
+    old.successor().is_none_or(|it| it.id == new.id)
+}
+
+fn later_versions<'a>(
+    ledger: &'a Ledger,
+    version: &'a Deployment,
+) -> impl Iterator<Item = &'a Deployment> {
+    let next = |it: &&Deployment| ledger.deployment(it.successor()?.id);
+    std::iter::successors(Some(version), next).skip(1)
+}
+
+/// Parties that share a number go in one motion, so that they go on sharing it.
+fn keep_first_batch(bidders: &mut Vec<Bidder>) {
+    let mut numbers = Vec::from_iter(bidders.iter().map(|it| it.party.number));
+    numbers.sort_unstable();
+    if let Some(&end) = numbers.get(BIDDERS_IN_A_MOTION) {
+        bidders.retain(|it| it.party.number < end);
+    }
+}
+
+/// The members whose role the next version lacks, and that have got into no later one.
+fn stranded(ledger: &Ledger, old: &Deployment, new: &Deployment) -> Result<Vec<Party>> {
+    let later = Vec::from_iter(later_versions(ledger, old));
+    ensure!(
+        later.iter().any(|it| it.id == new.id),
+        "the deployment has got another successor meanwhile"
+    );
+    let interface = interface_of(old)?;
+    let next = interface_of(later[0])?;
+    let mut members = members_of(old);
+    members.retain(|&member| {
+        next.party_named(&interface.party_name(member)).is_none()
+            && ledger.in_later_versions(old.id, member) == [(old.id, member)]
+    });
+    Ok(members)
+}
+
+impl Remaining {
+    fn of(ledger: &Ledger, old: &Deployment, new: &Deployment) -> Result<Self> {
+        let old_interface = interface_of(old)?;
+        let new_interface = interface_of(new)?;
+        let new_name = &new.program.name;
+        let line = Line::of(ledger.deployments(), &[old.id, new.id]);
+        let members = if is_next(old, new) {
+            members_of(old)
+        } else {
+            stranded(ledger, old, new)?
+        };
+
+        // Parties go by name, since the new rule may declare its roles in another order.
+        let mut named = Vec::new();
+        let mut left_out = Vec::new();
+        for member in members {
+            let name = old_interface.party_name(member);
+            let admission = old.admission(member).context("a member has no admission")?;
+            let quota = admission
+                .quota(old.first_future_round())
+                .context("a member has no quota")?;
+            let key = admission.key.clone();
+            if new.party_with_key(&key).is_some() {
+                continue;
+            }
+            let Some(party) = new_interface.party_named(&name) else {
+                left_out.push(format!("`{new_name}` has no role for {name}"));
+                continue;
+            };
+            if let Some(version) = line.revoked_in(&key.to_bytes()) {
+                left_out.push(format!("{name} is revoked in `{}`", version.program.name));
+                continue;
+            }
+            named.push(Bidder { party, key, quota });
+        }
+        // Only the members of a family can have another number.
+        let is_member = |party: Party| new_interface.roles[usize::from(party.role)].family;
+        let numbers = ledger.numbers_in_successor(old, new, &named, is_member);
+        let mut bidders = Vec::new();
+        let mut stuck = Vec::new();
+        for (mut bidder, number) in named.into_iter().zip(numbers) {
+            let name = new_interface.party_name(bidder.party);
+            let Some(number) = number else {
+                stuck.push(name);
+                continue;
+            };
+            if number != bidder.party.number {
+                // The ledger checks a new number only in a succession from the version just before.
+                if !is_next(old, new) {
+                    left_out.push(format!(
+                        "{name} of `{}` cannot keep its number in `{new_name}`; give it another with `admin admit`",
+                        old.program.name
+                    ));
+                    continue;
+                }
+                bidder.party.number = number;
+                let renamed = new_interface.party_name(bidder.party);
+                // Only the members of a family have numbers.
+                if new_interface.party_named(&renamed).is_none() {
+                    left_out.push(format!("{name} has another key in `{new_name}`"));
+                    continue;
+                }
+            }
+            bidders.push(bidder);
+        }
+        Ok(Self {
+            bidders,
+            left_out,
+            stuck,
+        })
+    }
+}
+
+impl Report {
+    fn add_admitted(
+        &mut self,
+        old: &Deployment,
+        new: &Deployment,
+        bidders: impl Iterator<Item = Bidder>,
+    ) -> Result<()> {
+        let old_interface = interface_of(old)?;
+        let new_interface = interface_of(new)?;
+        for Bidder { party, key, quota } in bidders {
+            self.admitted.push((party, quota));
+            if let Some(former) = old
+                .party_with_key(&key)
+                .filter(|it| it.number != party.number)
+            {
+                self.lines.push(format!(
+                    "{} is {} in `{}`, so that each owner has one number of its own",
+                    old_interface.party_name(former),
+                    new_interface.party_name(party),
+                    new.program.name
+                ));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -131,9 +309,7 @@ pub(super) fn choose_quotas(
     old_roles: &[u8],
     options: QuotaOptions,
 ) -> Result<RoomToMake> {
-    let members_of =
-        |it: &Deployment| Vec::from_iter(it.quotas(it.first_future_round()).into_keys());
-    let old_defaults = Windows::of(old)?.default_quotas(&members_of(old));
+    let old_defaults = Defaults::of(old, &[])?;
     let one_shard_defaults = old.carried_program(0).map(|_| {
         let program = Program {
             shards: 1,
@@ -153,17 +329,27 @@ pub(super) fn choose_quotas(
         };
         let is_former_default =
             |it: &BTreeMap<u8, Quota>| is_default_of_format_11(old, bidder.quota, it[old_role]);
-        if bidder.quota == old_defaults[old_role]
+        if old_defaults.has(*old_role, bidder.quota)
             || one_shard_defaults.as_ref().is_some_and(is_former_default)
         {
             bidder.quota = default;
-        } else if bidder.quota.postings == 0 && !old.program.form.may_post(former) {
-            // Nobody has chosen a number of postings for a party that could not post.
-            bidder.quota.postings = if bidder.quota.borrows {
-                crowd::basic_quota(new, bidder.party).postings
+        } else {
+            let usual = if bidder.quota.borrows {
+                crowd::basic_quota(new, bidder.party)
             } else {
-                default.postings
+                default
             };
+            // Nobody can choose no bids or no sheets. They are the default of a role that sends nothing.
+            if bidder.quota.bids == 0 {
+                bidder.quota.bids = usual.bids;
+            }
+            if bidder.quota.sheets == 0 {
+                bidder.quota.sheets = usual.sheets;
+            }
+            // Nor has anybody chosen a number of postings for a party that could not post.
+            if bidder.quota.postings == 0 && !old.program.form.may_post(former) {
+                bidder.quota.postings = usual.postings;
+            }
         }
         bidder.quota = options.or(bidder.quota);
         quotas.push((bidder.party, bidder.quota));

@@ -1,4 +1,5 @@
 mod crowds;
+mod defaults;
 mod listings;
 mod side_by_side;
 mod steered;
