@@ -4,4 +4,7 @@
 
 **Cause.** An operator that recovers cannot tell a saved sheet from one that only cheaters vouch for, so it keeps both. Each honest restart in a window can add to that. The scratch files of indexes are not priced either.
 
-It was not reproduced, no mend was tried, and it has no test.
+**One attempt did not reproduce it.** On the bench of `intake`, a party sent each of five honest operators a quota of its own, which two cheaters sighted. Each honest operator restarted twice on its whole disk, and was sent a new quota each time.
+The one that was measured then held 100 sheets, or five quotas. Cheaters that report false books to an operator that recovers were not tried. The attempt is on the branch `attempt/stops-tests`.
+
+No mend was tried, and no test shows it.

@@ -10,3 +10,4 @@
 The first ceremony still takes five administrators' word to go on without an operator. [Finding 229](529-one-operator-stops-the-first-ceremony.md) shows that any timer there would let five empty disks found a cluster, against P124.
 
 **Test.** `six_operators_renew_the_seeds_within_five_minutes` (control).
+`six_operators_renew_old_seeds_within_two_minutes` is expected to fail: two minutes after the seeds became old, seven operators have renewed them, and six have not.

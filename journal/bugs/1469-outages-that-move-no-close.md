@@ -10,4 +10,5 @@ It closes by its own clock as before. The change was not modelled.
 **Test.** `three_witnesses_move_the_close_although_one_has_a_slow_clock`, in `intake`, failed before.
 Two tests had used that very clock to show that witnesses who never agree do not wait for ever. They now use clocks that are 4 s ahead and 4 s behind, and assert what they did.
 
-**Still open.** Such clocks move no close. Nor do the other two cases, which have no test that is expected to fail.
+**Still open.** Such clocks move no close. Nor do the other two cases. In `intake`, `a_bid_outlasts_an_outage_that_begins_in_the_last_second` and `a_bid_outlasts_an_outage_that_only_bidders_see` are expected to fail.
+The sheet is not saved if the operators are cut apart 0.5 s before the close, or if only the bidder is cut off. It is saved if they are cut apart 5 s before.

@@ -12,4 +12,4 @@
 
 **Cause.** Unknown. The first four may be the clients' repeats to starved workers, but none has been run again since that mend. They need a quiet machine.
 
-**Test.** None shows them.
+**Test.** None shows them. Seed 2,036,349 passed when it was run again, in 88 s of virtual time. That shows no mend, since any change of timing gives a seed another schedule.
