@@ -21,3 +21,4 @@ Each word goes directly to all seven watchers, and also through the sender's sib
 The close still waits if both ways are cut, and `status` does not show that. The next round could then not shuffle its bids either.
 
 **Tests.** `new_shards` in `worker/tests/rounds`, and the model `verify/models/tests/new_shard.rs`.
+`a_close_that_waits_for_a_cut_off_shard_shows_in_the_status` is expected to fail: with both ways cut, the round is still open a minute after its close, and no status names a shard without a quorum.
