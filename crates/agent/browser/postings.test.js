@@ -83,6 +83,13 @@ describe("a shipper's postings", { concurrency: 2 }, () => {
     await button("Post again 1").last().click();
     await button("Post for round 5").click();
     await see("dialog", /This has been awarded already.*Reference 1 was awarded in round 3/);
+
+    await answer("Post it for a second award");
+    await button("Cancel 1").click();
+    await answer("Cancel the posting");
+    await see("#posting .fate", /^Cancelled\s*Its earlier run stands/);
+    await open(5, 1);
+    await see("#posting .fate", /^Cancelled\s*Its earlier run stands/);
   });
 
   test("the form forgets what is over, and a cancelled load runs again as a new one", async (context) => {

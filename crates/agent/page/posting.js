@@ -313,6 +313,9 @@ export class Posting {
     const state = withdrawn && outcome?.fate !== "listed" && (load ?? this.#stateBefore(posting));
     if (state) {
       if (isLive(state)) return make("div.wait", TO_BE_CANCELLED);
+      // This took back a posting of its own round, which may have been meant for a second award.
+      if (mayBeAwarded(state) && !load && posting.cancelled && (outcome ? outcome.fate === "withdrawn" : status === "saved"))
+        return [make("div", "Cancelled"), make("div.wait", "Its earlier run stands: look among your awards")];
       if (mayBeAwarded(state)) return make("div.bad", "Too late to cancel: look among your awards");
       if (state === "expired") return make("div", "Expired");
     }
