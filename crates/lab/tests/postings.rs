@@ -129,10 +129,18 @@ fn restart_all(cluster: &Cluster) {
 
 #[test]
 fn rounds_go_on_with_no_administrator() {
-    let staged = stage(0, market(LANE, 3), async |_| {}).unwrap();
+    // Not every run draws a withdrawal.
+    let withdrawn = [0, 1].map(trade_with_no_administrator);
+    assert!(withdrawn.contains(&true));
+}
+
+/// Gives whether any posting was withdrawn.
+fn trade_with_no_administrator(seed: u64) -> bool {
+    let staged = stage(seed, market(LANE, 3), async |_| {}).unwrap();
     assert_traded(&staged);
     assert_eq!(staged.took("sheet-refused"), 0);
-    assert!(staged.took("posting-withdrawn") > 0);
+    let withdrawn = staged.took("posting-withdrawn");
+    assert_eq!(withdrawn, staged.took("last-post-withdraws"));
     let log = staged.audits[0].0.log.iter();
     let entries = log.flat_map(|next| next.entries());
     let motions: BTreeSet<_> = entries
@@ -143,6 +151,7 @@ fn rounds_go_on_with_no_administrator() {
         .collect();
     // They deploy, admit, list round 0 and set the schedule.
     assert_eq!(motions.len(), 4);
+    withdrawn > 0
 }
 
 #[test]

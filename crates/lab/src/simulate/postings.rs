@@ -131,6 +131,16 @@ pub fn draw_posts(
         let moment = moments[random.random_range(0..moments.len())];
         posts.entry(moment).or_default().push(post);
     }
+    for reference in 0..REFERENCES {
+        let versions = posts
+            .values()
+            .flatten()
+            .filter(|it| it.reference == reference);
+        let last = versions.max_by_key(|it| it.version);
+        if last.is_some_and(|it| it.parameters.is_none()) {
+            tracing::info!(path = "last-post-withdraws");
+        }
+    }
     posts
 }
 
