@@ -1,13 +1,19 @@
-# 1895: A load waited for good if the old version took no postings
+# 1895: A load waits for good if the old version takes no postings (open)
 
-**Found by** an independent test of the mends. The mend of [1731](1731-one-load-under-two-versions.md) brought it in.
+**Found by** an independent test of the mends. The mend of [1731](1731-one-load-under-two-versions.md) brought it in, and stays because that bug was worse.
 
-**How it showed.** After `admin limit --postings 0` on an old version that still runs, no load under its successor is posted, cancelled or expired. Retiring the old version ends the wait.
+**How it shows.** After `admin limit --postings 0` on an old version that still runs, no load under its successor is posted, cancelled or expired. Retiring the old version ends the wait.
 
 **Cause.** A transfer takes a row of the old version's quota.
 
-**Mend.** A *handover*, in rule D9: one row that transfers all the party's loads. Operators take a single withdrawal beside the quota from protocol 13 on, and the log already had room for one row beyond it. So their rules are unchanged.
-Under a quota of 0 nothing else can be listed with it, so it counts as soon as it is saved.
+**An attempt, undone.** Commit 87205483 added a *handover*: the transfer of one reserved reference, beside the quota, which stood for all the party's loads.
+An independent test found three bugs in it. None needs a fault, and each is worse than a wait.
+
+| finding | how it showed | cause |
+| --- | --- | --- |
+| 1974 | A load was awarded under both versions, after the old quota had risen again | The reserved reference means nothing to the operators or to an agent of 8ac24a05, which went on posting |
+| 1976 | A load that was handed over was called `expired`, and then awarded | A load that is only followed leaves no trace when it expires. That assumes that another folder has it, which a handover does not imply |
+| 1977 | A posting by hand passed a handover unasked and was awarded, and the load was called `expired` | Postings by hand look up only their own references |
 
 | other way | why not |
 | --- | --- |
@@ -15,6 +21,4 @@ Under a quota of 0 nothing else can be listed with it, so it counts as soon as i
 | Each transfer beside the quota | A bound that no shipper reaches is 100,000 rows for each party and round, which no budget pays for |
 | Let the ledger pass over a reference that the other version has listed since the poster last read | That would end transfers, and mend 1862 too. But it needs new state without a bound, and postings that show that they are loads. It was not built |
 
-**Cost.** A handover is for good. A device that stays under the old version then holds all its loads, even those that no other has, and takes no new ones. Under protocol 12 a load still waits.
-
-**Tests.** `a_load_runs_although_the_old_version_takes_no_postings` and `a_load_that_left_without_a_quota_does_not_run_under_the_old_version_when_that_gets_one` (cli), and the model `load_transfer`.
+**Test.** `a_load_runs_although_the_old_version_takes_no_postings` (cli) is expected to fail.

@@ -53,9 +53,6 @@ impl Post {
     /// Why no other post is signed under a reference that has a [transfer](Self::transfer).
     pub const TRANSFERRED: &str = "this reference is a load under a later version of the rule";
 
-    /// The [transfer](Self::transfer) of this reference stands for that of all the party's loads. It needs no quota.
-    pub const HANDOVER: u64 = u64::from_be_bytes(*b"handover");
-
     /// Withdraws a reference whatever else is signed under it in this round, before or after: rule D9.
     pub fn transfer(reference: u64) -> Self {
         Self {

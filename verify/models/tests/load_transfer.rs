@@ -2,9 +2,9 @@
 //!
 //! A folder may rest for any time, its owner may cancel at any time, and a sheet that is not saved may or may
 //! not count. The search in the agent's `postings::loads::tests` has restored folders and lost listings within one
-//! version, which are left out here, as are refoundings. Only a handover leaves an old version that has a round without a quota.
+//! version, which are left out here, as are refoundings and quotas.
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, Model, Property};
 
 /// The load's last round, in each version. It is added in round 0.
 const LAST: usize = 3;
@@ -21,8 +21,6 @@ enum Safeguard {
     MindsOldExpiry,
     EndsOnlyAfterTransfer,
     FollowsIt,
-    AwaitsHandover,
-    HandoverOutranksExpiry,
 }
 
 struct Versions {
@@ -47,10 +45,6 @@ struct Version {
     published: usize,
     rows: [Row; LAST + 3],
     awarded: [bool; LAST + 2],
-    /// The round whose listing has a handover.
-    handover: Option<usize>,
-    /// The round for which the quota is none.
-    closed: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -84,17 +78,6 @@ enum Action {
     Read,
     Sign,
     Transfer { counts: bool, is_saved: bool },
-    HandOver,
-    RelyOnHandover,
-}
-
-impl Folder {
-    fn follow(&mut self) {
-        self.version = NEW;
-        self.unread = 0;
-        self.needs_transfer = true;
-        self.posts_nothing = true;
-    }
 }
 
 impl State {
@@ -116,16 +99,17 @@ impl Versions {
         if has_news && folder.needs_transfer && self.has(Safeguard::EndsOnlyAfterTransfer) {
             return None;
         }
-        let is_handed_over = version.handover == Some(round)
-            && (round < LAST || self.has(Safeguard::HandoverOutranksExpiry));
         match row {
-            Row::Transfer if self.has(Safeguard::FollowsIt) => folder.follow(),
-            Row::Nothing if is_handed_over => folder.follow(),
+            Row::Transfer if self.has(Safeguard::FollowsIt) => {
+                folder.version = NEW;
+                folder.unread = 0;
+                folder.needs_transfer = true;
+                folder.posts_nothing = true;
+            }
             Row::Transfer | Row::Withdrawal => folder.end = Some(End::CalledOff),
             Row::Nothing if round >= LAST => folder.end = Some(End::CalledOff),
             _ if round >= version.published => return None,
             _ if version.awarded[round] => folder.end = Some(End::Awarded),
-            _ if is_handed_over => folder.follow(),
             _ if round >= LAST => folder.end = Some(End::CalledOff),
             _ => folder.unread += 1,
         }
@@ -135,14 +119,12 @@ impl Versions {
     /// It has not looked at the round's sheets, since they can change before it signs.
     fn sign(&self, folder: &Folder, version: &mut Version) -> Option<()> {
         let listed = version.rows[version.open];
-        let has_ended = matches!(listed, Row::Withdrawal | Row::Transfer)
-            || version.handover == Some(version.open);
+        let has_ended = matches!(listed, Row::Withdrawal | Row::Transfer);
         if folder.unread != version.open || version.open >= LAST || has_ended {
             return None;
         }
         let next = &mut version.rows[version.open + 1];
         if folder.needs_transfer
-            || version.closed == Some(version.open + 1)
             || (*next == Row::Transfer && self.has(Safeguard::NothingReplacesIt))
         {
             return None;
@@ -168,9 +150,7 @@ impl Versions {
             return;
         }
         let is_cancelled = listings.contains(&Row::Withdrawal);
-        let may_have_expired = old.open >= LAST
-            && old.handover.is_none_or(|it| it > LAST)
-            && !old.rows[..=LAST].contains(&Row::Transfer);
+        let may_have_expired = old.open >= LAST && !old.rows[..=LAST].contains(&Row::Transfer);
         folder.is_cancelling |= is_cancelled && self.has(Safeguard::MindsOldCancellation);
         folder.posts_nothing |= may_have_expired && self.has(Safeguard::MindsOldExpiry);
         folder.needs_transfer = false;
@@ -186,25 +166,14 @@ impl Model for Versions {
         let mut state = State::default();
         state.folders[NEW].version = NEW;
         state.folders[NEW].needs_transfer = true;
-        let with_closed = |closed| {
-            state.versions[OLD].closed = closed;
-            state
-        };
-        [None, Some(1)].map(with_closed).into()
+        vec![state]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
         let transfers = [(false, false), (true, false), (true, true)];
         let transfers = transfers.map(|(counts, is_saved)| Action::Transfer { counts, is_saved });
         let results = [false, true].map(|is_won| Action::Publish { is_won });
-        let others = [
-            Action::Close,
-            Action::Cancel,
-            Action::Read,
-            Action::Sign,
-            Action::HandOver,
-            Action::RelyOnHandover,
-        ];
+        let others = [Action::Close, Action::Cancel, Action::Read, Action::Sign];
         for action in others.into_iter().chain(results).chain(transfers) {
             actions.extend([(action, OLD), (action, NEW)]);
         }
@@ -226,7 +195,6 @@ impl Model for Versions {
             Action::Cancel => folder.is_cancelling = true,
             Action::Read => self.read(folder, &versions[folder.version])?,
             Action::Sign => self.sign(folder, &mut versions[folder.version])?,
-            Action::Transfer { .. } if versions[OLD].closed.is_some() => return None,
             Action::Transfer { counts, is_saved } if folder.needs_transfer => {
                 let old = &mut versions[OLD];
                 let next = &mut old.rows[old.open + 1];
@@ -234,20 +202,6 @@ impl Model for Versions {
                     *next = Row::Transfer;
                 }
                 if *next != Row::Posting && (is_saved || !self.has(Safeguard::TransferIsSaved)) {
-                    self.conclude(folder, old);
-                }
-            }
-            Action::HandOver if folder.needs_transfer => {
-                let old = &mut versions[OLD];
-                let next = old.open + 1;
-                if next == LAST || old.closed == Some(next) {
-                    old.handover.get_or_insert(next);
-                }
-            }
-            Action::RelyOnHandover if folder.needs_transfer => {
-                let old = &versions[OLD];
-                let is_in_force = old.handover? <= old.open || old.handover == old.closed;
-                if is_in_force || !self.has(Safeguard::AwaitsHandover) {
                     self.conclude(folder, old);
                 }
             }
@@ -289,15 +243,9 @@ fn each_safeguard_is_needed() {
         (Safeguard::MindsOldExpiry, "each end is true"),
         (Safeguard::EndsOnlyAfterTransfer, "each end is true"),
         (Safeguard::FollowsIt, "each end is true"),
-        (Safeguard::AwaitsHandover, "it is awarded once"),
-        (Safeguard::HandoverOutranksExpiry, "each end is true"),
     ] {
         let without = Some(safeguard);
-        let search = Versions { without }
-            .checker()
-            .finish_when(HasDiscoveries::AnyOf([broken].into()))
-            .spawn_bfs()
-            .join();
+        let search = Versions { without }.checker().spawn_bfs().join();
         search.assert_any_discovery(broken);
     }
 }

@@ -45,14 +45,6 @@ impl Expense {
         Ok(())
     }
 
-    /// For a [handover](crate::Post::HANDOVER), which need not fit the quota. It is drawn all the same, so it cannot
-    /// make the party overdraw. With a quota of none it does, but then there is no posting to lose.
-    pub fn add_beside_quota(&mut self, rows: Rows) {
-        if self.quota.postings > 0 {
-            self.rows = self.rows.saturating_add(self.if_limited(rows));
-        }
-    }
-
     fn if_limited(&self, rows: Rows) -> Rows {
         let if_limited = |rows, quota| if quota == u64::MAX { 0 } else { rows };
         Rows {

@@ -358,11 +358,7 @@ impl Submission {
 fn expense_of(signing: &Signing, quota: Quota, signed: &Signed) -> Result<Expense, Rejection> {
     let mut expense = Expense::nothing(quota, signed.spent);
     for fresh in &signing.fresh {
-        let header = &fresh.sheet.header;
-        let is_handover = matches!(&header.postings[..], [only] if only.is_transfer() && only.reference == crate::Post::HANDOVER);
-        if is_handover {
-            expense.add_beside_quota(signed.rows_of(header));
-        } else if let Err(refusal) = expense.add(signed.rows_of(header)) {
+        if let Err(refusal) = expense.add(signed.rows_of(&fresh.sheet.header)) {
             let orders = signing.orders_by_sheet.get(&fresh.id).into_iter().flatten();
             return Err(Rejection::of(orders.copied(), &refusal.to_string()));
         }

@@ -17,7 +17,6 @@ use crate::{
     problem::{Complaint, Doubt, Problem},
     standing::winning_output,
 };
-use bulkhead_client::Post;
 use serde::Deserialize;
 use std::{
     borrow::Cow,
@@ -84,8 +83,6 @@ impl Bidder {
         refuse_rows(rows, |row| {
             if row.parameters.is_none() {
                 Some("is a withdrawal; cancel the load instead")
-            } else if row.reference == Post::HANDOVER {
-                Some("is reserved")
             } else if !row.inputs.keys().all(may_go) {
                 Some("has an input that cannot go with a posting")
             } else {
@@ -219,19 +216,9 @@ impl Bidder {
         confirmed: &Confirmed,
     ) -> Result<(), Problem> {
         self.client.flush().await.map_err(anyhow::Error::from)?;
-        let references = rows.iter().map(|row| row.reference);
-        let references = references.chain([Post::HANDOVER]).collect();
+        let references = rows.iter().map(|row| row.reference).collect();
         let source = self.source_for_open_rounds();
         let uses = self.uses_of(next_round, &references, source).await?;
-        let mut handovers = uses.of(Post::HANDOVER).iter();
-        // Without a successor, only a stolen device can have signed one.
-        if self.calendar().successor.is_some()
-            && handovers.any(|it| it.fate == Fate::Transferred && it.other_version.is_none())
-        {
-            return Err(Problem::invalid(
-                "nothing was kept, because another folder has taken this party's loads to a later version of the rule; accept that here too",
-            ));
-        }
         let signed = self.current_postings(next_round).await?;
         let signed: BTreeSet<_> = signed.iter().map(|it| it.reference).collect();
         refuse_rows(rows, |row| {

@@ -73,22 +73,8 @@ impl OwnListing {
         (has_news && entry.transfer != Transfer::Done).then_some(Transfer::Needed)
     }
 
-    fn has_handover(&self) -> bool {
-        self.transfers.contains(&Post::HANDOVER)
-    }
-
-    /// Any other load first takes in its own row, and its result.
-    fn hands_over_at_once(&self, entry: &Entry) -> bool {
-        let reference = entry.load.reference;
-        let has_row =
-            self.under(reference) != Listed::Nothing || self.transfers.contains(&reference);
-        self.has_handover() && !has_row
-    }
-
     fn is_taken_in_by(&self, entry: &Entry, last_round: Option<u64>) -> bool {
-        self.is_next_for(entry)
-            && !self.hands_over_at_once(entry)
-            && self.transfer_for(entry, last_round).is_none()
+        self.is_next_for(entry) && self.transfer_for(entry, last_round).is_none()
     }
 
     /// `last_round` is the last that can list anything of the party's.
@@ -178,12 +164,9 @@ impl Bidder {
         let market = self.market();
         let halting = self.loads.change(|contents, change| {
             for entry in contents.of_market(&market) {
-                if !listing.is_next_for(entry) {
-                    continue;
-                }
-                if listing.hands_over_at_once(entry) {
-                    change.revise(entry, Entry::hand_over);
-                } else if let Some(transfer) = listing.transfer_for(entry, last_round) {
+                if listing.is_next_for(entry)
+                    && let Some(transfer) = listing.transfer_for(entry, last_round)
+                {
                     change.revise(entry, |entry| entry.transfer = transfer);
                 }
             }
@@ -344,20 +327,15 @@ impl Bidder {
                 }
             };
             for entry in due {
-                let is_last = listing.is_last_for(entry, last_round) && !listing.has_handover();
+                let is_last = listing.is_last_for(entry, last_round);
                 let take_in = |life: &mut Life| {
                     life.see(listing.under(entry.load.reference), is_last);
                     life.read(finding_of(entry, life), is_last);
                 };
-                if is_all_lost || listing.has_handover() {
+                if is_all_lost {
                     change.revise(entry, |entry| {
-                        if is_all_lost {
-                            entry.unrecorded_round = Some(round);
-                        }
+                        entry.unrecorded_round = Some(round);
                         entry.load.life = entry.life_after(take_in);
-                        if listing.has_handover() && entry.load.life.state.is_live() {
-                            entry.hand_over();
-                        }
                     });
                 } else {
                     change.edit(entry, take_in);

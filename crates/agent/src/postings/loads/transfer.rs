@@ -3,10 +3,8 @@
 //!
 //! Each version has its own rounds, so one's listings order nothing in another. Any folder of the party may have
 //! the same load under an earlier version, and to look there shows only the past. So before a load is posted or
-//! ends, its reference is [transferred](Post::transfer) out of every earlier version. Once that
+//! ends, its reference is [transferred](bulkhead_client::Post::transfer) out of every earlier version. Once that
 //! is saved, the next listing there is sure to have it. A folder that reads it follows the load to the next version.
-//!
-//! If the quota will never have room for that, one [handover](Post::HANDOVER) transfers all the party's loads.
 
 use super::{
     Entry, TRY_AGAIN, Task,
@@ -23,7 +21,6 @@ use crate::{
     standing::winning_output,
 };
 use anyhow::{Context, Result};
-use bulkhead_client::Post;
 use bulkhead_protocol::posting::PostingFate;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -75,12 +72,6 @@ fn ending(uses: &[Use], round: u64) -> Option<&Use> {
     transfer.or(last_listed.filter(|it| it.fate == Fate::Cancelled))
 }
 
-/// The round whose listing has this version's handover, or is sure to.
-fn handover(uses: &Uses) -> Option<u64> {
-    let mut own = uses.of(Post::HANDOVER).iter();
-    Some(own.find(|it| it.fate == Fate::Transferred)?.round)
-}
-
 /// Whether a withdrawal has yet to be listed. A transfer would replace it, and the load would run after all.
 fn is_being_cancelled(uses: &[Use], round: u64) -> bool {
     uses.iter()
@@ -88,14 +79,6 @@ fn is_being_cancelled(uses: &[Use], round: u64) -> bool {
 }
 
 impl Entry {
-    /// Perhaps no other folder has it, and then none posts it. So its owner must hear of it.
-    pub(super) fn hand_over(&mut self) {
-        self.transfer = Transfer::Outgoing;
-        if !self.load.life.cancel_requested {
-            self.load.life.state = LoadState::Held;
-        }
-    }
-
     /// From then on it is only followed, since its values are not for that version.
     fn move_to(&mut self, version: &Bidder, life: Life) {
         self.added_in.get_or_insert_with(|| self.market.clone());
@@ -191,11 +174,11 @@ impl Bidder {
         revising.await
     }
 
-    /// Of these loads' references and expiry marks, and of the handover, under this version alone.
+    /// Of these loads' references and expiry marks, under this version alone.
     async fn uses_of_loads(&self, entries: &[Entry]) -> Result<Uses> {
         let marks = entries.iter().filter_map(|it| it.expiry_mark);
         let references = entries.iter().map(|it| it.load.reference);
-        let references = references.chain(marks).chain([Post::HANDOVER]).collect();
+        let references = references.chain(marks).collect();
         let mut uses = Uses::default();
         let looking = history::look_up(self, &references, None, ListSource::Operators, &mut uses);
         let outcome = self.host.timeout(TIMEOUT, Box::pin(looking)).await;
@@ -262,16 +245,12 @@ impl Bidder {
             ending(own, round).is_none() && !is_being_cancelled(own, round)
         });
         let mut obstacle = "the operators have not saved that yet".to_owned();
-        if ended_with.is_none() && !unended.is_empty() && handover(&uses).is_none() {
+        if ended_with.is_none() && !unended.is_empty() {
             if let Err(error) = self.sign_transfers(round, unended).await {
                 obstacle = format!("{error:#}");
             }
             uses = self.uses_of_loads(entries).await?;
         }
-        // Until it is listed it stops no folder, so it counts sooner only if nothing else can be listed with it.
-        let takes_none = self.takes_no_postings_for(round);
-        let handed_over = handover(&uses).filter(|it| *it < round || (*it == round && takes_none));
-        let end_of_all = handed_over.or(ended_with.map(|last| last + 1));
 
         let name = &self.description.deployment;
         let mut pasts = Vec::new();
@@ -287,13 +266,10 @@ impl Bidder {
             } else if let Some(running) = own.iter().find(|it| it.fate == Fate::Running) {
                 Past::Unsettled(running.to_string())
             } else {
-                match (ending(own, round), end_of_all) {
+                match (ending(own, round), ended_with) {
                     (Some(end), _) if end.fate == Fate::Cancelled => Past::Cancelled,
                     (Some(end), _) => self.past_before(end.round, entry, marks, ended_with),
-                    (None, Some(end)) => self.past_before(end, entry, marks, ended_with),
-                    (None, None) if handover(&uses).is_some() => {
-                        Past::Unsettled(format!("waits until {name} has listed its last round"))
-                    }
+                    (None, Some(last)) => self.past_before(last + 1, entry, marks, ended_with),
                     (None, None) if is_being_cancelled(own, round) => {
                         Past::Unsettled(format!("waits until {name} has listed its cancellation"))
                     }
@@ -309,23 +285,7 @@ impl Bidder {
     async fn sign_transfers(&self, round: u64, references: Vec<u64>) -> Result<()> {
         let window = self.open_posting_window(round).await;
         let window = window.map_err(Problem::into_error)?;
-        // That brings the round's quota.
-        let listing = self.host.timeout(TIMEOUT, self.client.posting_room(window));
-        listing.await.context("too few operators answer")??;
-        if !self.takes_no_postings_for(round) {
-            let outcome = self.sign_rows(window, Row::Transfer, references).await;
-            if outcome.is_ok() || self.calendar().last_round != Some(round) {
-                return outcome;
-            }
-        }
-        self.sign_rows(window, Row::Transfer, vec![Post::HANDOVER])
-            .await
-    }
-
-    /// A round's quota is final once the round is open.
-    fn takes_no_postings_for(&self, round: u64) -> bool {
-        let quota = self.client.strict_quota(round - 1);
-        quota.is_some_and(|it| it.postings == 0)
+        self.sign_rows(window, Row::Transfer, references).await
     }
 
     /// For a load that has neither an award nor a cancellation here, and that nothing ends from round `end` on.
@@ -390,10 +350,7 @@ impl Bidder {
             let award = own.iter().find(|it| it.fate.may_be_award());
             let others = own.iter().chain(uses_of(&uses, entry.expiry_mark));
             let telling = others.filter(|it| it.fate != Fate::Unsold);
-            let earliest = telling
-                .map(|it| it.round)
-                .chain(handover(&uses))
-                .fold(open, u64::min);
+            let earliest = telling.map(|it| it.round).fold(open, u64::min);
             let mut life = Life::new(award.map_or(earliest, |it| it.round));
             if entry.load.life.state == LoadState::Held {
                 life.state = LoadState::Held;

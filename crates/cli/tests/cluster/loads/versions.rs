@@ -249,90 +249,30 @@ fn with_an_old_quota_of(postings: u32) -> (Market, Successor, Running) {
 }
 
 #[test]
+#[should_panic(expected = "the load waits for the old version's quota")]
 fn a_load_runs_although_the_old_version_takes_no_postings() {
     let _turn = Turn::take();
     let (_market, new, _running) = with_an_old_quota_of(0);
     add(&new.shipper, &[1], "last_round=9");
-    await_saved(&new.shipper, 1, 1);
+    let is_posted = is_posted_or_else_hindered(&new.shipper, 1, "must first be withdrawn");
+    assert!(is_posted, "the load waits for the old version's quota");
 }
 
 #[test]
-fn a_load_that_left_without_a_quota_does_not_run_under_the_old_version_when_that_gets_one() {
+#[should_panic(expected = "the retirement has held loads")]
+fn the_old_versions_retirement_holds_no_load() {
     let _turn = Turn::take();
-    let (market, new, _running) = with_an_old_quota_of(0);
-    let running = market.shipper.start();
-    add(&market.shipper, &[1, 2], "last_round=19");
-    drop(running);
-    add(&new.shipper, &[1], "last_round=19");
-    await_saved(&new.shipper, 1, 1);
-    market.admin("limit lane shipper-0 --postings 9").succeeds();
-    // The ledger forgets the listing that has the handover.
-    market.clear(3..10);
-
-    let _running = market.shipper.start();
-    market.await_states(&["held"; 2]);
-    assert_eq!(market.add(3, "last_round=19").0, 422);
-    assert_eq!(market.shipper.ask("POST /v1/loads/resume", "[1]").0, 200);
-    await_hindrance(&market.shipper, "load 1 is posted only by the folder");
+    let (market, new, _running) = with_an_old_quota_of(1);
+    add(&new.shipper, &[1, 2, 3, 4], "first_round=2&last_round=99");
+    for words in ["retire lane", "close lane", "close lane"] {
+        market.admin(words).succeeds();
+    }
     close_new(&market);
-    assert_eq!(market.cancel(2), 202);
-    await_saved(&new.shipper, 2, 1);
-    new.award_first(&market, 1);
-    market.await_states(&["awarded", "cancelled"]);
-}
-
-fn assert_none_is_held(market: &Market, new: &Successor) {
-    close_new(market);
     let are_posted = || new.shipper.ask("GET /v1/rounds/2/postings", "").1[3].is_object();
     new.shipper.until("/v1/loads", |it| {
         it["counts"]["held"].is_number() || are_posted()
     });
     assert!(are_posted(), "the retirement has held loads");
-}
-
-#[test]
-fn the_old_versions_retirement_holds_no_load() {
-    let _turn = Turn::take();
-    let (market, new, _running) = with_an_old_quota_of(1);
-    add(&new.shipper, &[1, 2, 3, 4], "first_round=2&last_round=99");
-    market.admin("retire lane").succeeds();
-    await_hindrance(&new.shipper, "has listed its last round");
-    market.clear(3..5);
-    assert_none_is_held(&market, &new);
-}
-
-#[test]
-#[should_panic(expected = "the retirement has held loads")]
-fn a_retirement_while_the_agent_is_off_holds_no_load() {
-    let _turn = Turn::take();
-    let (market, new, running) = with_an_old_quota_of(1);
-    add(&new.shipper, &[1, 2, 3, 4], "first_round=2&last_round=99");
-    drop(running);
-    market.admin("retire lane").succeeds();
-    market.clear(3..5);
-    let _running = new.shipper.start();
-    assert_none_is_held(&market, &new);
-}
-
-#[test]
-fn a_load_that_is_listed_beside_a_handover_is_awarded_once_and_does_not_expire() {
-    let _turn = Turn::take();
-    let (market, new, _running) = with_an_old_quota_of(2);
-    let _running = market.shipper.start();
-    // The first finds the quota full, so no transfer replaces the postings of the others.
-    add(&new.shipper, &[1, 2, 3], "first_round=2&last_round=99");
-    add(&market.shipper, &[2, 3], "first_round=2&last_round=99");
-    await_saved(&market.shipper, 4, 2);
-    market.admin("retire lane").succeeds();
-    close_new(&market);
-    await_saved(&market.shipper, 4, 3);
-    market.clear(3..4);
-    market.bid(4, 2);
-    market.clear(4..5);
-    await_saved(&new.shipper, 2, 2);
-    close_new(&market);
-    await_states(&new.shipper, &["open", "awarded", "open"]);
-    market.await_states(&["awarded", "held"]);
 }
 
 #[test]
