@@ -23,7 +23,27 @@ The sync before each final block does not show on that machine's disk.
 | waits for the host's processors, s | 19, 8, 277 | 17, 187, 73 |
 
 Every result agreed with the oracle. **The unsaved bids may be a regression.** Both came with long waits for the host, but 8ac24a05 saved all with a longer one, though its waits cover a second case too.
-The repeats and appeals that bidders now [put off](1270-no-repeats-into-a-queue.md) are the first suspect.
+We suspected the repeats and appeals that bidders [put off](1270-no-repeats-into-a-queue.md). The simulator showed [another cause](bugs/1445-a-short-stall-held-brokers-sheets.md), which 8ac24a05 has too, and which is mended.
+
+The same case then ran on be31cf99 alone. **Its host was quieter, so this does not show that the mend cures those two runs.** `60ms-lying` was not run again.
+
+| | be31cf99 |
+| --- | --- |
+| results, ms | 2,048, 1,906, 1,985 |
+| receipts, ms | 379, 368, 398 |
+| processor time, s | 555, 487, 524 |
+| timely bids that were not saved | 0, 0, 0 |
+| waits for the host's processors, s | 19, 11, and 89 with the second batch below |
+
+`benchmarks/starved.py` ran in two batches, each on a new seed, with its runs side by side on an otherwise idle VM. None was played to its end, so the oracle checked none.
+
+| | sheets signed | saved within 66 s | sent again, thousands |
+| --- | --- | --- | --- |
+| before the mend of [1941](bugs/1941-bidders-stayed-with-one-lost-worker.md) | 108,703 | 102,020, 104,015 | 33, 20 |
+| be31cf99 | 108,581 | 99,856, 99,611, 97,522 | 248, 256, 297 |
+
+Whether the second batch's repeats come from that mend's probes, or from a third run and a busier host, is not known.
+The first batch had not ended 55 s after the close, and [the next round's close moved](bugs/1463-starved-workers-moved-the-close.md) in one of its runs.
 
 ## Independent tests
 
