@@ -1,23 +1,28 @@
-# What was pending when an account's key changed was never sent (finding 1904)
+# What is pending when an account's key changes is never sent (finding 1904, open)
 
 **Found by** an independent test of later keys and the rolling upgrade.
 
-**How it showed.** A withdrawal was `pending` in an outage, and the recovery code was replaced or another device removed. The agent came back with the new key while the round was open. The withdrawal stayed `pending` until the close, was then refused, and the bid won.
-A repeat under the same `Idempotency-Key` stayed pending too. A load whose posting was pending lost its round in the same way.
+**How it shows.** A withdrawal is `pending` in an outage, and the recovery code is replaced or another device is removed. The agent comes back with the new key while the round is open. The withdrawal stays `pending` until the close, is then refused, and the bid wins.
+The status is true throughout. A repeat under the same `Idempotency-Key` stays pending too; one without a name is saved at once. A load whose posting or terms were pending loses its round in the same way.
 
-**Cause.** The former key's party seals strike the sheet, and nothing signed its rows again under the later key.
+**Cause.** The former key's party seals strike the sheet, and nothing signs its rows again under the later key.
 
-**Mend.** Rule V8, in `client::stranded`, so the agent, the commands and the phone all have it. A process signs again what its own folder has signed under a former key, if that has no quorum of receipts. A posting gets its terms again.
+## A mend that was undone
 
-| danger | what prevents it |
-| --- | --- |
-| An old row replaces what the owner has saved since | It first reserves, and reads the party's sheets from five operators. It leaves out each row that has a higher version, in the same step that signs |
-| A thief's sheet gets the new key's signature | Sheets that were taken back from the operators are never signed again |
-| Each start signs it once more | The new sheet is such a higher version |
-| The request's repeat tells of the struck sheet | The name passes to the new sheets, and is synced with them |
+In commit 7fa5e90c a background task signed again what its folder had signed under a former key. It first read the party's sheets from five operators, and left out each row that had a higher version.
+The test below passed. An independent test of that mend then found these, each in every run:
 
-The first plan was to learn from the log that the seals had struck the sheet. That is not needed: if the old sheet counts too, the new one says the same.
+| finding | what happened | cause |
+| --- | --- | --- |
+| 1981 | One device's older amendment suppressed another's later withdrawal, in silence | A row that is signed again passes for a later decision |
+| 1982 | A repeat on another device revived a withdrawn bid | A request with a row left out is not recognised |
+| 1983 | Commands ended before the task had signed | None awaited it |
+| 1984 | A named repeat said `refused`, and the bid won | Its tickets followed the struck sheet |
+| 1986 | A named posting stayed with its struck terms | Terms alone were not signed again |
+| 1987 | A restored folder held a load | The new sheet lacked the loads' mark |
 
-**Cost.** The rows count twice against a strict quota, and if they do not fit they stay pending. So do sheets whose versions a caller gave, since that caller answers for them, and all sheets under protocol 12, where a later key cannot sign.
+1981 and 1984 are false answers, where the bug gives only true ones, so we undid it.
 
-**Tests.** `a_device_that_stays_sends_what_was_pending_when_the_key_changed` and `accounts::stranded` (client).
+**Left to try.** Sign nothing unasked. Call the sheet refused as soon as the log shows that the seals have struck it, and free its name, so that its owner can send it again in time.
+
+**Test.** `a_device_that_stays_sends_what_was_pending_when_the_key_changed` (client) is expected to fail. It first checks that the withdrawal counts if the key stays.

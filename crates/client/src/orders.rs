@@ -64,9 +64,8 @@ impl Client {
     /// [`Self::submit`] and [`Self::post`] do this by themselves. It is for a caller that first [takes stock](Self::take_stock).
     #[must_use]
     pub fn for_request(&self) -> Self {
-        let mut client = self.clone();
-        client.1.first_call.get_or_insert(self.0.driver.next_call());
-        client
+        let first_call = self.1.unwrap_or_else(|| self.0.driver.next_call());
+        Self(self.0.clone(), Some(first_call))
     }
 
     /// Fetches what it takes to bid in these auctions, so that a later [`Self::submit`] need not.
@@ -311,8 +310,7 @@ impl Client {
             strict_quota: self.strict_quota(window.round),
             naming,
             mark: naming.map(|it| NameMark::new(it, &self.0.key)),
-            first_call: self.1.first_call,
-            stranded: self.1.stranded.clone(),
+            first_call: self.1,
             content,
         }
     }

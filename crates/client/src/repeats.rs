@@ -109,7 +109,7 @@ impl Client {
             return Ok(first);
         }
         let records = self.0.journal.reread(round).await.ok_or(Error::Stopped)?;
-        Ok(records.into_iter().rev().find_map(|record| match record {
+        Ok(records.into_iter().find_map(|record| match record {
             JournalRecord::Named(first) if first.naming.name == name => Some(first),
             _ => None,
         }))

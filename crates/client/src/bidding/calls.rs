@@ -342,7 +342,6 @@ fn sign(
     let Parts {
         register,
         ranges,
-        recovery,
         outgoing,
         signing,
         ..
@@ -355,18 +354,6 @@ fn sign(
     // A sheet that was taken back may have cost us the range.
     if submission.needs_range() && !ranges.reserved().contains(&submission.window) {
         return after(Need::Call(Call::Range(submission.window)));
-    }
-    // A stranded row must not replace anything that was saved before we got our range.
-    let window = submission.window;
-    if submission.stranded.is_some()
-        && submission.needs_range()
-        && !recovery.has_all_sheets(window, ranges, &context.me)
-    {
-        return Step::Becomes(vec![
-            Need::Call(Call::Range(window)),
-            Need::Call(Call::Recover(window, Patience::Endless)),
-            Need::Signing(submission.clone()),
-        ]);
     }
     if *signing != Some(id) {
         return Step::Waits;

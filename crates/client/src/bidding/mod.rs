@@ -52,4 +52,4 @@ pub(crate) use signing::{
     postings::PostDraft,
     signer::{Value, WindowKeys},
 };
-pub(crate) use submission::{Content, LIGHT_ORDERS, SUPERSEDED, Submission};
+pub(crate) use submission::{Content, LIGHT_ORDERS, Submission};

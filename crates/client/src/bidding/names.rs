@@ -146,12 +146,6 @@ impl Names {
         self.signed.get(&round)?.get(&name)
     }
 
-    /// The request whose orders this sheet carries.
-    pub fn of_sheet(&self, sheet: &SheetWithValues) -> Option<&Arc<NamedRequest>> {
-        let mut requests = self.signed.get(&sheet.window().round)?.values();
-        requests.find(|it| it.orders_by_sheet.contains_key(&sheet.id))
-    }
-
     pub fn begin(&mut self, naming: Naming, sent: &Arc<SentTerms>) {
         let begun = self.begun.entry(sent.versioned.window.round).or_default();
         begun.insert(naming, sent.clone());

@@ -4,7 +4,7 @@ use super::{
     names::{Names, Versioned},
     records::JournalRecord,
 };
-use crate::sheet::{Origin, SheetWithValues, Subject};
+use crate::sheet::{Origin, SheetWithValues};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
     draws::Rows,
@@ -136,21 +136,6 @@ impl Signed {
     /// Each version in one slot.
     pub fn bids(&self, slot: SlotId) -> &[InSheet] {
         self.bids.get(&slot).map_or(&[], Vec::as_slice)
-    }
-
-    /// Whether a higher version has been signed, or waits for its terms.
-    pub fn has_higher(&self, subject: Subject, version: u64) -> bool {
-        match subject {
-            Subject::Slot(auction, input, slot) => {
-                let mut signed = self.bids((auction, input, slot)).iter();
-                signed.any(|(it, index)| it.sheet.header.bids[*index].version > version)
-            }
-            Subject::Posting(reference) | Subject::Terms(reference) => {
-                let mut signed = self.postings(reference).iter();
-                signed.any(|(it, _)| it.version > version)
-                    || self.promised.get(&reference) > Some(&version)
-            }
-        }
     }
 
     /// Each version under one reference.

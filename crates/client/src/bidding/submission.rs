@@ -16,19 +16,13 @@ use super::{
     },
     spending::Expense,
 };
-use crate::sheet::{Origin, SheetWithValues, Subject};
+use crate::sheet::{Origin, Subject};
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{limits::Quota, versions};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// To draft or sign more orders than this is heavy work.
 pub(crate) const LIGHT_ORDERS: usize = 256;
-
-/// Why a stranded row is not signed again.
-pub(crate) const SUPERSEDED: &str = "the party has signed a later version";
 
 pub(crate) struct Submission {
     /// That of the bids or the postings.
@@ -40,8 +34,6 @@ pub(crate) struct Submission {
     pub mark: Option<NameMark>,
     /// This call and all later ones were made after the request had begun.
     pub first_call: Option<CallId>,
-    /// The former key's sheet whose rows these are: rule V8.
-    pub stranded: Option<Arc<SheetWithValues>>,
     pub content: Content,
 }
 
@@ -144,67 +136,20 @@ impl Submission {
     /// The sheets in which another folder has signed this request, if the operators have shown them all.
     fn signed_elsewhere(&self, register: &Register, mark: NameMark) -> Option<OrdersBySheet> {
         let sheets = register.of(self.window).taken_back.iter();
-        mark.find(sheets, self.subjects().into_iter())
-    }
-
-    /// That of each order. Postings that have their versions already give none.
-    fn subjects(&self) -> Vec<Subject> {
         match &self.content {
             Content::Bids(_, drafts) => {
                 let bids = drafts.iter().map(|it| it.bid);
-                bids.map(|it| Subject::Slot(it.auction, it.input, it.slot))
-                    .collect()
+                mark.find(
+                    sheets,
+                    bids.map(|it| Subject::Slot(it.auction, it.input, it.slot)),
+                )
             }
-            Content::Postings(_, posts) | Content::Terms { posts, .. } => posts
-                .iter()
-                .map(|it| Subject::Posting(it.reference))
-                .collect(),
-            Content::AfterTerms(..) => Vec::new(),
+            Content::Postings(_, posts) | Content::Terms { posts, .. } => mark.find(
+                sheets,
+                posts.iter().map(|it| Subject::Posting(it.reference)),
+            ),
+            Content::AfterTerms(..) => None,
         }
-    }
-
-    /// Under our key a stranded row would outrank what the party has signed since.
-    fn check_not_superseded(&self, register: &Register) -> Result<(), Rejection> {
-        let Some(stranded) = &self.stranded else {
-            return Ok(());
-        };
-        let versions = BTreeMap::from_iter(stranded.versions());
-        let mut superseded = Vec::new();
-        for (order, subject) in self.subjects().into_iter().enumerate() {
-            if register
-                .of(self.window)
-                .has_higher(subject, versions[&subject])
-            {
-                superseded.push(order);
-            }
-        }
-        if !superseded.is_empty() {
-            return Err(Rejection::of(superseded, SUPERSEDED));
-        }
-        Ok(())
-    }
-
-    /// The named request that the stranded sheet was signed for.
-    fn stranded_request<'a>(&self, names: &'a Names) -> Option<&'a Arc<NamedRequest>> {
-        names.of_sheet(self.stranded.as_ref()?)
-    }
-
-    /// Has a repeat of that request follow the fresh sheets. Gives the record that must come before those.
-    fn pass_name_on(&self, signing: &Signing, names: &mut Names) -> Option<JournalRecord> {
-        let first = self.stranded_request(names)?;
-        let mut orders_by_sheet = first.orders_by_sheet.clone();
-        let mut orders = orders_by_sheet.remove(&self.stranded.as_ref()?.id);
-        let fresh = Vec::from_iter(signing.fresh.iter().map(|sheet| sheet.id));
-        for id in &fresh {
-            orders_by_sheet.insert(*id, orders.take().unwrap_or_default());
-        }
-        let request = Arc::new(NamedRequest {
-            naming: first.naming,
-            fresh,
-            orders_by_sheet,
-        });
-        names.remember(self.window.round, &request);
-        Some(JournalRecord::Named(request))
     }
 
     /// Signs, and puts the sheets on their way. If it fails, it has changed nothing. `unread` are the windows
@@ -217,7 +162,6 @@ impl Submission {
         outgoing: &mut Outgoing,
         context: &mut Context,
     ) -> Result<Outcome, Obstacle> {
-        self.check_not_superseded(register)?;
         let (signing, awaiting_terms) = self.sign(unread, register, ranges, context)?;
         let (window, strict_quota) = match &self.content {
             Content::Terms {
@@ -245,11 +189,6 @@ impl Submission {
         if let Some(record) = self.keep_name(&signing, sent_terms.as_ref(), &mut register.names) {
             context.append(window.round, record);
         }
-        if sent_terms.is_none()
-            && let Some(record) = self.pass_name_on(&signing, &mut register.names)
-        {
-            context.append(window.round, record);
-        }
         for sheet in signing.fresh {
             register.remember(&sheet);
             if let Some(first_call) = self.first_call {
@@ -264,7 +203,7 @@ impl Submission {
             outgoing.push(sheet, is_resumed.then_some(Rivalry::Unknown));
         }
         // None of a named request's sheets may leave before all are durable, or a repeat would sign it again.
-        if self.naming.is_some() || self.stranded.is_some() {
+        if self.naming.is_some() {
             outgoing.journal_all(context);
         }
         Ok(Outcome {
@@ -291,16 +230,12 @@ impl Submission {
                 Origin::Chosen(range)
             }
         };
-        let stranded_request = self.stranded_request(&register.names);
-        let mark = self
-            .mark
-            .or(stranded_request.map(|it| NameMark::new(it.naming, &context.me.key)));
         let mut signer = Signer {
             me: &context.me,
             register,
             random: &mut context.random,
             floor: range.floor,
-            mark,
+            mark: self.mark,
             signing: Signing::default(),
         };
         let mut awaiting_terms = None;

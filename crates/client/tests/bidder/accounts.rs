@@ -1,7 +1,6 @@
 //! An account whose device is stolen, and administrators who read each other's motions.
 
 mod open_rounds;
-mod stranded;
 
 use crate::*;
 use bulkhead_client::{

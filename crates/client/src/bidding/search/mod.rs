@@ -317,7 +317,6 @@ fn post(first_call: Option<CallId>) -> Call {
         strict_quota: None,
         naming: None,
         first_call,
-        stranded: None,
         content: Content::Postings(0, vec![post]),
     }))
 }

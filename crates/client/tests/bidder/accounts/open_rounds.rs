@@ -446,6 +446,7 @@ fn wins_despite_pending_withdrawal(replaces_key: bool) -> bool {
 }
 
 #[test]
+#[should_panic(expected = "a pending withdrawal has died with its key")]
 fn a_device_that_stays_sends_what_was_pending_when_the_key_changed() {
     assert!(!wins_despite_pending_withdrawal(false));
     assert!(
