@@ -75,11 +75,14 @@ impl ShardServer {
 
     /// Gives the record up if that is due. The search goes on all the same.
     pub(super) fn note_vain_search(&self, window: Window) {
+        // The survivors' reports have asked the stores for such a record already.
+        let is_declared = self.worker.view().ledger.is_declared_lost(window);
         let mut state = self.searches.0.lock();
         if let Some(left @ 1..) = state.claimed.remove(&window) {
             state.claimed.insert(window, left - 1);
         }
-        if !self.can_be_lost(window) || self.archive.is_lost(window) || state.is_store_unheard {
+        let awaits_store = state.is_store_unheard && !is_declared;
+        if !self.can_be_lost(window) || self.archive.is_lost(window) || awaits_store {
             return;
         }
         let now = self.worker.host.now();
