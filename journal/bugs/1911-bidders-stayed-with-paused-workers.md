@@ -26,3 +26,9 @@ It must not move: those three and two cheaters could have saved a sheet that non
 
 **Tests.** In the client: `a_bidder_leaves_paused_workers_whose_shard_has_moved`, `bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off`, `a_bidder_whose_sheet_waits_dials_beside_no_link`
 and `with_three_workers_paused_and_no_spares_a_bid_waits_until_one_is_back`.
+
+## The bidder stopped standing by too soon
+
+Two of those tests failed in turn whenever another change shifted the simulator's draws: a bid took 16 s where 15 are allowed, or 8.3 s where 5 are.
+After 3 to 5 s of silence the bidder left the sibling and dialled the hung worker again, so it missed a move that came later. It now stands by during that call too.
+`a_gateway_that_hangs_is_left_within_a_rush` runs nine more seeds, and the bid takes 10.5 s in all ten. That the 8.3 s had this cause is not shown.

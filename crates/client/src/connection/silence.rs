@@ -8,7 +8,7 @@ use bulkhead_protocol::{
     bidder::{Reply, Request},
     timing,
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use rand::RngExt;
 use std::{
     ops::Range,
@@ -40,39 +40,54 @@ impl Connection {
                 self.host.sleep_until(silent_at).await;
                 continue;
             }
+            let mut standing_by = Box::pin(self.stand_by(address));
             let is_merely_slow = tokio::select! {
                 biased;
                 is_merely_slow = self.is_merely_slow() => is_merely_slow,
-                sibling = Box::pin(self.stand_by(address)) => return sibling,
+                sibling = &mut standing_by => return sibling,
             };
             if is_merely_slow {
                 continue;
             }
-            let pause = self.host.sleep(self.eager_pause());
-            let gateways = self.contact.gateways.iter().map(String::as_str);
-            let mut addresses = gateways.cycle().skip_while(|other| *other != address);
-            if let Some((reached, mut link)) = self.connect(&mut addresses).await {
-                let counted = self
-                    .host
-                    .timeout(
-                        self.step_timeout(timing::STEP_TIMEOUT),
-                        self.count_links(&mut link),
-                    )
-                    .await;
-                match counted.flatten() {
-                    // The new link is the only one.
-                    Some(1) => return (reached, link),
-                    Some(_) => {
-                        // The gateway is there, and busy. More handshakes would not help it.
-                        drop(link);
-                        urgency = Urgency::Optional;
-                        self.host.sleep(SILENCE).await;
-                    }
-                    None => {}
-                }
+            // A call to a worker that hangs can take longer than the move of its shard.
+            let link = self.rpc.link(self.operator);
+            let hangs = link.is_some_and(|it| it.is_acknowledged());
+            let found = tokio::select! {
+                biased;
+                found = self.redial(address, &mut urgency) => found,
+                Some(sibling) = OptionFuture::from(hangs.then_some(standing_by)) => Some(sibling),
+            };
+            if let Some(found) = found {
+                return found;
             }
-            pause.await;
         }
+    }
+
+    /// One attempt at a link that is the only one which its gateway has of ours.
+    async fn redial<'a>(
+        &'a self,
+        address: &'a str,
+        urgency: &mut Urgency,
+    ) -> Option<(&'a str, Link)> {
+        let pause = self.host.sleep(self.eager_pause());
+        let gateways = self.contact.gateways.iter().map(String::as_str);
+        let mut addresses = gateways.cycle().skip_while(|other| *other != address);
+        if let Some((reached, mut link)) = self.connect(&mut addresses).await {
+            let patience = self.step_timeout(timing::STEP_TIMEOUT);
+            let counted = self.host.timeout(patience, self.count_links(&mut link));
+            match counted.await.flatten() {
+                Some(1) => return Some((reached, link)),
+                Some(_) => {
+                    // The gateway is there, and busy. More handshakes would not help it.
+                    drop(link);
+                    *urgency = Urgency::Optional;
+                    self.host.sleep(SILENCE).await;
+                }
+                None => {}
+            }
+        }
+        pause.await;
+        None
     }
 
     /// Waits while the gateway's machine acknowledges what we send. True once the gateway has spoken or is

@@ -141,27 +141,33 @@ fn a_bidder_stops_asking_for_results_once_it_hears_that_the_close_is_far() {
     });
 }
 
-/// Two operators are out of its reach, so the bidder needs the sibling that takes the shard over.
 #[test]
 fn a_gateway_that_hangs_is_left_within_a_rush() {
-    test(async |exchange| {
-        start_clock(&exchange).await;
-        let (carrier, _) = settled_carrier(&exchange).await;
-        let (owner, _) = owner_and_sibling(&exchange).await;
-        for operator in [5, 6] {
-            for worker in [1, 2].map(|number| exchange.node(operator, number)) {
-                exchange.world.cut(&exchange.machine(CARRIER), &worker);
-            }
+    for seed in 1..=10 {
+        bulkhead_simulator::Simulation::new(seed)
+            .time_limit(Duration::from_secs(600))
+            .run(|world| async { bid_while_a_gateway_hangs(Exchange::open(world).await).await });
+    }
+}
+
+/// Two operators are out of its reach, so the bidder needs the sibling that takes the shard over.
+async fn bid_while_a_gateway_hangs(exchange: Exchange) {
+    start_clock(&exchange).await;
+    let (carrier, _) = settled_carrier(&exchange).await;
+    let (owner, _) = owner_and_sibling(&exchange).await;
+    for operator in [5, 6] {
+        for worker in [1, 2].map(|number| exchange.node(operator, number)) {
+            exchange.world.cut(&exchange.machine(CARRIER), &worker);
         }
-        exchange.world.sleep(A_WHILE).await;
-        assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
-        owner.pause();
-        let hung = exchange.world.now();
-        assert_eq!(send(&carrier, offer(0, 300)).await, Fate::Saved);
-        let waited = exchange.world.now().since(hung);
-        println!("saved after {waited:?}");
-        assert!(waited < timing::LEAST_TIME_MAX);
-    });
+    }
+    exchange.world.sleep(A_WHILE).await;
+    assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+    owner.pause();
+    let hung = exchange.world.now();
+    assert_eq!(send(&carrier, offer(0, 300)).await, Fate::Saved);
+    let waited = exchange.world.now().since(hung);
+    println!("saved after {waited:?}");
+    assert!(waited < timing::LEAST_TIME_MAX);
 }
 
 #[test]
