@@ -62,11 +62,19 @@ The first batch had not ended 55 s after the close, and [the next round's close 
 | the later mends of loads, bids and wraps | 1891 to 1898 |
 | those of a theft, with four rolling upgrades under load | 1901 to 1905 |
 | those of lost rounds, cold stores and overload | 1911 to 1914 |
+| 9dc595e5: the clients | 1931 to 1938 |
+| 9dc595e5: twelve records of 40,865 requests against the promises | 1941. No saved bid was lost, and no result was wrong |
+| 9dc595e5: the operator's tools | 1951 to 1956 |
+| 9dc595e5: the board, streams, tokens and closes by the clock | 1961 to 1963 |
+| f5b439b7: the mends of loads | 1971 to 1979 |
+| those of withdrawals and changes of key | 1981 to 1987 |
+| those of refounding | 1991 to 1993 |
 
 ## Mends that no independent test has run
 
 1302 through a power cut, 1307, 1312, 1313, 1330, 1334, 1373, 1408, 1418, 1419, 1425, 1433, 1451, 1458, 1464 to 1466, 1610, 1612, 1622, 1631, 1701 to 1718 but 1711 and 1715, 1723, 1735, 1801, the overload of a worker, and all from 1852 on but 1855, 1856 and 1866.
-`verify/upgrades` has not been run since the circuits changed, and most planted bugs from 1731 on are only known to apply.
+Of the later mends, none has run 1425, 1445, 1464, 1896, 1903, 1905, 1911, 1941, 1951 to 1956, 1963, or the undoing of 1895 and 1904.
+Since the circuits changed, `verify/upgrades/rolling.py` has not been run. `upkeep.py` went through every step twice on three cores, and broke only `timely`. Most planted bugs from 1731 on are only known to apply.
 
 ## Leads
 
@@ -76,3 +84,9 @@ The first batch had not ended 55 s after the close, and [the next round's close 
 - A refounding with later keys.
 - `verify/history/history.py` fails with a TypeError on a generated workload of `budget`.
 - `verify/market` has no confirming rule, no removed device and no lost round.
+- `a_link_that_is_idle_or_is_not_read_stays_on_quic` failed once on a very crowded machine, and its output was not kept.
+- `a_bidder_leaves_paused_workers_whose_shard_has_moved` takes 4.8 of its 5 simulated seconds, and has one seed.
+- With six operators' stores unmounted, one old result did not come within 70 s, though the seventh had it on disk.
+- Beside cheaters that seal twice or replay, a worker's restart of 1.3 s stalls postings for 3 s.
+- The page of a restored folder may not show held tokens. An open form for a standing bid may overwrite a colleague's change.
+- An empty folder may miss a cancellation that was sent in a void round.

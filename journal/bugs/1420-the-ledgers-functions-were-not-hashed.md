@@ -15,3 +15,5 @@
 **What is left lies outside the brief's model.** The hashed code is the same, so two builds put different values under a mask only if a compiler or a library computes otherwise for an honest operator. That operator does not follow the protocol. No cheater can choose another's build.
 
 **Test.** `an_edit_to_how_the_clearing_reads_the_ledger_changes_the_hash` and `this_release_runs_the_circuits_of_the_last` (deployment).
+
+[A further reading](../1273-a-third-review-of-changed-tests.md) found that this argument fails: correct compilers may differ where Rust leaves behaviour open, and honest operators may update theirs.

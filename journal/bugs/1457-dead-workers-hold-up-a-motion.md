@@ -13,3 +13,5 @@ No mend of `admin replace` has been tried.
 **Both lie outside the model** of two faulty operators. The first has three with a dead worker. In the second the replaced operator is away too, so four are left, and the log needs five.
 
 **Test.** `a_schedule_comes_into_force_although_three_operators_have_a_dead_worker`, in `control`, is expected to fail.
+
+[A further reading](../1273-a-third-review-of-changed-tests.md) agrees for schedules. For `admin replace` the argument is not shown.

@@ -403,6 +403,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1442](1442-a-cut-off-node-does-not-stop.md) | A thief's or leaver's node that no peer reaches does not stop (finding 1442, no mend exists) |
 | [1443](1443-blame-and-a-rotation.md) | Blame outlasts a rotation, and evidence does not (finding 1443, no mend exists) |
 | [1444](1444-starved-workers-collapsed.md) | Workers that were short of cores collapsed (finding 1444) |
+| [1445](1445-a-short-stall-held-brokers-sheets.md) | A short stall kept brokers' sheets back until the close (part of finding 1445) |
 | [1445](1445-quotas-have-no-rate.md) | A dense rush has timely bids refused (finding 1445, open) |
 | [1446](1446-which-power-cuts-must-wait.md) | Which power cuts must wait for a person (open) |
 | [1447](1447-an-outvoted-operator.md) | Five operators can overfill the other two (finding 1447, open) |
@@ -515,7 +516,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1851](1851-a-published-round-was-void.md) | A published round that nobody could finish ran again |
 | [1852](1852-a-refounding-used-up-the-spares.md) | A refounding used up the spares |
 | [1853](1853-records-stayed-on-a-sibling.md) | `finish` left kept records on a worker that did not serve them |
-| [1854](1854-kept-awards-without-proofs.md) | Awards of a kept round could not be proved (partly open) |
+| [1854](1854-kept-awards-without-proofs.md) | Awards of a kept round could not be proved |
 | [1855](1855-an-error-was-taken-for-a-loss.md) | A store's passing EIO was taken for a lasting loss |
 | [1856](1856-a-horizon-on-a-bad-sector.md) | A horizon on a bad sector stopped the archiving |
 | [1857](1857-finish-skipped-a-late-disk.md) | A repeated `finish` left a worker's folder in the old cluster |
@@ -539,16 +540,39 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1893](1893-a-transfer-replaced-a-cancellation.md) | A transfer replaced another folder's saved cancellation |
 | [1894](1894-new-files-were-refused-as-old.md) | New files of bids were refused as old ones |
 | [1895](1895-transfers-need-the-old-quota.md) | A load waits for good if the old version takes no postings (open) |
-| [1896](1896-constants-wrap-in-silence.md) | Arithmetic on constants wraps around with no warning (open) |
+| [1896](1896-constants-wrap-in-silence.md) | Arithmetic on constants wrapped around with no warning |
 | [1897](1897-a-retirement-holds-loads.md) | The old version's retirement holds loads beyond one quota (open) |
 | [1898](1898-check-stalled-on-a-chain-of-casts.md) | `check` stalled on a long chain of casts |
 | [1899](1899-up-refused-an-old-folder.md) | `up` refused a folder of the previous release |
 | [1901](1901-agent-hangs-when-its-key-changes-as-it-joins.md) | An agent hung if its key was replaced while it joined (finding 1901) |
 | [1902](1902-new-code-shut-out-older-devices.md) | `replace-code` shut out the devices of 8ac24a05 (finding 1902) |
-| [1903](1903-borrower-gets-no-room-to-withdraw.md) | A party that has used up its loan gets no further room to withdraw (finding 1903, open) |
+| [1903](1903-borrower-gets-no-room-to-withdraw.md) | A party that had used up its loan got no further room to withdraw (finding 1903) |
 | [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904, open) |
-| [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, open) |
+| [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, partly open) |
 | [1911](1911-bidders-stayed-with-paused-workers.md) | Bidders stayed with paused workers that spares had replaced |
 | [1912](1912-a-restored-folder-passed-its-cap-after-a-lost-round.md) | A restored folder passed a standing bid's cap after a lost round |
-| [1913](1913-a-load-cancelled-in-a-lost-round-is-taken-again.md) | An empty folder takes a load again that was cancelled in a lost round |
+| [1913](1913-a-load-cancelled-in-a-lost-round-is-taken-again.md) | An empty folder took a load again that was cancelled in a lost round |
 | [1914](1914-a-load-that-had-not-run-ended-as-unknown.md) | A load that could not have run ended as `unknown` |
+| [1921](1921-an-idle-agent-contested-a-command.md) | An idle agent made another device's command fail as contested (finding 1921) |
+| [1922](1922-the-model-of-receipts-raised-a-false-alarm.md) | The model of receipts raised a false alarm |
+| [1923](1923-a-stores-error-was-told-as-a-loss.md) | After a refounding, a cold store's error was told to bidders as a loss |
+| [1924](1924-a-report-did-not-ask-the-cold-store.md) | A report went by the worker's note of its cold records |
+| [1931](1931-a-repeat-after-a-change-of-key.md) | After a change of key, a repeat was signed anew (finding 1931) |
+| [1932](1932-a-former-keys-bids-were-not-recognised.md) | A folder did not recognise its party's earlier bids |
+| [1934](1934-a-changed-load-ran-with-its-old-terms.md) | A load whose posting was changed on another device ran again with its old terms |
+| [1935](1935-a-load-took-other-freights-award.md) | A load was called awarded for another device's freight |
+| [1937](1937-an-accounts-loads-never-ran-under-a-successor.md) | An account's loads never ran under a successor |
+| [1938](1938-the-webhook-skipped-after-lost-events.md) | After its events were lost, the webhook skipped new ones |
+| [1941](1941-bidders-stayed-with-one-lost-worker.md) | Bidders stayed with one lost worker while a quorum of gateways answered |
+| [1951](1951-a-successor-left-a-quota-of-nothing.md) | A successor left a party no sheets and no bids (finding 1951) |
+| [1952](1952-default-quotas-pass-for-chosen-ones.md) | Default quotas pass for chosen ones (finding 1952, partly open) |
+| [1953](1953-a-mistaken-successor-stranded-a-role.md) | The remedy for a mistaken successor stranded a role (finding 1953) |
+| [1954](1954-no-successor-for-25000-parties.md) | A rule with 25,000 parties could get no successor (finding 1954) |
+| [1955](1955-one-admit-made-two-motions.md) | The same `admit` made two motions (finding 1955) |
+| [1956](1956-a-retired-successor-was-accepted.md) | A retired deployment was accepted as a successor (finding 1956) |
+| [1961](1961-ids-are-given-out-again.md) | After a restore, a reader misses awards and events (open) |
+| [1963](1963-timely-cancellation-called-too-late.md) | The board called a timely cancellation too late (finding 1963) |
+| [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule (open) |
+| [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs cannot withdraw them all at a full quota (open) |
+| [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding (open) |
+| [1994](1994-seed-73002532-was-stuck.md) | Seed 73,002,532 was stuck (open) |

@@ -1,5 +1,7 @@
 //! Any folder of a party learns from the exchange all that the party has won or awarded.
 
+mod resuming;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},

@@ -1,0 +1,14 @@
+# 1971 to 1979: Loads and results across versions of a rule (open)
+
+**Found by** an independent test of the mends of loads, on real processes. Each showed twice, and held without its trigger. 1974, 1976 and 1977 went with [the mend that was undone](1895-transfers-need-the-old-quota.md).
+
+| finding | how it shows | cause, by reading |
+| --- | --- | --- |
+| 1978 | Two devices have one load. One has it awarded under the old version, in a round whose records a refounding loses. The other, under the successor, calls it `cancelled`, or takes a plain resume and has it **awarded again** | `transfer_out` never reads `uses.unrecorded` |
+| 1973 | Another device posts a load's reference under the old version with a lower reserve, unsold. The load is not held, and is awarded at its own reserve | `transfer_out` passes over `Fate::Unsold` |
+| 1972 | The successor adds a parameter. A load is called `awarded` for other freight that had its reference under the old version | `has_other_parameters` takes "cannot compare" for "equal" |
+| 1971 | After two acceptances, `/v1/results` skips all of the middle version | `window_after` goes to the accepted version, and not to the next |
+| 1975 | Under a quota of 0 postings, the old version's loads are neither cancelled nor expired | Both need a row of the quota |
+| 1979 | After a refounding has reopened round 0, a resumed load is held again | Not traced. Round 0 has no window for postings, so its listing may pass for forgotten |
+
+No mend has been tried, and no test shows them.

@@ -1,0 +1,13 @@
+# 1991 to 1993: Vouchers and cold stores after a refounding (open)
+
+**Found by** an independent test of the mends of refounding, on real processes. None gives a wrong or second result.
+
+| finding | how it shows | cause, by reading |
+| --- | --- | --- |
+| 1991 | The survivors' write of one voucher hangs while four more rounds are agreed. That round's awards are kept and cannot be proved, and the plan declares no loss | `skip_old_vouchers` never makes that voucher again |
+| 1992 | After a declared loss, three failing cold stores keep that round's readers waiting and workers unready | Workers that take the window for cold neither call it lost nor deny its voucher |
+| 1993 | A kept round of a stopped rule is withheld until the epoch before it is erased, which takes an hour by default | `withholds` counts that epoch, though no voucher can come |
+
+One form of 1992 came with the mend of [1923](1923-a-stores-error-was-told-as-a-loss.md): a worker waited for its own failing store although the plan had declared the loss. It no longer does.
+
+No other mend has been tried. No test shows these, or guards that mend.
