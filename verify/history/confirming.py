@@ -164,12 +164,14 @@ def note_the_end(site: Site) -> None:
     for folder in FOLDERS:
         look(site, folder)
         feed: Events = []
-        while page := site.until(folder, f"events?after={len(feed)}"):
+        latest = 0
+        while page := site.until(folder, f"events?after={latest}"):
             feed += page
+            latest = page[-1]["id"]
         site.note("feed", folder=folder, feed=feed, awards=site.until(folder, "awards"))
 
-        def is_delivered(webhook: Json, count: int = len(feed)) -> bool:
-            return bool(webhook["delivered"] >= count)
+        def is_delivered(webhook: Json, last: int = latest) -> bool:
+            return bool(webhook["delivered"] >= last)
 
         site.until(folder, "webhook", is_delivered)
 

@@ -1,9 +1,13 @@
-//! A durable list whose items have the ids 1, 2, 3 and so on.
+//! A durable list whose items have the ids 1, 2, 3 and so on, until it [skips](stamp) some after a restore.
 //!
 //! It is a folder with a file for each batch of items. A batch is named for its source and written
 //! only once, so whoever repeats it after a crash gives no item a second id. Only the files' names
 //! are held in memory. An index has those names too, so that a file which is gone is missed, and its ids
 //! are not given out again.
+
+mod stamp;
+#[cfg(test)]
+mod tests;
 
 use crate::{changes::ChangeFile, files, platform};
 use anyhow::Result;
@@ -24,6 +28,8 @@ pub trait Numbered: Serialize + Send + Sync + 'static {
 /// The items of one file, as its name describes them.
 #[derive(Clone)]
 pub struct Batch {
+    /// The id before its first. That is one less, unless the list has skipped here.
+    pub previous: u64,
     pub first: u64,
     pub last: u64,
     pub source: String,
@@ -36,6 +42,8 @@ pub struct Batches {
     by_source: Arc<parking_lot::Mutex<BTreeMap<String, Batch>>>,
     /// It is held while a batch is numbered, since two sources may have items at once.
     index: Arc<Mutex<Index>>,
+    /// When it was opened. A list that is new, or an earlier release's, has none.
+    pub had_stamp: bool,
 }
 
 struct Index {
@@ -43,6 +51,8 @@ struct Index {
     file: ChangeFile,
     /// Those that it lacks, as after a crash or an upgrade.
     lacking: Vec<String>,
+    /// The ids after the latest may have been given out before.
+    must_skip: bool,
 }
 
 impl Index {
@@ -56,15 +66,32 @@ impl Index {
 impl Batch {
     fn of_file(name: &str) -> Option<Self> {
         let mut parts = name.strip_suffix(".json")?.splitn(3, '-');
+        let start = parts.next()?;
+        let (previous, first) = match start.split_once('+') {
+            Some((previous, first)) => (previous.parse().ok()?, first.parse().ok()?),
+            None => {
+                let first: u64 = start.parse().ok()?;
+                (first.checked_sub(1)?, first)
+            }
+        };
         Some(Self {
-            first: parts.next()?.parse().ok()?,
+            previous,
+            first,
             last: parts.next()?.parse().ok()?,
             source: parts.next()?.into(),
         })
     }
 
     fn file_name(&self) -> String {
-        format!("{}-{}-{}.json", self.first, self.last, self.source)
+        let name = format!("{}-{}-{}.json", self.first, self.last, self.source);
+        if self.follows_a_skip() {
+            return format!("{}+{name}", self.previous);
+        }
+        name
+    }
+
+    fn follows_a_skip(&self) -> bool {
+        self.previous + 1 < self.first
     }
 
     pub fn number(&self, items: &mut [impl Numbered]) {
@@ -75,8 +102,10 @@ impl Batch {
 }
 
 impl Batches {
-    pub fn open(folder: PathBuf) -> Result<Self> {
+    /// `was_stamped` says that it is known to have had a stamp, so that it is lost if it has none.
+    pub fn open(folder: PathBuf, was_stamped: bool) -> Result<Self> {
         let mut lacking = files::list_private_folder(&folder)?;
+        let had_stamp = lacking.iter().any(|name| name == stamp::FILE);
         let path = folder.join(INDEX_FILE);
         let mut indexed = BTreeSet::new();
         let file = ChangeFile::open(path.clone(), |names: Vec<String>| indexed.extend(names));
@@ -90,11 +119,24 @@ impl Batches {
         let mut all = Vec::from_iter(indexed.iter().filter_map(|name| Batch::of_file(name)));
         all.sort_by_key(|batch| batch.first);
         let by_source = BTreeMap::from_iter(all.iter().map(|it| (it.source.clone(), it.clone())));
+        let latest = all.last().map_or(0, |batch| batch.last);
+        let must_skip = if had_stamp || was_stamped {
+            !stamp::vouches_for(&folder, latest)
+        } else {
+            let is_copy = platform::is_known_copy(&folder)?;
+            stamp::write_blocking(&folder, (!is_copy).then_some(latest))?;
+            is_copy
+        };
         Ok(Self {
+            had_stamp,
             folder,
             all: watch::Sender::new(all),
             by_source: Arc::new(by_source.into()),
-            index: Arc::new(Mutex::new(Index { file, lacking })),
+            index: Arc::new(Mutex::new(Index {
+                file,
+                lacking,
+                must_skip,
+            })),
         })
     }
 
@@ -116,6 +158,28 @@ impl Batches {
         self.all().last().map_or(0, |batch| batch.last)
     }
 
+    /// Whether a reader can have this id from this list. Zero stands before all.
+    pub fn has_given(&self, id: u64) -> bool {
+        let all = self.all();
+        let batch = all.get(all.partition_point(|batch| batch.last < id));
+        id == 0 || batch.is_some_and(|it| id <= it.previous || id >= it.first)
+    }
+
+    /// Durably notes that another folder may have counted from 1, as this list does unless it has skipped.
+    pub async fn avoid_low_ids(&self) -> Result<()> {
+        let mut index = self.index.clone().lock_owned().await;
+        if !stamp::IS_KEPT || index.must_skip || self.all().iter().any(Batch::follows_a_skip) {
+            return Ok(());
+        }
+        let folder = self.folder.clone();
+        let note = move || {
+            stamp::write_blocking(&folder, None)?;
+            index.must_skip = true;
+            Ok(())
+        };
+        platform::unblock(note).await?
+    }
+
     pub async fn complete_index(&self) -> Result<()> {
         let mut index = self.index.clone().lock_owned().await;
         if index.lacking.is_empty() {
@@ -130,14 +194,20 @@ impl Batches {
         if items.is_empty() || self.of_source(&source).is_some() {
             return Ok(());
         }
-        let first = self.latest() + 1;
+        let previous = self.latest();
+        let mut first = previous + 1;
+        if index.must_skip {
+            first = first.max(stamp::unused_id()?);
+        }
         let batch = Batch {
+            previous,
             first,
             last: first + items.len() as u64 - 1,
             source,
         };
         batch.number(&mut items);
         let file = self.file_of(&batch);
+        let folder = self.folder.clone();
         let all = self.all.clone();
         let by_source = self.by_source.clone();
         // It goes on if the caller hangs up, or else the next source would get the same numbers.
@@ -145,10 +215,13 @@ impl Batches {
             files::write_checked(file, &items).await?;
             index.lacking.push(batch.file_name());
             let indexed = index.complete().await;
-            // The next start would find the file, so its ids are taken even if the index has failed.
+            let latest = Some(batch.last);
+            let stamped = platform::unblock(move || stamp::write_blocking(&folder, latest)).await;
+            // The next start would find the file, so its ids are taken even if those two have failed.
+            index.must_skip = false;
             by_source.lock().insert(batch.source.clone(), batch.clone());
             all.send_modify(|all| all.push(batch));
-            indexed
+            indexed.and(stamped?)
         });
         commit.await?
     }

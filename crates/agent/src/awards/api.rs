@@ -202,9 +202,12 @@ async fn stream_awards(
         Some(id) => id.to_str().ok().and_then(|id| id.parse().ok()),
         None => Some(after.unwrap_or(latest)),
     };
-    // The id is from another folder, or from before a lost disk. Waiting for it would skip awards.
-    let Some(seen) = seen.filter(|seen| *seen <= latest) else {
-        return Err(Problem::invalid("no award has that id"));
+    // The id is from another folder, or from before a lost disk. Going on from it would skip awards.
+    let Some(seen) = seen.filter(|seen| context.awards.batches.has_given(*seen)) else {
+        return Err(Problem::invalid(
+            "no award has that id; if it is from another folder or from before a restore, \
+            start again from 0, and tell repeats by deployment, round, stage and auction",
+        ));
     };
     let batches = stream::try_unfold((context, seen), async |(context, mut seen)| {
         let mut events = Vec::new();

@@ -34,9 +34,17 @@ impl Bidder {
     /// any round is read, so that an award is void before its round gives another.
     pub async fn take_up_awards(&self) -> Result<()> {
         let past = self.client.welcome().since.round..self.start.unread.round;
-        self.awards
-            .progress
-            .resume(&self.name_in_progress(), past, &self.first_void_rounds());
+        let progress = &self.awards.progress;
+        let joined_in = if self.awards.is_upgraded {
+            self.window(0, 0)
+        } else {
+            self.start.open
+        };
+        let is_first_time = progress.join(&self.name_in_progress(), joined_in);
+        progress.resume(&self.name_in_progress(), past, &self.first_void_rounds());
+        if is_first_time {
+            progress.save_at_start(|| self.events.latest_ids()).await?;
+        }
 
         self.awards.batches.complete_index().await?;
         self.events.batches.complete_index().await?;
@@ -54,6 +62,19 @@ impl Bidder {
         }
         let is_void = |name: &str| is_ours(name) && self.is_void_batch(name);
         self.events.void_offers(party, is_void).await
+    }
+
+    /// Whether an earlier folder may have given ids out, given that this window has an award or offer for the party.
+    pub(super) fn may_follow_another_folder(&self, window: Window) -> bool {
+        let progress = &self.awards.progress;
+        let name = self.name_in_progress();
+        // A round that is yet to be read may have one too.
+        let unread = progress
+            .gaps(&name)
+            .first()
+            .map(|gap| self.window(gap.start, 0));
+        let mut windows = unread.into_iter().chain([window]);
+        windows.any(|it| progress.is_before_joining(&name, it))
     }
 
     /// Nobody attends a deployment that a refounding has lost, so any version answers for that.

@@ -50,7 +50,7 @@ pub type References = BTreeMap<AuctionId, u64>;
 /// A verified result that gives this party something, or that settles an auction of its own.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Award {
-    /// Counts from 1 in this party's folder, without gaps. An offer, which is in no list of awards, has 0.
+    /// Counts from 1 in this party's folder, and skips ahead after a restore. An offer, which is in no list of awards, has 0.
     id: u64,
     /// The window's close by the schedule, in UTC. If the schedule does not say, when the agent verified the result.
     #[schema(format = DateTime)]
@@ -84,6 +84,8 @@ pub struct Awards {
     pub batches: Batches,
     pub versions: Versions,
     pub progress: Progress,
+    /// An earlier release ran here last. So the folder is not new, though it may have noted no progress.
+    is_upgraded: bool,
     /// The sources whose windows a refounding has undone. The events that say so keep this on disk.
     void: parking_lot::Mutex<BTreeSet<String>>,
 }
@@ -109,9 +111,13 @@ impl Numbered for Award {
 
 impl Awards {
     pub fn open(folder: PathBuf) -> Result<Self> {
+        let existed = folder.exists();
+        let progress = Progress::open(folder.join(PROGRESS_FILE));
+        let batches = Batches::open(folder, false)?;
         Ok(Self {
-            progress: Progress::open(folder.join(PROGRESS_FILE)),
-            batches: Batches::open(folder)?,
+            is_upgraded: existed && !batches.had_stamp,
+            progress,
+            batches,
             versions: Versions::default(),
             void: Default::default(),
         })
@@ -262,6 +268,11 @@ impl Bidder {
             .await?;
         self.events.add_references(&name, &references).await?;
 
+        let has_news = !offers.is_empty() || !awards.is_empty();
+        if has_news && self.may_follow_another_folder(window) {
+            self.awards.batches.avoid_low_ids().await?;
+            self.events.batches.avoid_low_ids().await?;
+        }
         self.events.add(&format!("{OFFERS}{name}"), offers).await?;
         self.awards.batches.add(name.clone(), awards).await?;
         self.events

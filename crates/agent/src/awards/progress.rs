@@ -3,8 +3,9 @@
 //! Nothing else can say. The client's mark is moved by `bidder results` too, and the archive is filled by
 //! whoever reads. To look through a round again does no harm, so a file that is lost or damaged is begun anew.
 
-use crate::{files, losses::LostRound};
+use crate::{files, losses::LostRound, platform};
 use anyhow::Result;
+use bulkhead_primitives::Window;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -39,6 +40,9 @@ struct Reading {
     /// These count as read, and are asked for once more at each start.
     #[serde(default)]
     lost: BTreeSet<LostRound>,
+    /// The round and stage that were open when this folder first joined. An earlier release did not note it.
+    #[serde(default)]
+    joined_in: (u64, u8),
 }
 
 impl Reading {
@@ -96,6 +100,22 @@ impl Progress {
         }
     }
 
+    /// Says whether this is the first time. It must come before any other change.
+    pub fn join(&self, version: &str, open: Window) -> bool {
+        let mut all = self.readings.lock();
+        if all.contains_key(version) {
+            return false;
+        }
+        all.entry(version.into()).or_default().joined_in = (open.round, open.stage);
+        true
+    }
+
+    pub fn is_before_joining(&self, version: &str, window: Window) -> bool {
+        let all = self.readings.lock();
+        all.get(version)
+            .is_some_and(|it| (window.round, window.stage) < it.joined_in)
+    }
+
     /// `past` has the rounds from the party's admission to where the agent takes up the results.
     /// `first_void_rounds` has one for each refounding, the oldest first.
     pub fn resume(&self, version: &str, past: Range<u64>, first_void_rounds: &[u64]) {
@@ -137,6 +157,13 @@ impl Progress {
     pub async fn save(&self, latest: impl Fn() -> LatestIds) -> Result<()> {
         let readings = self.readings.lock().clone();
         files::write_checked(self.file.clone(), &(readings, latest())).await
+    }
+
+    /// The same, but it blocks.
+    pub async fn save_at_start(&self, latest: impl Fn() -> LatestIds) -> Result<()> {
+        let readings = self.readings.lock().clone();
+        let bytes = files::to_checked(&self.file, &(readings, latest()))?;
+        Ok(platform::write_at_start(self.file.clone(), bytes).await?)
     }
 
     pub fn gaps(&self, version: &str) -> Vec<Range<u64>> {

@@ -32,7 +32,7 @@ const VOIDED: &str = "voided-";
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// Counts from 1 in this party's folder, without gaps.
+    /// Counts from 1 in this party's folder, and skips ahead after a restore.
     id: u64,
     /// Names what has happened. Unlike the id, it is the same from a restored folder, and differs between parties.
     key: String,
@@ -107,7 +107,7 @@ impl Numbered for Event {
 
 impl Events {
     pub fn open(party_folder: &Path, awards: Arc<Awards>) -> Result<Self> {
-        let batches = Batches::open(party_folder.join("events"))?;
+        let batches = Batches::open(party_folder.join("events"), awards.batches.had_stamp)?;
         // This is how awards stay void while no operator answers.
         for batch in batches.all().iter() {
             if let Some(window) = batch.source.strip_prefix(VOIDED) {
@@ -146,7 +146,7 @@ impl Events {
     /// Waits until there are events after this id, and gives the earliest of them.
     async fn after(&self, id: u64) -> Result<Vec<Event>> {
         let batch = self.batches.after(id).await?;
-        let last_gone = batch.first - 1;
+        let last_gone = batch.previous;
         ensure!(
             last_gone <= id,
             "the file of event {} is gone; to skip it, go on after {last_gone}",
@@ -259,7 +259,7 @@ impl Events {
                     News::AwardVoided(offer.voided()),
                 ))
             };
-            match self.after(batch.first - 1).await {
+            match self.after(batch.previous).await {
                 Ok(offers) => {
                     let events = offers.into_iter().filter_map(voided).collect();
                     self.add(&source, events).await?;

@@ -47,10 +47,13 @@ struct NewWebhook {
     after: Option<u64>,
 }
 
-/// A later id is from another folder, or from before a lost disk. Waiting for it would skip events.
+/// An unknown id is from another folder, or from before a lost disk. Going on from it would skip events.
 fn check_id(context: &AgentContext, id: u64) -> Result<(), Problem> {
-    if id > context.events.latest() {
-        return Err(Problem::invalid("no event has that id"));
+    if !context.events.batches.has_given(id) {
+        return Err(Problem::invalid(
+            "no event has that id; if it is from another folder or from before a restore, \
+            start again from 0, and tell repeats by the key",
+        ));
     }
     Ok(())
 }

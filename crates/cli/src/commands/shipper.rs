@@ -211,15 +211,18 @@ async fn edit(
 }
 
 async fn events(home: &Path, mut after: u64) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Event {
+        id: u64,
+    }
     loop {
         let answer = get(home, format!("/v1/events?after={after}")).await?;
-        let page: Vec<_> = serde_json::from_slice(&answer)?;
-        if page.is_empty() {
+        let page: Vec<&RawValue> = serde_json::from_slice(&answer)?;
+        let Some(last) = page.last() else {
             return Ok(());
-        }
+        };
         print_lines(&page)?;
-        // Ids have no gaps.
-        after += page.len() as u64;
+        after = serde_json::from_str::<Event>(last.get())?.id;
     }
 }
 

@@ -273,6 +273,10 @@ mod tests {
         let last = batches.find(|it| it.file_name().to_string_lossy().starts_with("1001-1500-"));
         fs::remove_file(last.unwrap().path()).unwrap();
         fs::remove_file(folder.path().join("events/index.jsonl")).unwrap();
+        // The stamps would show that this batch was written, and that no crash came before it.
+        for stamp in ["awards/stamp.json", "events/stamp.json"] {
+            fs::remove_file(folder.path().join(stamp)).unwrap();
+        }
         for events_at_start in [1_000, 1_500] {
             let (loads, events) = open(folder.path());
             assert_eq!(events.latest(), events_at_start);

@@ -1,5 +1,7 @@
 //! Any folder of a party learns from the exchange all that the party has won or awarded.
 
+mod resuming;
+
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
@@ -80,12 +82,25 @@ impl Market {
 
     /// The carrier wins the load with reference 7 in round 1, and no agent has seen that.
     fn with_an_award() -> Self {
+        Self::open().make_an_award()
+    }
+
+    /// The same, but both agents have run before, so their ids start at 1.
+    fn with_a_missed_award() -> Self {
         let market = Self::open();
-        market.post(1, 7);
-        market.close("lane", 1);
-        market.deal(1, 0);
-        market.close("lane", 1);
-        market
+        for agent in [&market.shipper, &market.carrier] {
+            let _running = agent.start();
+            agent.until("/v1/status", |it| it["has_all_awards"] == true);
+        }
+        market.make_an_award()
+    }
+
+    fn make_an_award(self) -> Self {
+        self.post(1, 7);
+        self.close("lane", 1);
+        self.deal(1, 0);
+        self.close("lane", 1);
+        self
     }
 
     fn admin(&self, words: &str) -> Command {
@@ -218,7 +233,7 @@ fn an_empty_folder_does_not_say_that_nothing_was_won_while_no_operator_answers()
 
 #[test]
 fn any_file_of_awards_or_their_events_is_made_again_if_it_is_damaged_or_gone() {
-    let market = Market::with_an_award();
+    let market = Market::with_a_missed_award();
     let lists = || {
         let _running = market.shipper.start();
         let references = column(&market.shipper, "/v1/awards", "/reference");
@@ -301,7 +316,7 @@ fn a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new_one() {
 
 #[test]
 fn a_copy_that_took_the_awards_and_events_before_a_result_and_the_rest_after_it_heals() {
-    let market = Market::with_an_award();
+    let market = Market::with_a_missed_award();
     let agent = &market.carrier;
     for _ in 0..2 {
         let running = agent.start();
@@ -333,7 +348,7 @@ server = http.server.HTTPServer(('127.0.0.1', 0), Receiver)
 server.socket = tls.wrap_socket(server.socket, server_side=True)
 print(server.server_port, flush=True)
 server.serve_forever()";
-    let market = Market::with_an_award();
+    let market = Market::with_a_missed_award();
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     let certificate = market.cluster.join("receiver.pem");
     fs::write(&certificate, identity.cert.pem()).unwrap();

@@ -39,6 +39,11 @@ fn unpack() -> (TcpListener, Site) {
             Command::new("touch").arg(file).succeeds();
         }
     }
+    // Likewise with these folders, whose ids would skip ahead.
+    Command::new("find")
+        .arg(folder.path())
+        .args("( -name awards -o -name events ) -exec touch {} +".split(' '))
+        .succeeds();
     (receiver.into_inner().unwrap(), Site(folder))
 }
 
