@@ -22,4 +22,4 @@ The sheet names the rule by its old hash, so the proof must have the round's vou
 - A cluster that 8ac24a05 has carried over keeps the first round that its ledger names.
 - A bid of a round that was open can be proved only once that round has results.
 
-**Tests.** `awards_of_the_old_releases_last_seeds_can_be_proved`, and `bids_that_the_old_release_saved_can_be_proved`.
+**Tests.** `awards_of_the_old_releases_last_seeds_can_be_proved`, and `bids_that_the_old_release_saved_can_be_proved`. `so_can_those_of_a_round_that_is_still_open` is expected to fail.

@@ -14,11 +14,16 @@ use bulkhead_protocol::{
     timing,
     voucher::{Disclosure, VoucherExcerpt},
 };
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-/// The most that one result may take, and all of a party's outputs in one shard. A cheater can make
-/// us fetch or hash no more.
+/// The most that one result may take, and all of a party's outputs in one shard, on the word of fewer
+/// than t + 1 operators. So cheaters can make us fetch or hash no more than this, or than is true.
 const EXPORT_BYTES_MAX: u64 = 64 << 20;
 
 impl Client {
@@ -127,6 +132,7 @@ impl Client {
                     shard,
                     auction,
                     purpose: purpose(),
+                    sizes: Mutex::default(),
                 };
                 downloads.push(Box::pin(async move {
                     Fetcher::new(&self.0.host, &download).run().await
@@ -206,6 +212,8 @@ struct ResultDownload<'a> {
     shard: Shard,
     auction: AuctionId,
     purpose: Purpose,
+    /// What each operator has said that the export takes, in bytes.
+    sizes: Mutex<BTreeMap<OperatorId, u64>>,
 }
 
 impl Fetch for ResultDownload<'_> {
@@ -237,7 +245,7 @@ impl Fetch for ResultDownload<'_> {
             // Even the shortest output costs a draw of each stream.
             output_bytes = output_bytes.saturating_add(256.max(*length));
         }
-        if output_bytes.max(excerpt.view_bytes) > EXPORT_BYTES_MAX {
+        if !self.believes_size(operator, output_bytes.max(excerpt.view_bytes)) {
             return None;
         }
         let proved = self.result(operator, excerpt.view_bytes, timeout).await?;
@@ -271,6 +279,13 @@ impl Fetch for ResultDownload<'_> {
 }
 
 impl ResultDownload<'_> {
+    fn believes_size(&self, operator: OperatorId, size_bytes: u64) -> bool {
+        let mut sizes = self.sizes.lock();
+        sizes.insert(operator, size_bytes);
+        let backers = sizes.values().filter(|it| **it >= size_bytes).count();
+        size_bytes <= EXPORT_BYTES_MAX || backers >= self.client.committee().one_honest()
+    }
+
     async fn excerpt(&self, operator: OperatorId) -> Option<VoucherExcerpt> {
         let wanted = (self.shard, self.auction);
         let is_answer = move |reply: &Reply| match reply {

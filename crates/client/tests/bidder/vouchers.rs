@@ -154,6 +154,29 @@ fn so_it_is_in_a_group_with_four_shards() {
 }
 
 #[test]
+fn an_award_is_proved_among_a_quarter_of_a_million_outputs_to_its_party() {
+    const ECHO: &str = "
+        committee 7 tolerating 2;
+        family Carrier;
+        family Shipper;
+
+        program echo(shipper: Shipper, miles: u16) {
+            output miles to shipper;
+        }
+    ";
+    let setup = Setup {
+        source: ECHO,
+        auctions: vec![vec![SHIPPER.to_word(), 100]; (1 << 18) + 1],
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        exchange.admin.close(WINDOW).await;
+        let shipper = exchange.client(SHIPPER).await;
+        assert_eq!(proved(&exchange, &shipper, WINDOW, 7).await["miles"], 100);
+    });
+}
+
+#[test]
 #[should_panic(expected = "a saved posting has no proof")]
 fn a_saved_posting_can_be_proved_as_a_bid_can() {
     test_with(Setup::default(), |exchange| async move {
