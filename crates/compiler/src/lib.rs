@@ -81,6 +81,7 @@ pub fn compile(source: &str, options: Options) -> Result<Compiled, Vec<Diagnosti
 #[derive(Debug)]
 pub struct Split {
     options: Options,
+    source: String,
     central: Program,
     labels: labels::Labels,
     fates: selection::Fates,
@@ -113,6 +114,7 @@ impl Split {
         })?;
         Ok(Self {
             options,
+            source: source.into(),
             central,
             labels,
             fates,
@@ -127,7 +129,7 @@ impl Split {
 
     /// What the program may do, but probably does by mistake.
     pub fn warnings(&self) -> Vec<Diagnostic> {
-        bulkhead_language::warnings(&self.central)
+        bulkhead_language::warnings(&self.source)
     }
 
     /// The global program, which has passed validation.

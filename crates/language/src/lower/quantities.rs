@@ -280,7 +280,7 @@ impl<'a> Lowerer<'a> {
             (Term::Literal(steps), scalar) => {
                 let steps = steps * ten_to(more) / ten_to(fewer);
                 scalar.map_or(Term::Literal(steps), |scalar| {
-                    Term::Scalar(self.builder.constant(scalar, scalar.wrap(steps)))
+                    Term::Scalar(self.builder.number(scalar, steps))
                 })
             }
             (Term::Choice { var, .. }, None) => {

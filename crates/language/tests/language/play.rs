@@ -27,6 +27,12 @@ pub fn lowered(text: &str) -> Program {
     program
 }
 
+/// The warnings for a program, which must have no errors.
+pub fn warnings_of(text: &str) -> Vec<Diagnostic> {
+    lowered(text);
+    bulkhead_language::warnings(text)
+}
+
 /// A program with these parameters and this body, and the roles `Alice` and `Carrier`.
 pub fn with_body(parameters: &str, body: &str) -> String {
     format!(

@@ -1,10 +1,10 @@
 //! Fixed-point numbers and units: what they give, what is refused, and how they are written.
 
-use crate::play::{Game, lowered, rendered, with_body};
+use crate::play::{Game, lowered, rendered, warnings_of, with_body};
 use bulkhead_language::{
     format,
     interface::{Interface, Shape},
-    lower, warnings,
+    lower,
 };
 use proptest::prelude::*;
 use serde_json::{Value as Json, json};
@@ -238,7 +238,7 @@ fn warned(lines: &[&str]) -> String {
     let offers = "input offers: [{ price: Money }] from Carrier {read: sender, trust: sender};";
     let body = [&[offers], lines].concat().join("\n");
     let text = program("reserve: Money, n: u8", &body);
-    rendered(&text, &warnings(&lowered(&text)))
+    rendered(&text, &warnings_of(&text))
 }
 
 #[test]

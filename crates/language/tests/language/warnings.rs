@@ -1,12 +1,11 @@
 //! What an author is warned of in a program that is accepted.
 
-use crate::play::{examples_folder, lowered, rendered, with_body};
-use bulkhead_language::warnings;
+use crate::play::{examples_folder, rendered, warnings_of, with_body};
 
 fn warned(lines: &[&str]) -> String {
     let offers = "input offers: [{ price: u32 }] from Carrier {read: sender, trust: sender};";
     let text = with_body("n: u8", &[&[offers], lines].concat().join("\n"));
-    rendered(&text, &warnings(&lowered(&text)))
+    rendered(&text, &warnings_of(&text))
 }
 
 #[test]
@@ -68,7 +67,7 @@ fn the_examples_have_no_warnings() {
             if path.extension().is_some_and(|extension| extension == "bh") {
                 let text = std::fs::read_to_string(path).unwrap();
                 if !text.contains("\nimport ") {
-                    assert_eq!(rendered(&text, &warnings(&lowered(&text))), "");
+                    assert_eq!(rendered(&text, &warnings_of(&text)), "");
                 }
             }
         }

@@ -1,13 +1,12 @@
 //! No number wraps around in silence.
 
-use crate::play::{lowered, with_body};
-use bulkhead_language::warnings;
+use crate::play::{warnings_of, with_body};
 use proptest::prelude::*;
 
 fn is_warned(body: &str) -> bool {
     let offers = "input offers: [{ price: u32, loads: u8, change: i8 }] slots 4 from Carrier {read: sender, trust: sender};";
     let text = with_body("a: u8, b: u8, c: i8, d: i8", &format!("{offers}\n{body}"));
-    !warnings(&lowered(&text)).is_empty()
+    !warnings_of(&text).is_empty()
 }
 
 fn of_each(expression: &str) -> String {
@@ -67,10 +66,52 @@ fn what_a_guard_or_a_width_rules_out_is_not() {
 }
 
 #[test]
-#[should_panic(expected = "it wraps in silence")]
 fn a_wrap_among_constants_is_told() {
-    let rule = "let rate: u16 = 300; output it to all = rate * 500;";
-    assert!(is_warned(rule), "it wraps in silence");
+    let rules = [
+        "let rate: u16 = 300; output it to all = rate * 500;",
+        "let rate: u8 = 200; output it to all = rate + 56 + a / 255;",
+        "let rate: u8 = 2; output it to all = rate - 3;",
+        "let rate: i8 = 1; output it to all = rate << 200;",
+        "let rate: i8 = -128; output it to all = -rate;",
+        "let rate: i8 = -128; output it to all = rate / -1;",
+        "let rate: u64 = 18446744073709551615; output it to all = rate * rate;",
+        "let rate: u16 = 300; output it to all = rate as u8;",
+        "let rate: u8.2 = 2.00; output it to all = rate + rate;",
+        "output it to all = 300 as u8;",
+        "output it to all = -1 as u32;",
+        "output it to all = 3.00 as u8.2;",
+        "let rate: u8 = 200; output it to all = [rate, rate].sum();",
+        "let rate: u8 = 200; output it to all = offers.map(|_| rate).map(|it| it * 2);",
+        "let rate: u8 = 200; output it to all = if a > 0 || rate == 0 { rate * 2 } else { 0 };",
+        "let mut it: u8 = 0; for step in [200, 100] { it += step; } output it to all;",
+        "let rate: u8 = 200; let mut it = a; for _ in offers { it = rate * 2; } output it to all;",
+    ];
+    let silent: Vec<_> = rules.iter().filter(|rule| !is_warned(rule)).collect();
+    assert!(silent.is_empty(), "these wrap in silence: {silent:#?}");
+}
+
+#[test]
+fn a_constant_that_wraps_is_told_once_although_its_first_use_never_runs() {
+    let body = "output it to all = (if false { FEE } else { 0 }, FEE, FEE);";
+    let constants = "const RATE: u16 = 300; const FEE = RATE * 500;";
+    let warnings = warnings_of(&format!("{}{constants}", with_body("", body)));
+    let messages: Vec<_> = warnings.iter().map(|it| &it.message).collect();
+    assert_eq!(messages, ["this `*` wraps around"]);
+}
+
+#[test]
+fn constants_that_fit_or_are_never_reached_are_not() {
+    let rules = [
+        "let rate: u16 = 300; output it to all = rate as u32 * 500;",
+        "let rate: u16 = 300; output it to all = (rate *| 500, (rate & 255) as u8);",
+        "let rate: u8 = 0; output it to all = if rate > 0 { rate - 1 } else { 0 };",
+        "let rate: u8 = 0; output it to all = if a > 0 && rate > 0 { rate - 1 } else { 0 };",
+        "let rate: u8 = 0; output it to all = if a > 0 || rate == 0 { 0 } else { rate - 1 };",
+        "let (low, high) = (-100 as i8, 100 as i8); output it to all = distance(low, high);",
+        "let mut it: u8 = 0; for offer in offers { it = if it > a { it - 1 } else { b }; } output it to all;",
+    ];
+    let warned: Vec<_> = rules.iter().filter(|rule| is_warned(rule)).collect();
+    assert!(warned.is_empty(), "these cannot wrap: {warned:#?}");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! found, no wrapped number is ever used while lists have at most [`lengths::ROWS_MAX`] rows. The reverse does
 //! not hold: what a `filter` leaves, or how two lists are related, is not followed.
 
+mod constants;
 mod folds;
 mod guards;
 mod interval;
@@ -15,6 +16,7 @@ use crate::{
     ir::{Block, Op, Program, Statement, Var},
     scalar::{Binary, Scalar},
 };
+pub use constants::{FoldedWrap, FoldedWraps};
 use guards::Guards;
 use interval::Interval;
 use knowledge::Knowledge;
