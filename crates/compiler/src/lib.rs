@@ -97,7 +97,26 @@ impl Split {
     /// `internal` means that the validator caught a bug in the compiler.
     pub fn of(source: &str, options: Options) -> Result<Self, Vec<Diagnostic>> {
         let central = bulkhead_language::lower(source)?;
-        let mut labels = labels::check(&central)?;
+        let labels = labels::check(&central)?;
+        Self::select(source, options, central, labels)
+    }
+
+    /// The same for a rule that runs already, which is spared the refusals that its release lacked.
+    ///
+    /// # Errors
+    /// As for [`Self::of`].
+    pub fn of_deployed(source: &str, options: Options) -> Result<Self, Vec<Diagnostic>> {
+        let central = bulkhead_language::lower(source)?;
+        let labels = labels::check_deployed(&central)?;
+        Self::select(source, options, central, labels)
+    }
+
+    fn select(
+        source: &str,
+        options: Options,
+        central: Program,
+        mut labels: labels::Labels,
+    ) -> Result<Self, Vec<Diagnostic>> {
         let (choreography, fates) =
             selection::select(&central, &mut labels, options, Plaintext::Public)?;
         validator::validate(&choreography, &central, &mut labels).map_err(|flaw| {

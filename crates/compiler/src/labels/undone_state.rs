@@ -10,11 +10,13 @@ use bulkhead_language::{
     Diagnostic,
     interface::{Interface, SenderRole},
     ir::{Op, Program, Statement, Var},
+    scalar::Scalar,
 };
+use std::{cell::LazyCell, collections::BTreeSet};
 
 /// The first release whose charge an abort can take back.
 pub fn check(program: &Program, labels: &Labels) -> Option<Diagnostic> {
-    let changed = &program.state[first_changed(program)?].name;
+    let changed = &program.state[changes(program).next()?.0].name;
     let secrets = recalls(program).filter(|(state, _)| !labels.of_state(*state).is_public());
     let from_secrets = Reach::of(program, rewrite::dependencies).onward(secrets.map(|it| it.1));
     let backward = Reach::of(program, |statement| {
@@ -22,6 +24,8 @@ pub fn check(program: &Program, labels: &Labels) -> Option<Diagnostic> {
         flows.map(|(from, to)| (to, from)).collect()
     });
 
+    let versions = LazyCell::new(|| Versions::of_each_state(program));
+    let mut defined = BTreeSet::new();
     let mut of_earlier_stage: Option<&Statement> = None;
     for (stage, statements) in program.stages.iter().enumerate() {
         if let Some(release) = of_earlier_stage
@@ -35,6 +39,7 @@ pub fn check(program: &Program, labels: &Labels) -> Option<Diagnostic> {
         let mut releases = Vec::new();
         for statement in statements {
             statement.visit(&mut |inner| {
+                defined.extend(&inner.results);
                 if matches!(inner.op, Op::Declassify { .. })
                     && from_secrets.contains(&inner.results[0])
                 {
@@ -45,11 +50,14 @@ pub fn check(program: &Program, labels: &Labels) -> Option<Diagnostic> {
                 continue;
             }
             // This stage gives no outputs, but the operators have opened what is public. If the
-            // abort follows from that, the author means it as the answer.
-            let causes = backward.onward(statement.op.operands());
+            // abort follows from that and nothing is charged yet, the author gives it as a free answer.
+            let mut free_answers = BTreeSet::new();
+            if !releases.is_empty() && versions.iter().all(|it| it.are_all_after(&defined)) {
+                free_answers = backward.onward(statement.op.operands());
+            }
             let opened = releases.iter().copied().find(|release| {
                 let result = release.results[0];
-                labels.of(result).is_public() && !causes.contains(&result)
+                labels.of(result).is_public() && !free_answers.contains(&result)
             });
             if let Some(release) = of_earlier_stage.or(opened) {
                 let abort = program.authored(statement.site);
@@ -70,20 +78,58 @@ fn recalls(program: &Program) -> impl Iterator<Item = (usize, Var)> {
     })
 }
 
-/// The first scalar of state that may be left otherwise than it was found.
-fn first_changed(program: &Program) -> Option<usize> {
+/// For each variable, the scalar of state that it holds just as that was found.
+fn copies(program: &Program) -> Vec<Option<usize>> {
     let mut copy_of = vec![None; program.variables.len()];
     for Statement { results, op, .. } in program.stages.iter().flatten() {
         match *op {
             Op::Recall(state) => copy_of[results[0].index()] = Some(state),
             Op::Annotate { value, .. } => copy_of[results[0].index()] = copy_of[value.index()],
-            Op::Keep { state, value } if copy_of[value.index()] != Some(state) => {
-                return Some(state);
-            }
             _ => {}
         }
     }
-    None
+    copy_of
+}
+
+/// Each scalar of state that may be left otherwise than it was found, with what is left.
+fn changes(program: &Program) -> impl Iterator<Item = (usize, Var)> {
+    let copy_of = copies(program);
+    let statements = program.stages.iter().flatten();
+    statements.filter_map(move |statement| match statement.op {
+        Op::Keep { state, value } if copy_of[value.index()] != Some(state) => Some((state, value)),
+        _ => None,
+    })
+}
+
+/// The values through which a scalar of state may pass, from the one found to the one left.
+struct Versions(BTreeSet<Var>);
+
+impl Versions {
+    fn of_each_state(program: &Program) -> Vec<Self> {
+        // A comparison of a balance is no new balance, though it may decide on one.
+        let flows = |statement: &Statement| {
+            let is_flag = |var: Var| program[var].ty.scalar == Scalar::Bool;
+            let flows = rewrite::dependencies(statement).into_iter();
+            flows.filter(move |&(from, to)| is_flag(from) == is_flag(to))
+        };
+        let forward = Reach::of(program, |it| flows(it).collect());
+        let backward = Reach::of(program, |it| {
+            flows(it).map(|(from, to)| (to, from)).collect()
+        });
+        let copy_of = copies(program);
+        let versions = |(state, left)| {
+            let found = recalls(program).filter(|it| it.0 == state).map(|it| it.1);
+            let mut between = &forward.onward(found) & &backward.onward([left]);
+            between.retain(|var| copy_of[var.index()] != Some(state));
+            Self(between)
+        };
+        changes(program).map(versions).collect()
+    }
+
+    /// State that is simply overwritten has no versions, and nothing shows when that happens.
+    fn are_all_after(&self, defined: &BTreeSet<Var>) -> bool {
+        !self.0.is_empty() && self.0.is_disjoint(defined)
+    }
 }
 
 fn can_abort_by_equivocation(interface: &Interface, stage: usize) -> bool {
