@@ -330,6 +330,50 @@ fn a_dismissal_revokes_no_key_that_the_administrators_admitted() {
     }
 }
 
+/// Gateways of this release pass no such acceptance on. Those of the last one do.
+#[test]
+#[should_panic(expected = "a revoked account is back in")]
+fn a_revoked_account_stays_out_under_protocol_12_too() {
+    let mut market = Market::on_protocol_12().with_a_gap();
+    let joined = market.join(NEW, &carrier("Gone").next());
+    assert!(joined.is_err(), "a revoked account is back in");
+}
+
+#[test]
+#[should_panic(expected = "the administrators' party is revoked")]
+fn a_dismissal_spares_an_account_that_was_admitted_under_protocol_12_too() {
+    let mut market = Market::on_protocol_12();
+    market.appoint(NEWEST, Some(FIRST_NUMBER), None);
+    market.join(NEWEST, &carrier("Guest")).unwrap();
+    market.admit(OLD, 1500, 0, "Guest carrier");
+    market.appoint(OLD, Some(2000), None);
+    market.join(OLD, &carrier("Fake")).unwrap();
+    raise_protocol(&mut market.0);
+    market.appoint(OLD, None, Some(FIRST_NUMBER));
+    assert!(market.version(OLD).is_revoked(party(2000)));
+    assert!(
+        !market.version(OLD).is_revoked(party(1500)),
+        "the administrators' party is revoked"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a stranger's number keeps it from a further role")]
+fn an_adopted_party_gets_a_further_role_although_a_stranger_has_its_number_there() {
+    let mut market = Market::new();
+    market.admit(OLD, 6, 0, "bare key");
+    market.admit(OLD, 6, 1, "a stranger");
+    market.appoint(OLD, Some(5), None);
+    let owner = Owner {
+        adopts: Some(key("bare key")),
+        adopted_seed: Some([0; 32]),
+        ..Owner::new("Namesake", &ROLES)
+    };
+    market
+        .join(OLD, &owner)
+        .expect("a stranger's number keeps it from a further role");
+}
+
 /// Whether an administrator who signed an appointment of protocol 12, and one who did not, pass for late.
 fn are_late_under_protocol_12() -> [bool; 2] {
     let mut market = Market::on_protocol_12();
