@@ -68,8 +68,8 @@ impl Room<'_> {
         if capacity == Capacity::UNLIMITED {
             return Ok(());
         }
-        let before = self.fullest_worker(&pending);
-        let after = self.fullest_worker(&[&[change], pending.as_slice()].concat());
+        let before = self.fullest_worker(&pending, self.put_to_work_by(change));
+        let after = self.fullest_worker(&[&[change], pending.as_slice()].concat(), None);
         // A worker that is too full already must not keep a rule from listing its usual rounds.
         let allowed = self.worker.max(before);
         if after.memory_bytes > allowed.memory_bytes {
@@ -89,6 +89,22 @@ impl Room<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// The deployment that gets its first parties by this change. New rules do not end each other's
+    /// approvals, so only now is it certain whether there is room for it.
+    fn put_to_work_by(&self, change: &Change) -> Option<DeploymentId> {
+        let id = match change {
+            Change::Admit { deployment, .. } => *deployment,
+            Change::Succeed { successor, .. } => *successor,
+            Change::Registrar { deployment, .. } if change.takes_room() => *deployment,
+            _ => return None,
+        };
+        self.ledger
+            .deployment(id)?
+            .admissions()
+            .is_empty()
+            .then_some(id)
     }
 
     /// A node that is behind in the log must not approve what it cannot judge.
@@ -124,7 +140,7 @@ impl Room<'_> {
     }
 
     /// The most that any worker could be asked for, whether or not these changes are enacted.
-    fn fullest_worker(&self, changes: &[&Change]) -> Demand {
+    fn fullest_worker(&self, changes: &[&Change], left_out: Option<DeploymentId>) -> Demand {
         // A change that frees room may never be enacted, so no other may count on it. A limit can do
         // either, and can undo another, so each is also tried alone.
         let mut additions = Vec::new();
@@ -166,6 +182,9 @@ impl Room<'_> {
         let mut of_homes = BTreeMap::<&str, Demand>::new();
         let mut homeless = Vec::new();
         for changed in self.ledger.deployments_after(additions) {
+            if Some(changed.id) == left_out {
+                continue;
+            }
             let mut demand = self.demand_of(&changed).max(limited[&changed.id]);
             if let Some(unchanged) = self.ledger.deployment(changed.id) {
                 if (self.is_finished)(unchanged) {

@@ -4,6 +4,7 @@ use crate::{
     cluster::{ALL, Cluster, deploy, program, worker_address},
     simulate,
     stand_in::Conduct,
+    time::is_enacted_with_a_cheater,
 };
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
@@ -12,6 +13,7 @@ use bulkhead_protocol::{
     limits::{Capacity, Quota},
     motion::{Bidder, Change, Motion, Program},
 };
+use futures::future::join_all;
 use std::time::Duration;
 
 const GIB: u64 = 1 << 30;
@@ -233,5 +235,102 @@ fn a_lost_worker_is_no_room_after_its_control_node_has_restarted() {
         cluster.boot_worker(3, 1);
         cluster.pass(5).await;
         assert!(!is_refused(cluster, motion).await);
+    });
+}
+
+/// Operator 6 claims room for anything.
+async fn boot_with_a_cheater(cluster: &mut Cluster) {
+    boot(cluster).await;
+    cluster.policy.disk_mib *= 100;
+    cluster.boot(6);
+    cluster.ready(&[6]).await;
+    cluster.boot_worker(6, 0);
+    cluster.pass(5).await;
+}
+
+/// Each honest operator is handed two of them. Gives how many are enacted.
+async fn enact_side_by_side(cluster: &Cluster, changes: [Change; 3]) -> usize {
+    let approvers = [[0, 1, 2, 3], [2, 3, 4, 5], [0, 1, 4, 5]];
+    let attempts = changes.into_iter().zip(approvers);
+    let attempts =
+        attempts.map(|(change, honest)| is_enacted_with_a_cheater(cluster, change, honest));
+    join_all(attempts)
+        .await
+        .into_iter()
+        .filter(|it| *it)
+        .count()
+}
+
+#[test]
+fn listings_of_three_rules_that_fit_in_pairs_overfill_no_worker() {
+    simulate(1, async |cluster| {
+        boot_with_a_cheater(cluster).await;
+        // The six shards take 90 GiB of 100, and each full listing 4 more.
+        let capacity = Capacity {
+            fixed_disk_bytes: 15 * GIB,
+            auctions: 10,
+            ..capacity(47 * GIB)
+        };
+        for name in ["first", "second", "third"] {
+            let name = name.into();
+            cluster
+                .enact(
+                    &ALL,
+                    deploy(Program {
+                        name,
+                        capacity,
+                        ..program()
+                    }),
+                )
+                .await;
+            cluster.pass(1).await;
+        }
+        let listings = [0, 1, 2].map(|deployment| Change::List {
+            deployment,
+            round: 5,
+            first: 0,
+            parameters: vec![vec![0]; 2 * capacity.auctions as usize],
+        });
+        assert_eq!(enact_side_by_side(cluster, listings).await, 2);
+    });
+}
+
+#[test]
+fn three_new_rules_that_fit_in_pairs_get_no_work_until_one_is_retired() {
+    simulate(1, async |cluster| {
+        boot_with_a_cheater(cluster).await;
+        let rules = ["first", "second", "third"].map(|name| deploy_taking(name, 20 * GIB).change);
+        assert_eq!(enact_side_by_side(cluster, rules).await, 3);
+        let bidders = vec![Bidder {
+            party: party(0),
+            key: bidder_key(party(0)).public().clone(),
+            quota: QUOTA,
+        }];
+        let change = Change::Admit {
+            deployment: 2,
+            bidders,
+        };
+        let admission = Motion { serial: 0, change };
+        assert!(
+            is_refused(cluster, admission.clone()).await,
+            "a rule for which there never was room gets parties"
+        );
+
+        let change = Change::Retire { deployment: 0 };
+        cluster.enact(&ALL, Motion { serial: 0, change }).await;
+        cluster.set_conduct(&ALL, Conduct::Certifies);
+        for operator in ALL {
+            cluster
+                .ask(
+                    operator,
+                    Request::Close(Window {
+                        round: 1,
+                        ..Window::first(0)
+                    }),
+                )
+                .await;
+        }
+        cluster.pass(30).await;
+        assert!(!is_refused(cluster, admission).await);
     });
 }

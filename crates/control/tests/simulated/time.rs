@@ -131,7 +131,7 @@ fn admissions(deployment: DeploymentId, quota: Quota, parties: u32) -> [Change; 
 }
 
 /// Operator 6 cheats: it approves last, and checks no time.
-async fn is_enacted_with_a_cheater(cluster: &Cluster, change: Change, honest: [u8; 4]) -> bool {
+pub async fn is_enacted_with_a_cheater(cluster: &Cluster, change: Change, honest: [u8; 4]) -> bool {
     let motion = Motion { serial: 0, change };
     let host = cluster.world.host();
     let ask = async |operator| {

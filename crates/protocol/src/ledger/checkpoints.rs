@@ -47,10 +47,11 @@ impl Enacted {
         self.count
     }
 
-    /// It rises with each motion that is no listing.
-    pub fn count_kept_for_good(&self) -> u64 {
+    /// It rises with each motion that is no listing of this deployment, and when one that is gets forgotten.
+    pub fn count_besides_listings_of(&self, deployment: DeploymentId) -> u64 {
         let all = self.earlier.values().chain(self.recent.values());
-        all.filter(|it| **it == Kept::ForGood).count() as u64
+        let own = all.filter(|it| matches!(it, Kept::UntilRound(id, _) if *id == deployment));
+        self.count.saturating_sub(own.count() as u64)
     }
 
     /// The motion must be new.

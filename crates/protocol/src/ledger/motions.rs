@@ -46,8 +46,15 @@ impl Ledger {
             return 0;
         }
         match change {
-            // Each round has its own window, and its listings name their places.
-            Change::List { .. } => self.state.enacted.count_kept_for_good(),
+            // Each of a rule's rounds has its own window, and its listings name their places. Only
+            // their keys of state add up.
+            Change::List { deployment, .. } => {
+                let others = self.state.enacted.count_besides_listings_of(*deployment);
+                let keys = self
+                    .deployment(*deployment)
+                    .map_or(0, |it| it.state_keys_of_motions());
+                others.saturating_add(keys)
+            }
             _ => self.motions_enacted(),
         }
     }

@@ -81,6 +81,11 @@ impl Deployment {
             .collect()
     }
 
+    /// How many keys the administrators were the first to list.
+    pub(super) fn state_keys_of_motions(&self) -> u64 {
+        self.state_keys.listed.len() as u64 - self.state_keys.posted.values().sum::<u64>()
+    }
+
     /// The keys that are listed, and those that parties may yet post under a round's quotas with
     /// these changes.
     pub(super) fn state_keys_promised(&self, round: u64, changes: &BTreeMap<Party, Quota>) -> u64 {
