@@ -20,3 +20,5 @@ A log of protocol 12 must replay as it did, so three more things keep the defaul
 **Test.** `a_revoked_key_gets_into_no_version_by_any_door`, `a_succession_revokes_a_key_that_joined_the_successor_beforehand` and `a_log_of_protocol_12_keeps_its_meaning_and_its_clashes_can_be_mended` (protocol), `one_operator_keeps_no_new_cluster_on_an_old_protocol` (control), and `a_successors_registrar_gives_no_number_twice_and_lets_nobody_back_in` (cli).
 
 The models `lines` and `first_raise` search rules AC8 and I6.
+
+`a_revoked_account_stays_out_under_protocol_12_too` (protocol) is expected to fail. No mend exists there, since nodes of the previous release apply the same log.

@@ -23,3 +23,4 @@ If a stranger has the number in the other role, no mend exists: P130 keeps both 
 The ledger does not know who owns a bare key. So `admin succeed` now moves all members of families that shared a number that the administrators chose. That can rename a party whose own name was free.
 
 **Tests.** `an_adopted_party_gets_a_further_role_once_its_number_is_the_registrars` and `a_succession_gives_bare_keys_that_shared_a_number_one_new_number` (protocol).
+`an_adopted_party_gets_a_further_role_although_a_stranger_has_its_number_there` is expected to fail.

@@ -12,4 +12,6 @@
 
 **Cost.** A release that edits one of these functions has new circuits, and pauses results in mid-upgrade unless it marks the edit.
 
+**What is left lies outside the brief's model.** The hashed code is the same, so two builds put different values under a mask only if a compiler or a library computes otherwise for an honest operator. That operator does not follow the protocol. No cheater can choose another's build.
+
 **Test.** `an_edit_to_how_the_clearing_reads_the_ledger_changes_the_hash` and `this_release_runs_the_circuits_of_the_last` (deployment).

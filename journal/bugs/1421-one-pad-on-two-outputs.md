@@ -15,4 +15,6 @@ No two releases of format 12 can do that, since their circuits give the same out
 
 **A second, independent reading** agrees that this is a true bug, which no two releases so far can bring about. `PadDomain::Output` names only the window and the auction, and is hashed code. The first release whose circuits differ should mend it.
 
+**It lies outside the brief's model.** Both values are one rule's output on one agreed set, so they differ only if a release computes a wrong result. No cheater can bring that about: honest operators must install that release, and three honest administrators must move the window.
+
 **Test.** `a_window_that_may_have_opened_an_output_keeps_its_code_or_gets_new_pads` (protocol) is expected to fail.

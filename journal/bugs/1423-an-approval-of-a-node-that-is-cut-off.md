@@ -6,4 +6,6 @@
 
 **A second, independent reading** agrees. Enacting could ask each signer once more, but that answer can be held back in the same way. Five administrators did approve, so P49 holds.
 
+**No mend exists.** Take two runs in which a node signs and is then cut off, and restarts in only one. The others see the same messages in both. In the run without a restart they must enact, since five have approved and only one is away. So they enact in the other too.
+
 **Test.** `a_restart_takes_an_approval_back_even_while_the_node_is_cut_off` (control) is expected to fail.

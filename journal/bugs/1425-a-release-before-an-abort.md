@@ -12,4 +12,7 @@ The first reading feared a new analysis in the validator too. None is needed, si
 
 **Cost.** Some rules that the previous release took are refused, though no example is. One that is deployed runs on as it was. The first form of this mend stopped one so large that the log has only its source, so `reproduce` leaves the check out.
 
+**An abort that is itself the answer** was let through at first. After `tries +|= 1`, an abort on `guess < code` took the try back, so a party could find the code for nothing.
+That is now refused too, unless all new state is worked out from the old after the abort. Then no charge was written that could be taken back, as when an amount over a balance aborts, and an output would give the same free answer.
+
 **Test.** `undone_state` (compiler, `refusals`).

@@ -1,16 +1,21 @@
-# Silence, or an open input, can steer a release without an endorsement (finding 1434, open)
+# Silence, or an open input, could steer a release without an endorsement (finding 1434)
 
-**How it showed.** The documents admitted it. The compiler trusts who has bid, and accepts a lot that is drawn from one party's open input and from sealed bids.
+**How it showed.** The documents admitted it. The compiler trusted who had bid, and accepted a lot that is drawn from one party's open input and from sealed bids. A second, independent reading found both true gaps in P55.
 
-**Why it is not mended.** If presence were untrusted, every rule would need to endorse it, and the previous release's rules would be refused. The lot could be refused by itself.
+**Cause.** Presence has the label `{read: all, trust: all}`, and an open input was held only against other open ones.
 
-**A second, independent reading** finds both true gaps in P55, though each result is the central program's and each release is one that its labels allow. We built both mends, and kept neither.
+**Mend.** `labels::silence` refuses a rule in which the presence, count or slots of an input that is never endorsed steer the release of another's secret. Any `endorse` of the input accepts its senders' silence too.
+A plain `endorse` is refused for an open input that meets another party's sealed bid of its stage. The author seals it, or writes `endorse .. to {read: all, trust: all}`.
+`guessing_game` now seals its first guess, which an operator could have shown to Bob.
 
-| commit | rule | of the 45 examples that stand alone |
-| --- | --- | --- |
-| 7a49b5c8 | Whether a single input was given is as untrusted as its value | 28 are refused, `lane` among them |
-| 3cc376c4 | An open input may not meet another party's sealed one of its stage | `vetted` is refused, as any rule with a harmless announcement would be. So is `guessing_game`, rightly: an operator can show Bob the first guess |
+**What failed.**
 
-Left to try: let `endorse` cover an input's presence too, and tell a lot from an announcement by whether the sealed bid can force every outcome.
+| idea | outcome |
+| --- | --- |
+| Presence is as untrusted as the value (7a49b5c8) | 28 of 45 examples were refused, `lane` among them. An `endorse` leaves no trace on presence in the core form, and to give it one would change every hash |
+| Any row of an unendorsed list steers what is done for that row | It refused `private_load`, which only answers each carrier that asks. A private release for each row is now allowed |
+| Tell a lot from an announcement by its operations | Not built. `if hers { his } else { !his }` is a lot, and has the form of a filter |
 
-**Test.** `silence_steers_no_release_without_an_endorsement` and `no_lot_is_drawn_from_an_open_input_and_a_sealed_one` (compiler) are expected to fail.
+**Cost.** Some rules that the previous release took need one more `endorse`, or `read: all` in one, before they are deployed again. Its `vetted` and `guessing_game` are among them. A rule that is deployed runs on, and its agents still explain it.
+
+**Tests.** `choices` (compiler). Its first two were expected to fail.

@@ -10,4 +10,6 @@
 **Still open.** A schedule has no such seals. Three workers that are only cut off can sight a sheet after the new close, and look just like dead ones. So a report of success could be false. Draining them ends the wait.
 No mend of `admin replace` has been tried.
 
+**Both lie outside the model** of two faulty operators. The first has three with a dead worker. In the second the replaced operator is away too, so four are left, and the log needs five.
+
 **Test.** `a_schedule_comes_into_force_although_three_operators_have_a_dead_worker`, in `control`, is expected to fail.

@@ -26,6 +26,15 @@ A control node signs again by itself, for the rounds that were left. It first re
 
 **Cost.** Changes that are given side by side are enacted one to a block. An approval of a node that is down ends with the next motion. Each motion has every waiting one signed again.
 
-**Still open.** Three new rules, or listings of three different rules, are checked for a worker's memory and disk only in pairs. A new rule does no work until an admission has passed the full check. That was not reproduced, and has no test.
-
 **Tests.** `three_changes_that_are_enacted_side_by_side_keep_a_round_within_its_window` (control) was expected to fail, and now also demands that two are enacted. The ledger's rule has `a_motion_ends_the_approvals_of_those_that_need_room_and_of_no_others`.
+
+## Three rules
+
+**How it showed.** Listings of three rules that fit a worker's disk in pairs were all enacted, with a cheater's help. So were three new rules, and those then got parties, since a worker that is too full already may stay as full.
+
+**Mend.** A listing ends the approvals of other rules' listings, and of its own rule's if it brings a key of state.
+New rules still end no approvals of each other's. Instead a rule's first admission, succession or registrar is judged as if the rule were new, and M8 covers that motion.
+
+**Cost.** Different rules' listings are enacted one rule to a block. A checkpoint that forgets a rule's old listings has its waiting ones signed again.
+
+**Tests.** `listings_of_three_rules_that_fit_in_pairs_overfill_no_worker` and `three_new_rules_that_fit_in_pairs_get_no_work_until_one_is_retired` (control).

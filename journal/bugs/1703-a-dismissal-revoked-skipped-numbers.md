@@ -13,3 +13,4 @@
 **Cost.** A dismissal decodes the record of each party from its number on. A bare key among those now takes `admin revoke`.
 
 **Test.** `a_dismissal_spares_the_numbers_that_an_appointment_has_skipped` (cli), and `a_dismissal_revokes_no_key_that_the_administrators_admitted` (protocol).
+`a_dismissal_spares_an_account_that_was_admitted_under_protocol_12_too` (protocol) is expected to fail.
