@@ -151,3 +151,26 @@ fn a_party_that_is_admitted_while_workers_are_cut_off_can_bid() {
         );
     });
 }
+
+/// Finding 1459.
+#[test]
+#[should_panic(expected = "a bidder finds no worker that its file does not name")]
+fn a_bidder_follows_a_shard_to_a_worker_that_is_not_in_its_file() {
+    test(async |exchange| {
+        let (lost, _) = stale_and_good(&exchange).await;
+        lost.crash();
+        assert!(is_bid_saved_in_two_minutes(&exchange, CARRIER).await);
+
+        let mut config = exchange.config(CARRIER);
+        config.cluster.operators[0].gateways = vec![lost.name().into()];
+        let bidding = async {
+            let host = exchange.machine(CARRIER).boot();
+            send(&Client::start(host, config).await.unwrap(), offer(0, 300)).await
+        };
+        assert_eq!(
+            exchange.world.host().timeout(6 * A_WHILE, bidding).await,
+            Some(Fate::Saved),
+            "a bidder finds no worker that its file does not name"
+        );
+    });
+}

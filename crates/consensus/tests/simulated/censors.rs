@@ -152,3 +152,26 @@ fn cheaters_that_are_nearby_cannot_keep_the_timeout_short_with_blocks_of_their_o
         assert!(wait < millis(5000), "{wait:?}");
     });
 }
+
+/// Finding 1477. Two distant operators' votes are needed, so three views of four hops are allowed.
+#[test]
+#[should_panic(expected = "nearby cheaters make honest views fail")]
+fn cheaters_that_are_nearby_cost_only_their_own_views() {
+    simulate(2, async |cluster| {
+        for distant in [5, 6] {
+            let far = LinkConditions {
+                delay: millis(100)..millis(101),
+                ..LinkConditions::CALM
+            };
+            cluster.machine(distant).set_weather(Some(far));
+        }
+        cluster.world.sleep(millis(3000)).await;
+        let allowed = 12 * millis(101);
+        let usual = longest_wait(&cluster).await;
+        assert!(usual < allowed, "{usual:?}");
+        censor(&cluster, None);
+        let wait = longest_wait(&cluster).await;
+        println!("{wait:?}, against {usual:?}");
+        assert!(wait < allowed, "nearby cheaters make honest views fail");
+    });
+}

@@ -1,7 +1,7 @@
 //! Open bugs around a close. Each test asks for what should happen, and is expected to fail.
 
 use super::{
-    slow_clock::{CLOSE, close_has_moved, scheduled_bench},
+    slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench},
     *,
 };
 use bulkhead_protocol::close::MoveClose;
@@ -59,5 +59,46 @@ fn two_fast_clocks_and_two_cheaters_do_not_put_a_close_off_for_a_day() {
     assert!(
         delay < minute,
         "the close is put off by as much as the clocks are ahead: {delay:?}"
+    );
+}
+
+/// Whether a sheet is saved whose bidder reaches nobody from `lead` before the close until 5 s after it.
+fn is_saved_after_an_outage(lead: Duration, do_operators_see_it: bool) -> bool {
+    let mut bench = scheduled_bench();
+    let outage = LEAD - lead..LEAD + Duration::from_secs(5);
+    let sheet = bench.sheet(0, 1);
+    for elapsed in (1..=450).map(|ticks| ticks * timing::INTAKE_TICK) {
+        bench.loss = f64::from(do_operators_see_it && outage.contains(&elapsed));
+        for Node { intake, .. } in &mut bench.nodes {
+            let now = Instant::default() + elapsed;
+            intake.set_time(now, CLOSE - LEAD + elapsed, &bench.ledger);
+            intake.set_ready(&bench.ledger);
+            intake.close_by_clock(&bench.ledger);
+        }
+        bench.wait(1);
+        if elapsed >= outage.end {
+            bench.send(&sheet, 0..7);
+        }
+    }
+    bench.is_saved(&sheet)
+}
+
+#[test]
+#[should_panic(expected = "an outage that begins in the last second moves no close")]
+fn a_bid_outlasts_an_outage_that_begins_in_the_last_second() {
+    assert!(is_saved_after_an_outage(Duration::from_secs(5), true));
+    assert!(
+        is_saved_after_an_outage(Duration::from_millis(500), true),
+        "an outage that begins in the last second moves no close"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an outage that only bidders see moves no close")]
+fn a_bid_outlasts_an_outage_that_only_bidders_see() {
+    assert!(is_saved_after_an_outage(Duration::from_secs(5), true));
+    assert!(
+        is_saved_after_an_outage(Duration::from_secs(5), false),
+        "an outage that only bidders see moves no close"
     );
 }

@@ -384,3 +384,46 @@ fn withdrawal(bench: &Bench, number: u32, version: u64) -> Sheet {
     let genesis = bench.ledger.roster().genesis();
     Sheet::sign(header, Bytes::new(), genesis, &bidder_key(party(number)))
 }
+
+/// How many of party 0's sheets operator 0 holds after each honest operator has restarted so often.
+/// The party sends each honest process a quota of its own. Cheaters 5 and 6 sight them all, and no
+/// honest operator's sighting is made up.
+fn sheets_held_after(restarts: usize) -> u64 {
+    let mut bench = Bench::new(0);
+    let mut versions = 0..;
+    for turn in 0..=restarts {
+        for operator in 0..5 {
+            if turn > 0 {
+                bench.restart(operator, usize::MAX, RESTARTED);
+                bench.wait(20);
+            }
+            let versions = versions.by_ref().take(QUOTA.sheets as usize);
+            let sheets = Vec::from_iter(versions.map(|it| bench.sheet(0, it)));
+            for sheet in &sheets {
+                bench.send(sheet, [operator]);
+                for cheater in [5, 6].map(OperatorId) {
+                    let group =
+                        fixtures::sighting(&bench.ledger, SHARD, cheater, &[bench.id(sheet)]);
+                    let message = IntakeMessage::Sighting(group.to_group());
+                    bench
+                        .in_flight
+                        .push((cheater, OperatorId(operator as u8), message));
+                }
+            }
+            bench.wait(20);
+        }
+    }
+    bench.nodes[0].intake.sheets().len() as u64
+}
+
+#[test]
+#[should_panic(expected = "a worker holds more than the six quotas that it has room for")]
+fn restarts_let_no_party_fill_more_than_six_quotas() {
+    assert!((QUOTA.sheets..=6 * QUOTA.sheets).contains(&sheets_held_after(0)));
+    let held = sheets_held_after(2);
+    println!("{held} sheets are held");
+    assert!(
+        held <= 6 * QUOTA.sheets,
+        "a worker holds more than the six quotas that it has room for"
+    );
+}

@@ -141,3 +141,42 @@ fn lost_workers_that_leave_each_shard_a_quorum_put_no_close_off() {
         (Vec::new(), (0..3).map(|it| workers[it][it]).collect())
     }));
 }
+
+/// The new shard's workers reach each other and their control nodes, but no worker of the old shard.
+#[test]
+#[should_panic(expected = "the close waits for 7 cut-off workers, and no status says so")]
+fn a_close_that_waits_for_a_cut_off_shard_shows_in_the_status() {
+    for cut_operators in [0, 7] {
+        let trial = Trial {
+            workers: 2,
+            period: Duration::from_secs(40),
+            ..Trial::default()
+        };
+        trial.run(1, async |site| {
+            site.at(0, -20_000).await;
+            let idle = idle_workers(site, cut_operators).await;
+            let change = Change::Reshard {
+                deployment: 0,
+                shards: 2,
+                capacity: Capacity::UNLIMITED,
+            };
+            site.admin.change(change).await.unwrap();
+            site.at(1, -8_000).await;
+            let mut cuts = Vec::new();
+            for &(from, new) in &idle {
+                for &(to, other) in &idle {
+                    cuts.push((site.worker(from, new), site.worker(to, 1 - other)));
+                }
+            }
+            cuts.iter().for_each(|(from, to)| site.world.cut(from, to));
+            site.at(1, 60_000).await;
+            let statuses = site.admin.statuses(Duration::from_secs(1)).await;
+            let mut rules = statuses.values().map(|it| &it.deployments[0]);
+            assert!(
+                rules.any(|it| it.open.round > 1 || !it.shards_without_quorum.is_empty()),
+                "the close waits for {cut_operators} cut-off workers, and no status says so"
+            );
+            cuts.iter().for_each(|(from, to)| site.world.mend(from, to));
+        });
+    }
+}
