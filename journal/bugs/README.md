@@ -576,3 +576,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs cannot withdraw them all at a full quota (open) |
 | [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding (open) |
 | [1994](1994-seed-73002532-was-stuck.md) | Seed 73,002,532 was stuck (open) |
+| [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing (open) |
