@@ -200,7 +200,6 @@ fn a_spare_does_not_go_on_from_a_mirror_that_was_dropped() {
 
 /// Without a spare the move waits for the clearing: see `shuffle.rs`.
 #[test]
-#[should_panic(expected = "the spare has not taken over")]
 fn a_move_to_a_spare_does_not_wait_for_a_clearing_and_the_old_worker_becomes_the_spare() {
     lose_a_worker_during_a_clearing(0);
 }

@@ -43,9 +43,28 @@ impl Presence {
         }
     }
 
+    /// The end of a link can come seconds after its process has died. One that had lived for more than
+    /// a heartbeat would have reported again.
+    pub fn note_link_ended(&mut self, now: Instant) {
+        self.note_report(now.min(self.heard + timing::HEARTBEAT));
+    }
+
     /// To hold a shard it must have written to its disk.
     pub fn note_shard_held(&mut self, now: Instant) {
         self.unproven_starts = 0;
         self.heard = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_that_ends_long_after_the_last_report_is_no_new_sign_of_life() {
+        let reported = Instant::LONG_AGO + timing::NEAR_CLOSE;
+        let mut presence = Presence::new(reported);
+        presence.note_link_ended(reported + timing::GIVE_UP_AFTER);
+        assert_eq!(presence.heard.since(reported), timing::HEARTBEAT);
     }
 }

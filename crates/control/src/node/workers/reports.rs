@@ -21,7 +21,12 @@ impl ControlNode {
             return self.hear_waiting(number, report).await;
         };
         let worker = &mut self.workers.all[index];
-        worker.presence.note_report(self.context.host.now());
+        let now = self.context.host.now();
+        if report.is_some() {
+            worker.presence.note_report(now);
+        } else {
+            worker.presence.note_link_ended(now);
+        }
         match report {
             None => worker.link = None,
             Some(Report::Hello { .. } | Report::Claim(_)) => {}
