@@ -7,12 +7,12 @@
 | Bids that were withdrawn one by one used up the sheets: the quota's, and 32 more at most | A sheet is priced at 12 KiB of memory, and a bid at a few dozen bytes | Spare sheets, under rule Q9 |
 | Repeated withdrawals of one slot used up the rows for the others | An operator does not know which slots stand | A sheet with one withdrawal takes no row |
 | With a full quota, a drop was refused and the confirmation stood | A drop is a sealed `false`, which nobody may tell from a confirmation | The agent, the phone and `bidder` then withdraw the confirmation, which drops too (`confirming::dropping`) |
-| After very many single withdrawals, or other parties' floods, a party had no sheet left for any | Spare sheets are bounded | Rule Q10: a *sweep*, which withdraws all that stands or 256 rows of it, is taken beyond the quota |
+| After very many single withdrawals, or other parties' floods, a party had no sheet left for any | Spare sheets are bounded | Rule Q10: a *sweep*, which withdraws all that stands in one input ([1985](1985-no-sweep-beside-a-second-input.md)) or 256 rows of it, is taken beyond the quota |
 
 A request with bids and withdrawals still counts in full against the ordinary quota. Its withdrawals can always be sent by themselves. To split it unasked would save half of a request that is refused.
 
 **Cost.** Spare sheets are not in the price. If all parties fill their quotas too, a shard has a quarter more sheets than its capacity. With two cheaters that is 7.5% of the memory that sheets are priced at, and 1/64 of the disk.
-Sweeps are not in it either: for a party that has used all its sheets, one for its bids, one for its postings and one for each 256 rows. They may have one more quota of rows. A worker reads that party's sheets once, and keeps the highest version in each of its slots.
+Sweeps are not in it either: for a party that has used all its sheets, one for each input, one for its postings and one for each 256 rows. They may have one more quota of rows. A worker reads that party's sheets once, and keeps the highest version in each of its slots.
 The last 16 of a party's 16,384 sheets are for sweeps alone.
 A drop at a full quota is public before the close. A drop waits up to 5 s for the operators' objection, whatever `wait_ms` says.
 

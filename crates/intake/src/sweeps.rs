@@ -1,7 +1,7 @@
 //! The way out for a party that has no room left to withdraw: rule Q10 of `docs/protocol/inputs.md`.
 //!
-//! A *sweep* is a sheet that withdraws all the party's bids that still stand, or all its postings, or very many. It
-//! is taken beyond the quota. A party without sheets can place nothing new, so it has few sweeps to send.
+//! A *sweep* is a sheet that withdraws all the party's bids that still stand in one input, or all its postings, or
+//! very many. It is taken beyond the quota. A party without sheets can place nothing new, so it has few sweeps to send.
 
 use crate::{Intake, Summary, hashing::KeyedMap, quota::Allowance, store::Indexes};
 use bulkhead_primitives::{AuctionId, Party};
@@ -26,13 +26,14 @@ pub(crate) struct Sweeps {
 
 #[derive(Default)]
 struct Placed {
-    bids: Highest<Slot>,
+    /// By input, since a request carries only one.
+    bids: Highest<u8, Slot>,
     /// By reference.
-    postings: Highest<u64>,
+    postings: Highest<(), u64>,
 }
 
-/// An auction, an input, and one of the party's slots for that input.
-type Slot = (AuctionId, u8, u8);
+/// An auction, and one of the party's slots there.
+type Slot = (AuctionId, u8);
 
 #[derive(Clone, Copy)]
 struct Row {
@@ -40,36 +41,36 @@ struct Row {
     is_withdrawal: bool,
 }
 
-fn bids_of(header: &Header) -> impl Iterator<Item = (Slot, Row)> {
+fn bids_of(header: &Header) -> impl Iterator<Item = ((u8, Slot), Row)> {
     header.bids.iter().map(|bid| {
         let row = Row {
             version: bid.version,
             is_withdrawal: bid.withdrawn,
         };
-        ((bid.auction, bid.input, bid.slot), row)
+        ((bid.input, (bid.auction, bid.slot)), row)
     })
 }
 
-fn postings_of(header: &Header) -> impl Iterator<Item = (u64, Row)> {
+fn postings_of(header: &Header) -> impl Iterator<Item = (((), u64), Row)> {
     header.postings.iter().map(|posting| {
         let row = Row {
             version: posting.version,
             is_withdrawal: posting.parameters.is_none(),
         };
-        (posting.reference, row)
+        (((), posting.reference), row)
     })
 }
 
-/// The row with the highest version in each place.
+/// The row with the highest version in each place. Each kind of place is swept by itself.
 #[derive(Default)]
-struct Highest<Place> {
-    rows: BTreeMap<Place, Row>,
+struct Highest<Kind, Place> {
+    rows: BTreeMap<(Kind, Place), Row>,
     /// How many of them are no withdrawals.
-    standing: usize,
+    standing: BTreeMap<Kind, usize>,
 }
 
-impl<Place: Ord + Copy> Highest<Place> {
-    fn add(&mut self, rows: impl Iterator<Item = (Place, Row)>) {
+impl<Kind: Ord + Copy, Place: Ord + Copy> Highest<Kind, Place> {
+    fn add(&mut self, rows: impl Iterator<Item = ((Kind, Place), Row)>) {
         for (place, row) in rows {
             if self
                 .rows
@@ -79,25 +80,33 @@ impl<Place: Ord + Copy> Highest<Place> {
                 continue;
             }
             let replaced = self.rows.insert(place, row);
-            self.standing += usize::from(!row.is_withdrawal);
-            self.standing -= usize::from(replaced.is_some_and(|it| !it.is_withdrawal));
+            let standing = self.standing.entry(place.0).or_default();
+            *standing += usize::from(!row.is_withdrawal);
+            *standing -= usize::from(replaced.is_some_and(|it| !it.is_withdrawal));
         }
     }
 
     /// `sheet_rows` is how many rows of either kind their sheet has.
     fn is_swept_by(
         &self,
-        withdrawals: impl Iterator<Item = (Place, Row)>,
+        withdrawals: impl Iterator<Item = ((Kind, Place), Row)>,
         sheet_rows: usize,
     ) -> bool {
-        let takes_back = |(place, row): &(Place, Row)| {
+        let takes_back = |(place, row): &((Kind, Place), Row)| {
             let highest = self.rows.get(place);
             highest.is_some_and(|it| !it.is_withdrawal && it.version < row.version)
         };
-        let taken = BTreeMap::from_iter(withdrawals.filter(takes_back)).len();
+        let taken = BTreeMap::from_iter(withdrawals.filter(takes_back));
+        let mut by_kind = BTreeMap::<Kind, usize>::new();
+        for (kind, _) in taken.keys() {
+            *by_kind.entry(*kind).or_default() += 1;
+        }
+        let empties_a_kind = by_kind
+            .iter()
+            .any(|(kind, rows)| *rows == self.standing[kind]);
         // A party cannot know just what we hold, so some rows may be idle. But no quota bounds those.
-        let is_padded = sheet_rows > 2 * taken + SWEEP_ROWS;
-        !is_padded && taken >= self.standing.clamp(1, SWEEP_ROWS)
+        let is_padded = sheet_rows > 2 * taken.len() + SWEEP_ROWS;
+        !is_padded && (empties_a_kind || taken.len() >= SWEEP_ROWS)
     }
 }
 

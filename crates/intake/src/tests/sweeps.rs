@@ -18,6 +18,7 @@ const SPARE_SHEETS: u64 = 100;
 struct Trading {
     bench: Bench,
     version: u64,
+    input: u8,
     saved: BTreeSet<SheetId>,
 }
 
@@ -62,6 +63,7 @@ impl Trading {
         Self {
             bench: Bench::on(ledger, 0),
             version: 0,
+            input: 0,
             saved: BTreeSet::new(),
         }
     }
@@ -72,6 +74,7 @@ impl Trading {
         let mut header = header(SHARD, party(number), self.version);
         let bid = |place: u32| Bid {
             auction: place / 150,
+            input: self.input,
             slot: (place % 150) as u8,
             withdrawn,
             ..header.bids[0]
@@ -163,6 +166,28 @@ fn after_a_flood_a_party_without_sheets_can_withdraw_all_that_stands() {
         trading.lose_every_disk();
         trading.assert_just_the_saved_count();
     }
+}
+
+/// Finding 1985. A request carries one input.
+#[test]
+fn each_input_is_swept_by_itself() {
+    let mut trading = Trading::new(false, SPARE_SHEETS);
+    assert!(trading.send(0, 0..3, false));
+    trading.input = 1;
+    assert!(trading.send(0, 0..1, false));
+    trading.input = 0;
+    while trading.send(0, 0..1, true) {}
+
+    assert!(!trading.send(0, 1..2, true), "that leaves an offer");
+    assert!(
+        trading.send(0, 1..3, true),
+        "no sweep beside a second input"
+    );
+    assert!(!trading.send(0, 1..3, true), "that takes nothing back");
+    trading.input = 1;
+    assert!(trading.send(0, 0..1, true));
+    trading.lose_every_disk();
+    trading.assert_just_the_saved_count();
 }
 
 #[test]
