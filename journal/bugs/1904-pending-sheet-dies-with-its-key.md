@@ -1,11 +1,18 @@
-# What is pending when an account's key changes is never sent (finding 1904, open)
+# What is pending when an account's key changes is never sent (finding 1904, partly open)
 
 **Found by** an independent test of later keys and the rolling upgrade.
 
-**How it shows.** A withdrawal is `pending` in an outage, and the recovery code is replaced or another device is removed. The agent comes back with the new key while the round is open. The withdrawal stays `pending` until the close, is then refused, and the bid wins.
+**How it showed.** A withdrawal is `pending` in an outage, and the recovery code is replaced or another device is removed. The agent comes back with the new key while the round is open. The withdrawal stays `pending` until the close, is then refused, and the bid wins.
 The status is true throughout. A repeat under the same `Idempotency-Key` stays pending too; one without a name is saved at once. A load whose posting or terms were pending loses its round in the same way.
 
 **Cause.** The former key's party seals strike the sheet, and nothing signs its rows again under the later key.
+
+**Mend.** The fifth party seal settles for good which sheets are struck. From then on a worker refuses such a sheet with a final reason, which clients of the last release know too.
+So the list and a repeat say `refused` as soon as the device is back, and its owner can send the rows anew before the close. No sheet's fate changes, only when it is told, so no model was changed. A revoked party can send nothing anew, and is answered as before.
+
+The name is not freed. A repeat would then make a new sheet, and could undo what was sent after the refusal, both against P86. The refused repeat says to use another name.
+
+**Still open.** Nothing sends the rows again unasked, so the bid wins if nobody looks before the close.
 
 ## A mend that was undone
 
@@ -23,6 +30,5 @@ The test below passed. An independent test of that mend then found these, each i
 
 1981 and 1984 are false answers, where the bug gives only true ones, so we undid it.
 
-**Left to try.** Sign nothing unasked. Call the sheet refused as soon as the log shows that the seals have struck it, and free its name, so that its owner can send it again in time.
-
-**Test.** `a_device_that_stays_sends_what_was_pending_when_the_key_changed` (client) is expected to fail. It first checks that the withdrawal counts if the key stays.
+**Tests.** `what_was_pending_when_the_key_changed_is_refused_in_time_to_send_it_anew` (client).
+`a_device_that_stays_sends_what_was_pending_when_the_key_changed` is expected to fail. It first checks that the withdrawal counts if the key stays.

@@ -182,7 +182,9 @@ pub enum Refusal {
     Forgotten,
     #[error("the party is not admitted to this deployment")]
     NotAdmitted,
-    #[error("the party's admission has been revoked")]
+    #[error(
+        "the party's admission has been revoked, or its key was replaced before the sheet was saved"
+    )]
     Revoked,
     #[error("the sheet was made for another program")]
     WrongProgram,

@@ -1,6 +1,7 @@
 //! What an owner can do in the rounds that were open when it shut a device out.
 
 use super::*;
+use bulkhead_client::RequestName;
 use bulkhead_host::{Limits, LinkKind};
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
 use bulkhead_primitives::Digest;
@@ -240,7 +241,7 @@ fn a_repeat_after_a_recovery_brings_no_withdrawn_bid_back() {
         let (code, mut record) = open_account(&exchange).await;
         set_reserves(&exchange, 500).await;
         let is_repeat = async |client: &Client| {
-            let name = Some(bulkhead_client::RequestName::new("a name"));
+            let name = Some(RequestName::new("a name"));
             let tickets = client.submit_named(WINDOW, name, vec![offer(0, 400)]).await;
             let ticket = tickets.unwrap().remove(0);
             let is_repeat = ticket.is_repeat;
@@ -405,8 +406,25 @@ fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
     });
 }
 
+/// What an owner does once its device is back.
+#[derive(PartialEq)]
+enum Owner {
+    Waits,
+    /// It repeats its request, and sends it anew once that is refused.
+    AsksAgain,
+}
+
+/// `None` if it stays pending.
+async fn fate_of_withdrawal(exchange: &Exchange, client: &Client, name: &str) -> Option<Fate> {
+    let name = Some(RequestName::new(name));
+    let tickets = client.submit_named(WINDOW, name, vec![withdrawal(0)]).await;
+    let verdict = tickets.unwrap().remove(0).verdict();
+    let verdict = exchange.world.host().timeout(A_WHILE, verdict).await;
+    verdict.map(|it| it.unwrap().fate)
+}
+
 /// Whether a bid wins, although its withdrawal was pending when its device went down, and the device is back in time.
-fn wins_despite_pending_withdrawal(replaces_key: bool) -> bool {
+fn wins_despite_pending_withdrawal(replaces_key: bool, afterwards: Owner) -> bool {
     Simulation::new(1).run(|world| async move {
         let exchange = Exchange::open(world).await;
         let (code, record) = open_account(&exchange).await;
@@ -423,7 +441,9 @@ fn wins_despite_pending_withdrawal(replaces_key: bool) -> bool {
             loss: 1.0,
             ..LinkConditions::CALM
         }));
-        office.submit(WINDOW, vec![withdrawal(0)]).await.unwrap();
+        let name = Some(RequestName::new("first"));
+        let submitted = office.submit_named(WINDOW, name, vec![withdrawal(0)]);
+        submitted.await.unwrap();
         exchange.world.sleep(Duration::from_secs(1)).await;
         machine.crash();
         drop(office);
@@ -438,6 +458,13 @@ fn wins_despite_pending_withdrawal(replaces_key: bool) -> bool {
 
         let (office, _) = start(&exchange, "office", &record).await.unwrap();
         assert!(office.sheets(0).await.unwrap().len() >= 2);
+        if afterwards == Owner::AsksAgain {
+            let refused = Some(Fate::Refused(Refusal::Revoked));
+            let fate_of = |name| fate_of_withdrawal(&exchange, &office, name);
+            assert_eq!(fate_of("first").await, refused, "it dies in silence");
+            assert_eq!(fate_of("second").await, Some(Fate::Saved));
+            assert_eq!(fate_of("first").await, refused);
+        }
         exchange.world.sleep(A_WHILE).await;
         exchange.admin.close(WINDOW).await;
         let paid = (0, json!({"price": 500, "transit": 1}));
@@ -448,9 +475,15 @@ fn wins_despite_pending_withdrawal(replaces_key: bool) -> bool {
 #[test]
 #[should_panic(expected = "a pending withdrawal has died with its key")]
 fn a_device_that_stays_sends_what_was_pending_when_the_key_changed() {
-    assert!(!wins_despite_pending_withdrawal(false));
+    assert!(!wins_despite_pending_withdrawal(false, Owner::Waits));
     assert!(
-        !wins_despite_pending_withdrawal(true),
+        !wins_despite_pending_withdrawal(true, Owner::Waits),
         "a pending withdrawal has died with its key"
     );
+}
+
+/// Finding 1904.
+#[test]
+fn what_was_pending_when_the_key_changed_is_refused_in_time_to_send_it_anew() {
+    assert!(!wins_despite_pending_withdrawal(true, Owner::AsksAgain));
 }
