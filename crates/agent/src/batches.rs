@@ -5,8 +5,12 @@
 //! are held in memory. An index has those names too, so that a file which is gone is missed, and its ids
 //! are not given out again.
 
+mod lineage;
+
 use crate::{changes::ChangeFile, files, platform};
 use anyhow::Result;
+use bulkhead_host::Host;
+use lineage::Lineage;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +35,7 @@ pub struct Batch {
 
 pub struct Batches {
     folder: PathBuf,
+    pub lineage: Arc<Lineage>,
     /// By rising ids.
     all: watch::Sender<Vec<Batch>>,
     by_source: Arc<parking_lot::Mutex<BTreeMap<String, Batch>>>,
@@ -90,7 +95,9 @@ impl Batches {
         let mut all = Vec::from_iter(indexed.iter().filter_map(|name| Batch::of_file(name)));
         all.sort_by_key(|batch| batch.first);
         let by_source = BTreeMap::from_iter(all.iter().map(|it| (it.source.clone(), it.clone())));
+        let latest = all.last().map_or(0, |batch| batch.last);
         Ok(Self {
+            lineage: Arc::new(Lineage::open(&folder, latest)),
             folder,
             all: watch::Sender::new(all),
             by_source: Arc::new(by_source.into()),
@@ -114,6 +121,15 @@ impl Batches {
     /// Zero if there is none.
     pub fn latest(&self) -> u64 {
         self.all().last().map_or(0, |batch| batch.last)
+    }
+
+    /// A reader is about to be sent the items up to this one, and may then resume from any of them.
+    pub async fn note_given(&self, id: u64, host: &Host) -> Result<()> {
+        if !self.lineage.doubts(id) {
+            return Ok(());
+        }
+        let lineage = self.lineage.clone();
+        host.compute(move || lineage.note_given(id)).await
     }
 
     pub async fn complete_index(&self) -> Result<()> {

@@ -206,6 +206,13 @@ async fn stream_awards(
     let Some(seen) = seen.filter(|seen| *seen <= latest) else {
         return Err(Problem::invalid("no award has that id"));
     };
+    let resumes = after.is_some() || headers.contains_key("last-event-id");
+    if resumes && context.awards.batches.lineage.doubts(seen) {
+        return Err(Problem::invalid(
+            "this list was restored or made anew, and its stream has not sent that id since; \
+            start again from 0, and tell repeats by deployment, round, stage and auction",
+        ));
+    }
     let batches = stream::try_unfold((context, seen), async |(context, mut seen)| {
         let mut events = Vec::new();
         for award in context.awards.after(seen).await? {
@@ -213,6 +220,11 @@ async fn stream_awards(
             let event = Event::default().id(seen.to_string());
             events.push(anyhow::Ok(event.data(digits::to_json(&award)?)));
         }
+        context
+            .awards
+            .batches
+            .note_given(seen, &context.host)
+            .await?;
         anyhow::Ok(Some((stream::iter(events), (context, seen))))
     });
     Ok(platform::event_stream(batches.try_flatten()))

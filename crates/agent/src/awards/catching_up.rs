@@ -5,6 +5,7 @@
 use super::window_of;
 use crate::bidder::{Bidder, TIMEOUT};
 use anyhow::Result;
+use bulkhead_client::Origin;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{ledger::BACKLOG_ROUNDS, timing};
 
@@ -54,6 +55,20 @@ impl Bidder {
         }
         let is_void = |name: &str| is_ours(name) && self.is_void_batch(name);
         self.events.void_offers(party, is_void).await
+    }
+
+    /// For a window with news. If it is older than the lists, and this folder had no part in it, then another folder
+    /// may have given that news ids.
+    pub(super) async fn look_for_predecessor(&self, window: Window) -> Result<()> {
+        let lineages = [&self.awards.batches.lineage, &self.events.batches.lineage];
+        if window >= self.start.open || !lineages.iter().any(|it| it.is_unknown()) {
+            return Ok(());
+        }
+        let sheets = self.client.sheets(window.round).await?;
+        if sheets.iter().all(|it| it.sheet.origin == Origin::TakenBack) {
+            lineages.iter().try_for_each(|it| it.note_predecessor())?;
+        }
+        Ok(())
     }
 
     /// Nobody attends a deployment that a refounding has lost, so any version answers for that.
@@ -127,6 +142,10 @@ impl Bidder {
     /// The awards and events of all its stages must be on disk.
     pub async fn note_round_read(&self, round: u64) -> Result<()> {
         self.awards.progress.note(&self.name_in_progress(), round);
+        if self.awards.versions.have_caught_up() {
+            self.awards.batches.lineage.note_past_read()?;
+            self.events.batches.lineage.note_past_read()?;
+        }
         self.save_progress().await
     }
 

@@ -262,6 +262,9 @@ impl Bidder {
             .await?;
         self.events.add_references(&name, &references).await?;
 
+        if !offers.is_empty() || !awards.is_empty() {
+            self.look_for_predecessor(window).await?;
+        }
         self.events.add(&format!("{OFFERS}{name}"), offers).await?;
         self.awards.batches.add(name.clone(), awards).await?;
         self.events

@@ -114,6 +114,12 @@ impl Events {
                 awards.note_void(window);
             }
         }
+        // One of the two folders may have been lost alone.
+        for (list, other) in [(&batches, &awards.batches), (&awards.batches, &batches)] {
+            if !list.lineage.had_file && other.lineage.had_file {
+                list.lineage.note_predecessor()?;
+            }
+        }
         let events = Self {
             batches,
             awards,

@@ -64,10 +64,24 @@ async fn list_events(
     Query(Page { after, wait_ms }): Query<Page>,
 ) -> Result<Json<Vec<Event>>, Problem> {
     check_id(&context, after)?;
+    let batches = &context.events.batches;
+    if batches.lineage.doubts(after) {
+        return Err(Problem::invalid(
+            "these events were restored or made anew, and no page has had that id since; \
+            start again from 0, and tell repeats by their keys",
+        ));
+    }
     let wait = Duration::from_millis(wait_ms.into());
-    let next = context.events.batches.after(after);
-    context.host.timeout(wait, next).await;
-    Ok(Json(context.events.page(after, PAGE_EVENTS).await?))
+    let next = context.host.timeout(wait, batches.after(after)).await;
+    let page = context.events.page(after, PAGE_EVENTS).await;
+    let last = match (&page, next) {
+        (Ok(page), _) => after + page.len() as u64,
+        // The error tells the reader to skip that batch.
+        (Err(_), Some(Ok(damaged))) => damaged.last,
+        (Err(_), _) => after,
+    };
+    batches.note_given(last, &context.host).await?;
+    Ok(Json(page?))
 }
 
 /// Where events are sent, and how far that has got

@@ -11,8 +11,9 @@ fn status_after(agent: &Agent, feed: &str, id: &Json) -> u16 {
     line.split(' ').nth(1).unwrap().parse().unwrap()
 }
 
-/// A reader gets an award under the id 1. Then another award is made, and the folder is lost.
-fn assert_refused_after_a_loss(feed: &str) {
+/// A reader gets an award under the id 1. Then another award is made, and the folder is lost. Another program
+/// asks for `first_request` before the reader is back.
+fn assert_refused_after_a_loss(feed: &str, first_request: &str) {
     let market = Market::open();
     let agent = &market.carrier;
     let win = |round| {
@@ -24,7 +25,7 @@ fn assert_refused_after_a_loss(feed: &str) {
     let start_with = |count: usize| {
         let running = agent.start();
         agent.until("/v1/status", |it| it["has_all_awards"] == true);
-        agent.until("/v1/events", |it| it.as_array().unwrap().len() == count);
+        agent.until("/v1/status", |it| it["latest_event"] == count);
         running
     };
     drop(start_with(0));
@@ -36,23 +37,51 @@ fn assert_refused_after_a_loss(feed: &str) {
     win(3);
     agent.lose_folder();
 
-    let _running = start_with(2);
-    agent.until("/v1/awards", |it| it[1].is_object());
+    drop(start_with(2));
+    let running = start_with(2);
+    agent.until(first_request, |it| it[1].is_object());
     assert_eq!(
         status_after(agent, feed, &json!(1)),
         422,
         "{feed} takes an id of an earlier life"
     );
+
+    let answer = BufReader::new(agent.open(&format!("GET {feed}?after=0"), "", ""));
+    let mut fields = answer.split(b',');
+    assert!(fields.any(|it| it.unwrap().ends_with(br#"{"id":2"#)));
+    drop(running);
+    let _running = start_with(2);
+    for id in [1, 2] {
+        assert_eq!(status_after(agent, feed, &json!(id)), 200);
+    }
 }
 
 #[test]
-#[should_panic(expected = "takes an id of an earlier life")]
 fn an_awards_id_from_a_lost_folder_is_refused() {
-    assert_refused_after_a_loss("/v1/awards/stream");
+    assert_refused_after_a_loss("/v1/awards/stream", "/v1/awards");
+}
+
+#[test]
+fn so_is_an_events() {
+    assert_refused_after_a_loss("/v1/events", "/v1/awards");
 }
 
 #[test]
 #[should_panic(expected = "takes an id of an earlier life")]
-fn so_is_an_events() {
-    assert_refused_after_a_loss("/v1/events");
+fn so_is_one_that_another_reader_has_been_sent_since() {
+    assert_refused_after_a_loss("/v1/events", "/v1/events");
+}
+
+#[test]
+fn an_agent_that_first_starts_after_its_folders_award_resumes_from_any_id() {
+    let market = Market::with_an_award();
+    for agent in [&market.carrier, &market.shipper] {
+        for _ in 0..2 {
+            let _running = agent.start();
+            agent.until("/v1/status", |it| it["latest_event"] == 1);
+            for feed in ["/v1/awards/stream", "/v1/events"] {
+                assert_eq!(status_after(agent, feed, &json!(1)), 200);
+            }
+        }
+    }
 }
