@@ -1,4 +1,4 @@
-# A standing bid won twice its cap
+# A standing bid won twice its cap (partly open)
 
 **Found by** an independent test of the agent.
 
@@ -23,7 +23,7 @@ Folders may also hold different standing bids, or follow different auctions. One
 These were weighed on paper, and only the last was built.
 
 **Still open.** If two folders differ in their overlapping standing bids or in what they follow, and neither sees the other's sheet before the close, their bids can still add up.
-`folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet` shows it, and is expected to fail.
+`folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet` and `folders_that_follow_other_auctions_keep_a_cap_beside_hidden_sheets` (agent) show it, and are expected to fail.
 
 **Cost.** Under a rule without postings, all parties' standing bids start from the listing's first match. A rival can work out a party's order, though where it bids was public already. A bid by hand from another device can push out a standing bid.
 

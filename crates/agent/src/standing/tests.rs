@@ -388,6 +388,19 @@ fn folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_othe
 }
 
 #[test]
+#[should_panic(expected = "4 bids may count under a cap of 2")]
+fn folders_that_follow_other_auctions_keep_a_cap_beside_hidden_sheets() {
+    let all = [standing(json!({"wins_max": 2}))];
+    let mut both = BTreeSet::new();
+    for first_followed in [0, 5] {
+        let orders = orders_among(ten_loads().split_off(first_followed), &all, &[]);
+        both.extend(orders.iter().map(|it| it.auction));
+    }
+    let count = both.len();
+    assert!(count <= 2, "{count} bids may count under a cap of 2");
+}
+
+#[test]
 fn a_cap_counts_the_bids_of_every_input_and_binds_every_standing_bid() {
     let trucks = standing(json!({"input": "fleet", "value": {"trucks": 9}, "wins_max": 2}));
     assert_eq!(chosen(&[standing(json!({})), trucks], &[]), [0, 1]);
