@@ -1,12 +1,15 @@
-//! Which code picks a mask, or the value that it covers, and the hash of that code.
+//! Which code picks a mask, or the value that it covers, and the hash of that code and of what builds it.
 //!
 //! Whatever comes before it, such as which sheets are agreed, decides results too. So that is
 //! the protocol's, and changes only with the protocol version.
 
-use super::tokens::{Version, item, tokens};
+use super::{
+    libraries::libraries,
+    tokens::{Version, item, tokens},
+};
 use anyhow::{Context, Result};
 use sha2::{Digest, Sha256};
-use std::{io, path::Path};
+use std::{collections::BTreeSet, io, path::Path};
 
 /// These modules are hashed, with all that they declare. Paths are from `crates`.
 const MODULES: &[&str] = &[
@@ -92,9 +95,15 @@ const ITEMS: &[(&str, &[&str])] = &[
 const ITEMS_AS_FIRST_RELEASED: &str =
     "83c3d78c065f59420e6d385caf96a8e529631b3f4d804bf554a10103fa54bd63";
 
+/// Likewise, the hash of the Rust and the libraries that 8ac24a05 pinned. Never change this.
+const TOOLS_AS_FIRST_RELEASED: &str =
+    "f999b988fae8b26adb889465299b338c065f2c89419d10b75064ce26984a290e";
+
 pub struct Sources<'a> {
     pub crates: &'a Path,
     pub read: &'a dyn Fn(&Path) -> io::Result<String>,
+    /// What `rustc --version` prints.
+    pub rustc: &'a str,
     pub version: Version,
 }
 
@@ -107,6 +116,10 @@ impl Sources<'_> {
         let items = self.hash_of_items()?;
         if items != ITEMS_AS_FIRST_RELEASED {
             hasher.update(items);
+        }
+        let tools = self.hash_of_tools()?;
+        if tools != TOOLS_AS_FIRST_RELEASED {
+            hasher.update(tools);
         }
         Ok(hasher.finalize().into())
     }
@@ -145,12 +158,30 @@ impl Sources<'_> {
                 add(&mut hasher, &item);
             }
         }
-        Ok(hasher
-            .finalize()
-            .iter()
-            .map(|byte| format!("{byte:02x}"))
-            .collect())
+        Ok(in_hex(hasher))
     }
+
+    /// The same tokens may compute otherwise with another Rust or library, wherever those leave behaviour open.
+    fn hash_of_tools(&self) -> Result<String> {
+        let names = MODULES.iter().filter_map(|it| it.split('/').next());
+        // The hashed code encodes, hashes and draws through `primitives`.
+        let names = BTreeSet::from_iter(names.chain(["primitives"]));
+        let mut manifests = Vec::new();
+        for name in names {
+            manifests.push((self.read)(&self.crates.join(name).join("Cargo.toml"))?);
+        }
+        let lock = (self.read)(&self.crates.join("../Cargo.lock"))?;
+        let mut tools = vec![self.rustc.to_owned()];
+        tools.extend(libraries(&manifests, &lock)?);
+        let mut hasher = Sha256::new();
+        add(&mut hasher, &tools);
+        Ok(in_hex(hasher))
+    }
+}
+
+fn in_hex(hasher: Sha256) -> String {
+    let hash = hasher.finalize();
+    hash.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn add(hasher: &mut Sha256, tokens: &[String]) {

@@ -1,10 +1,11 @@
 //! What this build can run, and the hashes that name its circuits.
 //!
-//! Nobody declares two builds' circuits equal. Each build works its hashes out, from two things:
+//! Nobody declares two builds' circuits equal. Each build works its hashes out, from three things:
 //!
 //! - The tokens of the code that assigns masks (`build/sources.rs`). They show every edit to that code.
+//! - The versions of Rust and of the libraries that this code is built with.
 //! - [Transcripts](Engine::transcript) of some sample rules, which each process makes at its start.
-//!   They are there to show what another rustc, library or processor does to the same tokens.
+//!   They are there to show what another processor does to the same tokens.
 
 use anyhow::{Result, ensure};
 use bulkhead_compiler::{Compiled, Network};

@@ -2,6 +2,8 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+#[path = "../build/libraries.rs"]
+mod libraries;
 #[path = "../build/sources.rs"]
 mod sources;
 #[path = "../build/tokens.rs"]
@@ -74,9 +76,14 @@ fn a_marked_operand_is_refused_since_it_would_mean_something_else_unmarked() {
 
 /// Of the real sources, with one edit in one file.
 fn hash_with(edited: &str, old: &str, new: &str) -> [u8; 32] {
+    hash_by("rustc 1.95.0 (59807616e 2026-04-14)", edited, old, new)
+}
+
+fn hash_by(rustc: &str, edited: &str, old: &str, new: &str) -> [u8; 32] {
     let read = |file: &std::path::Path| {
         let source = std::fs::read_to_string(file)?;
         Ok(if file.ends_with(edited) {
+            assert!(source.contains(old), "{edited} lacks {old}");
             source.replace(old, new)
         } else {
             source
@@ -85,6 +92,7 @@ fn hash_with(edited: &str, old: &str, new: &str) -> [u8; 32] {
     let sources = sources::Sources {
         crates: &std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(".."),
         read: &read,
+        rustc,
         version: Version::Newest,
     };
     sources.hash().unwrap()
@@ -120,6 +128,27 @@ fn an_edit_to_how_the_clearing_reads_the_ledger_changes_the_hash() {
     );
 }
 
+#[test]
+fn another_rust_changes_the_hash() {
+    let by = |rustc| hash_by(rustc, "nothing.rs", "", "");
+    assert_ne!(by("rustc 1.96.0"), hash_with("nothing.rs", "", ""));
+    assert_ne!(by("rustc 1.96.0"), by("rustc 1.96.1"));
+}
+
+#[test]
+fn so_does_another_version_of_a_library_if_the_hashed_code_can_reach_it() {
+    let stock = hash_with("nothing.rs", "", "");
+    let with_another = |library: &str| {
+        let entry = format!("name = \"{library}\"\nversion = \"");
+        hash_with("Cargo.lock", &entry, &format!("{entry}9"))
+    };
+    // The last is only a library's library.
+    for library in ["rustc-hash", "aes", "rpds", "postcard", "futures-util"] {
+        assert_ne!(with_another(library), stock, "{library}");
+    }
+    assert_eq!(with_another("mail-parser"), stock);
+}
+
 /// Without them, results would wait in mid-upgrade. Each release puts its own first hash here.
 #[test]
 fn this_release_runs_the_circuits_of_the_last() {
@@ -127,7 +156,7 @@ fn this_release_runs_the_circuits_of_the_last() {
     assert!(title.contains("4e1650eaa38452c5"), "{title}");
 }
 
-/// The hash leaves out rustc, whose next version may put equal items in another order.
+/// The next rustc may put equal items in another order, and must give the same results.
 #[test]
 fn no_circuit_depends_on_an_order_that_the_standard_library_leaves_open() {
     let crates = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
