@@ -48,8 +48,11 @@ fn an_administrator_who_has_approved_a_short_window_approves_no_quotas_for_a_lon
     let mut listings = std::iter::repeat_with(|| admin(0, "pending").succeeds()).take(1000);
     assert!(listings.any(|it| !it.contains(&haste)));
     let approval = format!("approve {haste}");
-    admin(2, &approval).fails();
-    market.admin(&approval).fails();
+    // A node that has already dropped the motion cannot show it.
+    for refusal in [admin(2, &approval).fails(), market.admin(&approval).fails()] {
+        let is_gone = refusal.contains("no operator shows a motion with that id");
+        assert!(is_gone || refusal.contains(OVERRUN), "{refusal}");
+    }
     let anew = format!("schedule capacity --period 60 {FAR_OFF}");
     assert!(admin(2, &anew).fails().contains(OVERRUN));
     assert!(market.admin(&anew).fails().contains(OVERRUN));

@@ -427,3 +427,43 @@ fn a_lone_folder_whose_processes_crash() {
     };
     assert_eq!(search(1, budget), [Fate::Saved]);
 }
+
+#[test]
+fn requests_of_rivals_that_crash_and_lose_their_folders() {
+    search_rivals(Budget {
+        requests: 2,
+        crashes: 1,
+        wipes: 1,
+        ..Budget::default()
+    });
+}
+
+#[test]
+fn requests_of_rivals_that_overhear_each_other_appeal_and_sign_unread() {
+    search_rivals(Budget {
+        requests: 2,
+        timeouts: 1,
+        overhearings: 1,
+        ..Budget::default()
+    });
+}
+
+#[test]
+fn requests_of_rivals_whose_readings_overtake_their_grants() {
+    search_rivals(Budget {
+        requests: 2,
+        delays: 1,
+        catch_ups: 1,
+        ..Budget::default()
+    });
+}
+
+#[test]
+fn requests_of_a_lone_folder_whose_processes_crash() {
+    let budget = Budget {
+        requests: 2,
+        crashes: 2,
+        ..Budget::default()
+    };
+    assert_eq!(search(1, budget), [Fate::Saved]);
+}
