@@ -731,13 +731,15 @@ def state_follows_its_key(run):
     the price. This needs no oracle."""
     if not run.has_state:
         return
-    deposits = {bid[:2]: dict(bid[-1])["value"] for bid in run.saved_bids if bid[2] == "deposit"}
+    # The highest version stands, and may be a withdrawal.
+    by_version = sorted((bid for bid in run.saved_bids if bid[2] == "deposit"), key=lambda bid: bid[5])
+    deposits = {bid[:2]: dict(bid[-1])["value"] if bid[-1] else 0 for bid in by_version}
     told = {place(event): event.get("private") or {} for event in run.events["result"] if event["party"] == budget.BUYER}
     left = defaultdict(int)
     for auction, parameters in sorted(run.listed.items()):
         key = parameters["order"]
         outputs = told.get(auction, {})
-        due = left[key] + deposits.get(auction, 0) - outputs.get("price", 0)
+        due = min(left[key] + deposits.get(auction, 0), oracle.U32_MAX) - outputs.get("price", 0)
         if outputs.get("left") != due:
             yield f"key {key} has {outputs.get('left')} left after auction {auction}, not {due}"
         left[key] = outputs.get("left", due)
