@@ -24,7 +24,8 @@ LANES = 4
 # The operators have forgotten a listing by then.
 LONG_ABSENCE = 6
 DEALS_MIN = 3
-LAST_ROUNDS_MAX = 20
+# What a close adds while awards are lacking. On a busy machine the closes could otherwise outrun the agents throughout.
+RESPITE_S = 4
 
 
 class Market:
@@ -183,18 +184,12 @@ class Market:
         for _ in range(LONG_ABSENCE):
             self.make_a_standing_bid()
             self.close()
-        # On a busy machine the closes can outrun the agents.
-        for pause_s in range(1, LAST_ROUNDS_MAX):
-            if len(self.exchange.deals) >= DEALS_MIN:
-                break
-            for step in (self.accept_the_successor, self.add_loads, self.make_a_standing_bid):
-                step()
-            time.sleep(pause_s)
-            self.close()
 
     def close(self) -> None:
         # Some closes come while the agents are still at work.
         time.sleep(self.random.choice([0, 0.3, 1.2]))
+        if len(self.exchange.deals) < DEALS_MIN:
+            time.sleep(RESPITE_S)
         self.exchange.close()
         for folder in [it for party in self.parties for it in party.folders if it.rounds_away]:
             folder.rounds_away -= 1
