@@ -82,7 +82,6 @@ Since the circuits changed, `verify/upgrades/rolling.py` has not been run. `upke
 - Rules with stages under an operator's procedures, stores that fill, and a new folder after thousands of rounds.
 - A dry run of a named repeat shows values that the real request ignores.
 - A refounding with later keys.
-- `verify/history/history.py` fails with a TypeError on a generated workload of `budget`.
 - `verify/market` has no confirming rule, no removed device and no lost round.
 - `a_link_that_is_idle_or_is_not_read_stays_on_quic` failed once on a very crowded machine, and its output was not kept.
 - `a_bidder_leaves_paused_workers_whose_shard_has_moved` takes 4.8 of its 5 simulated seconds, and has one seed.

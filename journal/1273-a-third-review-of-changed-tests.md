@@ -48,3 +48,14 @@ A model that wrote none of the changes compared 79d54110 with fae0b801, and read
 
 - **1420.** Correct compilers may differ where Rust leaves behaviour open. Honest operators may update theirs, and P47 covers upgrades.
 - **1457, for `replace`.** It assumes that the leaver is away. The runs in 1100 list only two kills: the command itself may remove the fifth.
+
+## What was done about it
+
+| what | now |
+| --- | --- |
+| 1921's search | Each budget with faults is searched with requests too. All hold |
+| `the_old_versions_retirement_holds_no_load` | Needed nothing. Since 1897's mend was undone, it closes without waiting, and is expected to fail |
+| `clicks.test.js` | A new test demands the late file's refusal, and is expected to fail |
+| `mixed.py` | Has no added rounds. While awards are lacking, each of its own closes waits 4 s longer |
+| `overruns` | Each approval must fail for the overrun, or because the motion is gone |
+| 1420 | [Mended](bugs/1420-the-ledgers-functions-were-not-hashed.md) |

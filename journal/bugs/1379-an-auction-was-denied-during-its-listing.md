@@ -14,3 +14,5 @@
 
 The command's patience is now for each motion and no longer for the whole file, so a listing within the limits ends. The copying stays: the listing's type is in the hashed code of both sets of circuits.
 `a_listing_that_goes_on_outlasts_the_patience` (cli) shows it.
+
+`a_listing_in_many_motions_takes_linear_work` (protocol) is expected to fail: 1,000 rows in 100 motions make 49,500 copies.

@@ -11,4 +11,4 @@ A worker that has a folder already only warns, since a refusal would keep its sa
 
 **Test.** `verify/scenarios/1451-no-worker-on-a-smaller-machine.sh`, which fails without the mend.
 
-**Still open.** A worker keeps no budget for the admitted parties or their connections. That was not reproduced, and has no test.
+**Still open.** A worker keeps no budget for the admitted parties or their connections. `admitted_parties_are_held_against_the_memory` (protocol) is expected to fail. None shows the connections.

@@ -7,4 +7,4 @@
 **One attempt did not reproduce it.** On the bench of `intake`, a party sent each of five honest operators a quota of its own, which two cheaters sighted. Each honest operator restarted twice on its whole disk, and was sent a new quota each time.
 The one that was measured then held 100 sheets, or five quotas. Cheaters that report false books to an operator that recovers were not tried. The attempt is on the branch `attempt/stops-tests`.
 
-No mend was tried, and no test shows it.
+**Test.** `cheaters_books_make_no_worker_hold_more_than_six_quotas` (intake) is expected to fail: after a lost disk and two cheaters' false books, a worker holds 14 quotas. No mend was tried.

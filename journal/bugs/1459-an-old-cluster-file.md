@@ -4,4 +4,4 @@
 
 **Mend.** None has been tried yet.
 
-**Test.** None shows it. No attempt was made to reproduce it.
+**Test.** `a_bidder_learns_the_addresses_that_have_changed_since_its_file` (client) is expected to fail. None shows a stranded node.

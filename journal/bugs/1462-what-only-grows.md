@@ -4,4 +4,4 @@
 
 **Mend.** None has been tried yet.
 
-**Test.** None shows it. No attempt was made to reproduce it.
+**Test.** `motions_that_leave_all_as_it_was_leave_the_snapshot_as_large` (protocol) is expected to fail: each motion adds 34 bytes. None shows the other kinds of growth.

@@ -8,7 +8,7 @@
 
 **Tests.** `no_close_moves_when_starved_workers_are_overloaded`, which failed before, and `however_starved_the_workers_are_they_save_what_they_can_and_move_no_close`, in the lab.
 
-**Still open.** With real processes and 10,000 clients, [the close moved in three runs of three](../1270-no-repeats-into-a-queue.md). The simulator charges nothing for sockets, and no test there shows it.
+**Still open.** With real processes and 10,000 clients, [the close moved in three runs of three](../1270-no-repeats-into-a-queue.md). The simulator charges nothing for sockets, and there it takes a bare quorum that is 640 times slower: `no_close_moves_when_a_bare_quorum_is_starved` is expected to fail. Its cause may be another.
 
 A worker now logs why it is `out of touch with a quorum`. In two runs of `benchmarks/starved.py`, side by side, the close of the round with the bids did not move. In one, that of the next round did, 45 s later.
 Three workers had then had no heartbeat from a fourth for 2 s, and with two operators dead that is an outage. No appeal was open at those three and no sync was late, which had been our two guesses.

@@ -6,4 +6,4 @@
 
 **Mend.** None has been tried yet.
 
-**Test.** None shows it. No attempt was made to reproduce it.
+**Test.** `an_honest_party_loses_no_sheet_however_many_others_flood` (lab) is expected to fail. On slowed workers, all 80 honest sheets are saved beside one flooding party, and 29 beside 59.

@@ -6,3 +6,5 @@
 A named repeat for a forgotten round still reads its journal twice, which costs only time.
 
 **Test.** `a_new_link_brings_busy_operators_no_more_sheets_than_they_allow`, in `client`. None has a moved close, or counts the readings.
+
+A test of the readings needs a disk that counts them. It is possible, and has not been written.

@@ -4,5 +4,5 @@
 
 **Mend.** None has been tried yet.
 
-**Test.** None is expected to fail. The slow log was reproduced in the simulator: with two operators 100 ms away and two nearby cheaters, honest entries waited up to 1.02 s and 1.01 s on two seeds, against 0.11 s without cheating.
-That test allowed 1.2 s, and so passed. It is on the branch `attempt/stops-tests`, and needs a bound that follows from the honest case. The books and the rescue were not tried.
+**Test.** `cheaters_that_are_nearby_cost_no_more_than_their_silence` (consensus) is expected to fail: entries wait 1.00 s, against 0.79 s if the two are silent. The slow log was reproduced in the simulator: with two operators 100 ms away and two nearby cheaters, honest entries waited up to 1.02 s and 1.01 s on two seeds, against 0.11 s without cheating.
+The books and the rescue were not tried.

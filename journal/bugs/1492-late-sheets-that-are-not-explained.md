@@ -13,3 +13,5 @@
 **Cause.** Unknown. The first four may be the clients' repeats to starved workers, but none has been run again since that mend. They need a quiet machine.
 
 **Test.** None shows them. Seed 2,036,349 passed when it was run again, in 88 s of virtual time. That shows no mend, since any change of timing gives a seed another schedule.
+
+No test can be expected to fail for these: they came now and then, and no trigger is known that a test could pull.

@@ -131,6 +131,26 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.deepEqual(await ask("rounds/2/bids"), []);
   });
 
+  test("a file that missed its close is refused in the next round (open bug 1404, expected to fail)", async (context) => {
+    const visit = await carrier(context);
+    const { page, see, offerFile, answer, folder } = visit;
+    const file = join(folder, "offers.csv");
+    writeFileSync(file, [OFFERS, ...[0, 1, 2, 3, 4].map((it) => offerRow(it, 1200 + it))].join("\n"));
+    await offerFile(file);
+    await see("dialog", "Send 5 bids to round 1?");
+    await answer("Go back");
+    await page.setInputFiles("input[type=file]:visible", file);
+    await closeRound(visit, 1);
+    await see("#bidding .outcome", "offers.csv was not sent before the close.");
+    await page.reload();
+    await see("#bidding h2", "30 open auctions");
+    await offerFile(file);
+    const reply = page.getByText(/Send 5 bids to round 2|were sent to round 1 before/).first();
+    const words = await reply.innerText();
+    const message = "a late file is offered for other loads";
+    assert.throws(() => assert.match(words, /were sent to round 1 before/, message), { message });
+  });
+
   test("the board turns with the clock, even while the last round's bids are on their way", async (context) => {
     const { page, see, ask, close, button } = await carrier(context);
     await holdRequests(page, /rounds\/1\/bids\?unchecked/);

@@ -151,3 +151,27 @@ fn a_party_that_is_admitted_while_workers_are_cut_off_can_bid() {
         );
     });
 }
+
+/// Finding 1459. The four operators that it still reaches know where the others are.
+#[test]
+#[should_panic(expected = "a bidder whose file has old addresses of 3 operators is stranded")]
+fn a_bidder_learns_the_addresses_that_have_changed_since_its_file() {
+    test(async |exchange| {
+        for moved in [2, 3] {
+            let mut config = exchange.config(CARRIER);
+            for contact in &mut config.cluster.operators[..moved] {
+                contact.gateways = vec!["given-up".into()];
+            }
+            let bidding = async {
+                let host = exchange.machine(CARRIER).boot();
+                let client = Client::start(host, config).await.ok()?;
+                Some(send(&client, offer(0, 400)).await)
+            };
+            let fate = exchange.world.host().timeout(6 * A_WHILE, bidding).await;
+            assert!(
+                fate.flatten() == Some(Fate::Saved),
+                "a bidder whose file has old addresses of {moved} operators is stranded"
+            );
+        }
+    });
+}

@@ -152,3 +152,28 @@ fn cheaters_that_are_nearby_cannot_keep_the_timeout_short_with_blocks_of_their_o
         assert!(wait < millis(5000), "{wait:?}");
     });
 }
+
+/// Finding 1477. Cheaters can always withhold their votes, so the measure is two that are silent.
+#[test]
+#[should_panic(expected = "nearby cheaters slow the log more than their silence would")]
+fn cheaters_that_are_nearby_cost_no_more_than_their_silence() {
+    simulate(1, async |cluster| {
+        for distant in [5, 6] {
+            let far = LinkConditions {
+                delay: millis(100)..millis(101),
+                ..LinkConditions::CALM
+            };
+            cluster.machine(distant).set_weather(Some(far));
+        }
+        cluster.world.sleep(millis(3000)).await;
+        censor(&cluster, None);
+        let cheated = longest_wait(&cluster).await;
+        cluster.rewrite(|from, _, sent| Vec::from_iter((!CENSORS.contains(&from)).then_some(sent)));
+        cluster.world.sleep(millis(5000)).await;
+        let silent = longest_wait(&cluster).await;
+        assert!(
+            cheated < silent + millis(101),
+            "nearby cheaters slow the log more than their silence would: {cheated:?} against {silent:?}"
+        );
+    });
+}

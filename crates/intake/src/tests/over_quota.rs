@@ -384,3 +384,16 @@ fn withdrawal(bench: &Bench, number: u32, version: u64) -> Sheet {
     let genesis = bench.ledger.roster().genesis();
     Sheet::sign(header, Bytes::new(), genesis, &bidder_key(party(number)))
 }
+
+/// Finding 1452.
+#[test]
+#[should_panic(expected = "a worker holds more than the six quotas that it has room for")]
+fn cheaters_books_make_no_worker_hold_more_than_six_quotas() {
+    let mut bench = Bench::new(0);
+    lose_disks(&mut bench, 0..1, &[5, 6]);
+    let held = bench.nodes[0].intake.sheets().len() as u64;
+    assert!(
+        held <= 6 * QUOTA.sheets,
+        "a worker holds more than the six quotas that it has room for: {held} sheets"
+    );
+}

@@ -256,3 +256,39 @@ fn however_starved_the_workers_are_they_save_what_they_can_and_move_no_close() {
         assert!(outcome.saved as u32 > 4 * 1_200 * SLOWER_BY / slower_by);
     }
 }
+
+/// Finding 1468. Party 0 is honest, and 70 of its sheets leave over a second before the close.
+#[test]
+#[should_panic(expected = "many flooding bidders have made honest sheets late")]
+fn an_honest_party_loses_no_sheet_however_many_others_flood() {
+    let saved = |sheets_of| overload(4 * SLOWER_BY, 4.0, sheets_of, async |_| {}).saved_of_each[0];
+    let beside_one = saved(|party| match party.number {
+        0 => 80,
+        1 => 150,
+        _ => 0,
+    });
+    assert_eq!(beside_one, 80);
+    let beside_all = saved(|party| if party.number == 0 { 80 } else { 150 });
+    assert!(
+        beside_all >= 70,
+        "many flooding bidders have made honest sheets late: {beside_all} were saved"
+    );
+}
+
+/// Finding 1463. All five that are left must be heard from.
+#[test]
+#[should_panic(expected = "starved workers have moved the close")]
+fn no_close_moves_when_a_bare_quorum_is_starved() {
+    for slower_by in [8, 16, 32].map(|times| times * SLOWER_BY) {
+        let outcome = overload(
+            slower_by,
+            4.0,
+            |_| 50,
+            async |clock| pause(clock, 0..2, -11.0..1.0).await,
+        );
+        assert!(
+            moves(&outcome.staged).is_empty(),
+            "starved workers have moved the close, at {slower_by} times slower"
+        );
+    }
+}

@@ -375,3 +375,5 @@ fn a_group_keeps_its_first_auction_while_the_listing_grows() {
         [true, true, false, true, false]
     );
 }
+
+mod growth;
