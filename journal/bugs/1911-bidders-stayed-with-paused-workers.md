@@ -32,3 +32,4 @@ and `with_three_workers_paused_and_no_spares_a_bid_waits_until_one_is_back`.
 Two of those tests failed in turn whenever another change shifted the simulator's draws: a bid took 16 s where 15 are allowed, or 8.3 s where 5 are.
 After 3 to 5 s of silence the bidder left the sibling and dialled the hung worker again, so it missed a move that came later. It now stands by during that call too.
 `a_gateway_that_hangs_is_left_within_a_rush` runs nine more seeds, and the bid takes 10.5 s in all ten. That the 8.3 s had this cause is not shown.
+`a_bidder_leaves_paused_workers_whose_shard_has_moved` has since passed under each of the seeds 1 to 200, in 2.5 to 4.91 of its 5 s.

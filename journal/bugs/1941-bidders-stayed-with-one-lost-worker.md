@@ -12,3 +12,14 @@
 
 **Test.** `a_bidder_leaves_one_lost_worker_whose_receipt_it_needs_though_a_quorum_answers` (client). The bid takes 3.1 s with the worker paused, and 4.0 s with its machine lost. Without the mend, the first took 10.3 s.
 The case was not run again on real processes.
+
+**The probes bring no more repeats in the simulator.** We suspected them of [ten times as many](../1260-what-the-mends-cost-and-what-is-untried.md#cost) beside starved workers.
+In the lab's overload scene, 60 bidders each signed 60 sheets in 11 s, under one seed.
+
+| workers slower by | sheets sent again, with the probes | without |
+| --- | --- | --- |
+| 160 | 325 | 333 |
+| 400 | 2,588 | 2,483 |
+| 1,000 | 5,815 | 7,267 |
+
+Before this mend, four real runs side by side had [63 to 295 thousand](../1270-no-repeats-into-a-queue.md) repeats, so a busier host would explain the figure. The real benchmark, with its 10,000 bidders, was not run again.

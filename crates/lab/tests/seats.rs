@@ -156,6 +156,35 @@ fn bidders_leave_a_replaced_worker() {
     });
 }
 
+/// The old process never hears of its successor. A peer on a new disk happens to reach it, and needs
+/// this operator's word, since another's worker is down.
+#[test]
+fn a_peer_that_has_dialled_a_replaced_worker_finds_the_successor() {
+    run(100, async |cluster| {
+        let world = &cluster.world;
+        let [newcomer, dead] = [1, 6].map(|operator| Node {
+            operator: OperatorId(operator),
+            ..WORKER
+        });
+        let replaced = cluster.replace(WORKER);
+        rejoined(cluster).await;
+        cluster.machine(&Member::Node(dead)).crash();
+        cluster.abandon(newcomer).machine.crash();
+        let [peer, successor] = [newcomer, WORKER].map(|it| cluster.machine(&Member::Node(it)));
+        world.cut(&peer, &successor);
+        cluster.boot(&Member::Node(newcomer));
+        pass(cluster, 5).await;
+        world.mend(&peer, &successor);
+        pass(cluster, 60).await;
+        assert!(replaced.machine.is_up());
+        assert!(
+            cluster.has_rejoined(newcomer.operator).await,
+            "the peer has stayed with the replaced worker"
+        );
+        cluster.boot(&Member::Node(dead));
+    });
+}
+
 /// The second time, no peer calls it, so it has only its own disk to go by.
 #[test]
 fn a_replaced_control_node_stops_and_does_not_start_again() {

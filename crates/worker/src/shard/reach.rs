@@ -6,13 +6,19 @@
 //!
 //! Answers go to the address that the counterparts have for this shard. So a worker that has been
 //! replaced gets none, even if it can still call out and never hears of its successor.
+//!
+//! Such a worker also takes calls, and keeps them. So a link that is up is dialled again if its
+//! counterpart does not answer while others do, or never learns of our incarnation.
 
 use super::ShardServer;
 use crate::{latest::Latest, wire::Note};
 use bulkhead_primitives::{Committee, Instant, OperatorId};
 use bulkhead_protocol::timing;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Questions are counted and not time, so that a process that stood still asks before it gives up.
 const UNANSWERED_PROBES_MAX: u32 = 8;
@@ -50,10 +56,41 @@ impl Probes {
     }
 }
 
+/// The questions on our link to one counterpart.
+struct LinkProbes {
+    /// How many have gone unanswered in a row. `None` while there is no connection.
+    unanswered: Option<u32>,
+    /// It doubles whenever it runs out, since the link may be only slow.
+    patience: u32,
+}
+
+impl LinkProbes {
+    const UNCONNECTED: Self = Self {
+        unanswered: None,
+        patience: 2 * UNANSWERED_PROBES_MAX,
+    };
+
+    /// True if the connection is to be given up.
+    fn note_question(&mut self) -> bool {
+        let Some(unanswered) = &mut self.unanswered else {
+            return false;
+        };
+        if *unanswered < self.patience {
+            *unanswered += 1;
+            return false;
+        }
+        self.unanswered = None;
+        self.patience = PATIENCE_MAX.min(2 * self.patience);
+        true
+    }
+}
+
 pub struct Reach {
     /// When each counterpart last answered.
     answered: Mutex<BTreeMap<OperatorId, Instant>>,
     probes: Latest<Probes>,
+    links: Mutex<BTreeMap<OperatorId, LinkProbes>>,
+    to_dial_again: Latest<BTreeSet<OperatorId>>,
 }
 
 impl Reach {
@@ -62,6 +99,8 @@ impl Reach {
         Self {
             answered: Mutex::new(committee.peers(me).map(|peer| (peer, now)).collect()),
             probes: Latest::default(),
+            links: Mutex::default(),
+            to_dial_again: Latest::default(),
         }
     }
 
@@ -70,6 +109,43 @@ impl Reach {
         if self.count_recent(now) >= committee.one_honest() {
             self.probes.update(Probes::note_answered);
         }
+    }
+
+    pub fn note_connection(&self, peer: OperatorId, is_up: bool) {
+        let mut links = self.links.lock();
+        let link = links.entry(peer).or_insert(LinkProbes::UNCONNECTED);
+        link.unanswered = is_up.then_some(0);
+    }
+
+    /// An answer that shows our present incarnation. A replaced worker answers from the ledger that it had.
+    pub fn note_informed_answer(&self, peer: OperatorId) {
+        if let Some(link) = self.links.lock().get_mut(&peer)
+            && let Some(unanswered) = &mut link.unanswered
+        {
+            *unanswered = 0;
+        }
+    }
+
+    fn note_questions(&self) {
+        self.probes
+            .update(|it| it.unanswered = it.unanswered.saturating_add(1));
+        // If nearly all are silent, no single link is to blame.
+        if self.is_abandoned() {
+            return;
+        }
+        for (peer, link) in self.links.lock().iter_mut() {
+            if link.note_question() {
+                self.to_dial_again.update(|peers| peers.insert(*peer));
+            }
+        }
+    }
+
+    /// Waits for a counterpart whose links may lead to a worker that has been replaced. Cancelling this
+    /// loses nothing.
+    pub async fn next_to_dial_again(&self) -> OperatorId {
+        let peer = self.to_dial_again.find(|it| it.first().copied()).await;
+        self.to_dial_again.update(|peers| peers.remove(&peer));
+        peer
     }
 
     /// For as long as we ask nobody, all are counted on.
@@ -119,8 +195,7 @@ pub async fn keep_asking(server: Arc<ShardServer>) {
             server.reach.excuse_all(worker.host.now());
             continue;
         }
-        let probes = &server.reach.probes;
-        probes.update(|it| it.unanswered = it.unanswered.saturating_add(1));
+        server.reach.note_questions();
         for peer in worker.roster.committee().peers(worker.me) {
             // Any question would do that is answered at once.
             server.tell(peer, &Note::WantMyIncarnation);
