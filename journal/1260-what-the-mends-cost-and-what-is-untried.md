@@ -25,15 +25,18 @@ The sync before each final block does not show on that machine's disk.
 Every result agreed with the oracle. **The unsaved bids may be a regression.** Both came with long waits for the host, but 8ac24a05 saved all with a longer one, though its waits cover a second case too.
 We suspected the repeats and appeals that bidders [put off](1270-no-repeats-into-a-queue.md). The simulator showed [another cause](bugs/1445-a-short-stall-held-brokers-sheets.md), which 8ac24a05 has too, and which is mended.
 
-The same case then ran on be31cf99 alone. **Its host was quieter, so this does not show that the mend cures those two runs.** `60ms-lying` was not run again.
+Three runs of be31cf99 alone, on a quieter host, saved every bid. The same case then ran in turn on 8ac24a05 and 7c3fc36e.
 
-| | be31cf99 |
-| --- | --- |
-| results, ms | 2,048, 1,906, 1,985 |
-| receipts, ms | 379, 368, 398 |
-| processor time, s | 555, 487, 524 |
-| timely bids that were not saved | 0, 0, 0 |
-| waits for the host's processors, s | 19, 11, and 89 with the second batch below |
+| | 8ac24a05 | 7c3fc36e |
+| --- | --- | --- |
+| results, ms | 2,011, 2,073, 2,122 | 1,977, 1,952, 1,997 |
+| receipts, ms | 420, 386, 438 | 380, 372, 374 |
+| processor time, s | 516, 498, 524 | 517, 490, 523 |
+| timely bids that were not saved | 0, 0, 0 | 0, 0, 0 |
+| the whole run, with its set-up, s | 150, 151, 159 | 163, 160, 165 |
+| waits for the host's processors, s | 2, 49, 210 | 124, 4, 31 |
+
+One of these waited longer for the host than the run that left 653 bids unsaved, and none as long as the worse one. Why the whole run takes 8% longer is not known.
 
 `benchmarks/starved.py` ran in two batches, each on a new seed, with its runs side by side on an otherwise idle VM. None was played to its end, so the oracle checked none.
 
