@@ -11,3 +11,5 @@
 **Other ways.** To run one more round would break the promise that the open rounds are the last. To take no postings for the round after the next would break programs that post there, and all posting between a close and its agreement. Neither was built.
 
 **Test.** `loads::changes::a_poster_is_told_that_a_retirement_has_dropped_its_posting` (cli). `a_posting_that_is_saved_two_rounds_ahead_outlasts_a_retirement` is expected to fail.
+
+**An attempt** (941dfb13) lets a retired rule with postings run one more round. Its test passed, but it breaks P247, by which the open rounds are the last. It is not in the product.

@@ -10,8 +10,8 @@
 **Still open.** A schedule has no such seals. Three workers that are only cut off can sight a sheet after the new close, and look just like dead ones. So a report of success could be false. Draining them ends the wait.
 No mend of `admin replace` has been tried.
 
-**Both lie outside the model** of two faulty operators. The first has three with a dead worker. In the second the replaced operator is away too, so four are left, and the log needs five.
+**The first lies outside the model** of two faulty operators, since three have a dead worker. The second does not: with two operators down and the leaver up, `admin replace` timed out after 120 s on real processes. That test is only in 941dfb13.
 
 **Test.** `a_schedule_comes_into_force_although_three_operators_have_a_dead_worker`, in `control`, is expected to fail.
 
-[A further reading](../1273-a-third-review-of-changed-tests.md) agrees for schedules. For `admin replace` the argument is not shown.
+[A further reading](../1273-a-third-review-of-changed-tests.md) agrees for schedules.

@@ -1,4 +1,4 @@
-# 1941: Bidders stayed with one lost worker while a quorum of gateways answered
+# 1941: Bidders stayed with one lost worker while a quorum of gateways answered (partly open)
 
 **Found by** an independent check of clients' requests against the promises.
 
@@ -11,7 +11,8 @@
 **Cost.** One small question beside a sheet that is sent again, once a second at most. No operator has two such questions open.
 
 **Test.** `a_bidder_leaves_one_lost_worker_whose_receipt_it_needs_though_a_quorum_answers` (client). The bid takes 3.1 s with the worker paused, and 4.0 s with its machine lost. Without the mend, the first took 10.3 s.
-The case was not run again on real processes.
+
+**Still open.** The finder's script was run once on 7c3fc36e, on four cores. The close moved twice, and 3 of 6 timely postings were still refused. No test shows that.
 
 **The probes bring no more repeats in the simulator.** We suspected them of [ten times as many](../1260-what-the-mends-cost-and-what-is-untried.md#cost) beside starved workers.
 In the lab's overload scene, 60 bidders each signed 60 sheets in 11 s, under one seed.

@@ -1,4 +1,4 @@
-# 1971 to 1979: Loads and results across versions of a rule (open)
+# 1971 to 1979: Loads and results across versions of a rule (1975 is open)
 
 **Found by** an independent test of the mends of loads, on real processes. Each showed twice, and held without its trigger. 1974, 1976 and 1977 went with [the mend that was undone](1895-transfers-need-the-old-quota.md).
 
@@ -11,4 +11,14 @@
 | 1975 | Under a quota of 0 postings, the old version's loads are neither cancelled nor expired | Both need a row of the quota |
 | 1979 | After a refounding has reopened round 0, a resumed load is held again | Not traced. Round 0 has no window for postings, so its listing may pass for forgotten |
 
-No mend has been tried, and no test shows them.
+| finding | mend | test (cli) |
+| --- | --- | --- |
+| 1978 | A round whose postings are lost holds the load under whichever version it lies. Only `unrecorded` resumes it | `a_load_is_neither_free_nor_resumed_unasked_after_a_lost_round_of_the_old_version` |
+| 1973 | A transfer compares the old version's auctions as the load's own version does. What cannot be compared counts as amended | `a_load_is_held_if_its_reference_has_run_with_other_terms_under_the_old_version` |
+| 1972 | Parameters that cannot be compared may differ, so the load is `unknown` | `a_load_takes_no_award_whose_parameters_cannot_be_compared_with_its_own` |
+| 1971 | The stream goes to the oldest version that has unread results | Only the finder's script |
+| 1979 | A round that no window posts for has an empty listing | `a_load_stays_resumed_after_a_refounding_has_reopened_round_0` |
+
+**Cost.** A transfer reads the old version's rounds since the load was added. If those do not come in time, the load is held.
+
+**1975 is open,** and no mend was tried. `a_load_is_cancelled_under_a_quota_of_no_postings` is expected to fail.

@@ -10,4 +10,6 @@
 
 One form of 1992 came with the mend of [1923](1923-a-stores-error-was-told-as-a-loss.md): a worker waited for its own failing store although the plan had declared the loss. It no longer does.
 
-No other mend has been tried. No test shows these, or guards that mend.
+No test in the product shows these, or guards that mend.
+
+**Unfinished mends** are in 941dfb13, and not in the product. 1991's test failed without its mend and passed with it. 1992's two tests passed. 1993's test also passed without its mend. Most of the suite was not run.

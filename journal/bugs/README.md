@@ -378,7 +378,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1417](1417-wraps-in-written-types.md) | Arithmetic wrapped around in a written type, often with no warning |
 | [1418](1418-a-replayed-version-outranks-a-later-bid.md) | A replayed version can outrank a later bid |
 | [1419](1419-damage-is-noticed-late.md) | A damaged record that nobody asked for was noticed late (finding 1419) |
-| [1420](1420-the-ledgers-functions-were-not-hashed.md) | The circuits' hash left out the ledger's functions; rustc and the libraries stay out (finding 1420) |
+| [1420](1420-the-ledgers-functions-were-not-hashed.md) | The circuits' hash left out the ledger's functions, rustc and the libraries (finding 1420) |
 | [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open) |
 | [1422](1422-the-host-of-the-phones-page.md) | The host of the phone's page can change its code (finding 1422, outside the model) |
 | [1423](1423-an-approval-of-a-node-that-is-cut-off.md) | An approval cannot be taken back while its node is cut off (finding 1423, no mend exists) |
@@ -547,7 +547,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1901](1901-agent-hangs-when-its-key-changes-as-it-joins.md) | An agent hung if its key was replaced while it joined (finding 1901) |
 | [1902](1902-new-code-shut-out-older-devices.md) | `replace-code` shut out the devices of 8ac24a05 (finding 1902) |
 | [1903](1903-borrower-gets-no-room-to-withdraw.md) | A party that had used up its loan got no further room to withdraw (finding 1903) |
-| [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904, open) |
+| [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904, partly open) |
 | [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, partly open) |
 | [1911](1911-bidders-stayed-with-paused-workers.md) | Bidders stayed with paused workers that spares had replaced |
 | [1912](1912-a-restored-folder-passed-its-cap-after-a-lost-round.md) | A restored folder passed a standing bid's cap after a lost round |
@@ -563,17 +563,17 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1935](1935-a-load-took-other-freights-award.md) | A load was called awarded for another device's freight |
 | [1937](1937-an-accounts-loads-never-ran-under-a-successor.md) | An account's loads never ran under a successor |
 | [1938](1938-the-webhook-skipped-after-lost-events.md) | After its events were lost, the webhook skipped new ones |
-| [1941](1941-bidders-stayed-with-one-lost-worker.md) | Bidders stayed with one lost worker while a quorum of gateways answered |
+| [1941](1941-bidders-stayed-with-one-lost-worker.md) | Bidders stayed with one lost worker while a quorum of gateways answered (partly open) |
 | [1951](1951-a-successor-left-a-quota-of-nothing.md) | A successor left a party no sheets and no bids (finding 1951) |
 | [1952](1952-default-quotas-pass-for-chosen-ones.md) | Default quotas pass for chosen ones (finding 1952, partly open) |
 | [1953](1953-a-mistaken-successor-stranded-a-role.md) | The remedy for a mistaken successor stranded a role (finding 1953) |
 | [1954](1954-no-successor-for-25000-parties.md) | A rule with 25,000 parties could get no successor (finding 1954) |
 | [1955](1955-one-admit-made-two-motions.md) | The same `admit` made two motions (finding 1955) |
 | [1956](1956-a-retired-successor-was-accepted.md) | A retired deployment was accepted as a successor (finding 1956) |
-| [1961](1961-ids-are-given-out-again.md) | After a restore, a reader misses awards and events (open) |
+| [1961](1961-ids-are-given-out-again.md) | After a restore, a reader misses awards and events (partly open) |
 | [1963](1963-timely-cancellation-called-too-late.md) | The board called a timely cancellation too late (finding 1963) |
-| [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule (open) |
-| [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs cannot withdraw them all at a full quota (open) |
+| [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule (1975 is open) |
+| [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs could not withdraw them all at a full quota |
 | [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding (open) |
-| [1994](1994-seed-73002532-was-stuck.md) | Seed 73,002,532 was stuck (open) |
-| [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing (open) |
+| [1994](1994-seed-73002532-was-stuck.md) | A worker stayed on a link to a replaced counterpart |
+| [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing |
