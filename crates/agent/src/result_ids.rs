@@ -24,20 +24,27 @@ impl Bidder {
         Some(self.window(round.parse().ok()?, stage.parse().ok()?))
     }
 
-    /// The earlier version that this id is of, if it has published windows since, and the first of those.
+    /// The oldest of the earlier versions that has published windows after this id, and the first of those.
     pub async fn unread_before_acceptance(&self, id: &str) -> Option<(Arc<Self>, Window)> {
         let (numbers, deployment) = split(split(id, '~').0, '@');
         if numbers == id && self.had_bare_id(self.window_numbered(id)?).await {
             return None;
         }
         let deployment = deployment.map_or(Some(0), |it| it.parse().ok())?;
-        if deployment >= self.client.welcome().deployment {
+        let earlier = deployment..self.client.welcome().deployment;
+        if earlier.is_empty() {
             return None;
         }
-        let mut versions = self.awards.versions.all().await.into_iter();
-        let old = versions.find(|it| it.client.welcome().deployment == deployment)?;
-        let next = old.window_after(id).await?;
-        (next < old.end_of_known_results()).then_some((old, next))
+        let mut versions = self.awards.versions.all().await;
+        versions.retain(|it| earlier.contains(&it.client.welcome().deployment));
+        versions.sort_by_key(|it| it.client.welcome().deployment);
+        for old in versions {
+            let next = old.window_after(id).await?;
+            if next < old.end_of_known_results() {
+                return Some((old, next));
+            }
+        }
+        None
     }
 
     /// An agent that has just started may have yet to read some of those before it.

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 impl Client {
     /// `None` if the records are lost or leave it open which auctions they became, or if the client has stopped.
     pub(crate) async fn postings_in_records(&self, round: u64) -> Option<Vec<Posted>> {
-        let sent_in = self.posting_window(round)?;
+        let Some(sent_in) = self.posting_window(round) else {
+            return Some(Vec::new());
+        };
         let may_post = self.program().form.may_post(self.party());
         if !may_post || sent_in < self.welcome().since {
             return Some(Vec::new());

@@ -72,7 +72,7 @@ struct Entry {
     transfer: Transfer,
     /// Its first market, once another folder has taken it out of that. This one then posts it no more.
     added_in: Option<String>,
-    /// A lost round before its first, in which another folder may have had it awarded. Its owner has yet to deny that.
+    /// A lost round, of any version, in which another folder may have had it awarded. Its owner has yet to deny that.
     unrecorded_round: Option<u64>,
 }
 

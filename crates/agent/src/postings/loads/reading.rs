@@ -31,7 +31,7 @@ pub(super) struct OwnListing {
 }
 
 impl OwnListing {
-    fn under(&self, reference: u64) -> Listed {
+    pub fn under(&self, reference: u64) -> Listed {
         match self.fates.as_ref().map(|fates| fates.get(&reference)) {
             None => Listed::Forgotten,
             Some(Some(PostingFate::Listed(auction))) => Listed::Auction(*auction),
@@ -302,11 +302,8 @@ impl Bidder {
                 let words = || interface.posted_from_json(self.client.party(), &load.parameters);
                 let has_lookalike = || unclaimed.contains(&(won_by, words().ok()));
                 let is_won = |result| given_outputs(result).any(|name| name == won_by);
-                let is_other = |result| self.has_other_parameters(entry, result);
-                let is_amended = |result: &AuctionResult| {
-                    self.has_other_parameters(entry, result)
-                        || given.may_differ_from(entry, result.auction)
-                };
+                let is_other = |result| self.may_have_other_parameters(entry, result);
+                let is_amended = |result| self.may_be_amended(entry, result, &given);
                 // Another folder may have posted the reference before its first round here.
                 let may_have_run = load.span.first_round <= Some(round)
                     || listing.signed.contains(&load.reference);

@@ -276,7 +276,7 @@ async fn resume_loads(
             if let Some(round) = entry.unrecorded_round.filter(|_| life.state.is_live()) {
                 if !resumption.unrecorded {
                     let reason = format!(
-                        "nothing was resumed, because the operators have lost round {round}, in which another folder may have had load {reference} awarded"
+                        "nothing was resumed, because the operators have lost round {round} of a version of the rule, in which another folder may have had load {reference} awarded"
                     );
                     return Err(Problem::in_doubt(&reason, [Doubt::Unrecorded].into(), Vec::new()));
                 }

@@ -46,7 +46,7 @@ enum Past {
     /// It can neither run nor end there any more.
     #[default]
     Clear,
-    /// The same, but a folder there may have called it expired since it was added.
+    /// The same, but a folder there may have called it expired, or run it with other values, since it was added.
     Doubtful,
     Cancelled,
     /// With the reason.
@@ -88,6 +88,20 @@ impl Entry {
             cancel_requested: self.load.life.cancel_requested,
             ..life
         };
+    }
+
+    /// The first round of an earlier version that nobody looked at when it was added.
+    pub(super) fn added_for_round_of(&self, version: &Bidder) -> Option<u64> {
+        let rounds = self.earlier_rounds.as_ref()?;
+        rounds.get(&version.client.welcome().deployment).copied()
+    }
+
+    /// Another folder may have had it awarded in that round, whose postings are lost.
+    fn hold_for_unrecorded(&mut self, round: Option<u64>) {
+        if round.is_some() && self.load.life.state.is_live() {
+            self.load.life.state = LoadState::Held;
+            self.unrecorded_round = round;
+        }
     }
 
     fn take_in(&mut self, past: &Past, earlier: &[Arc<Bidder>]) {
@@ -207,12 +221,18 @@ impl Bidder {
         entries.sort_by_key(Entry::due_round);
 
         let mut pasts = BTreeMap::<u64, Past>::new();
+        let mut unrecorded_rounds = BTreeMap::new();
         for (index, version) in earlier.iter().enumerate() {
-            let found = match version.transfer_out(index, &entries).await {
+            let (found, unrecorded) = match version.transfer_out(index, &entries).await {
                 Ok(found) => found,
                 Err(error) => return Ok(Some(format!("{error:#}"))),
             };
             for (entry, past) in entries.iter().zip(found) {
+                // Those before were read, or vouched for, when it was added.
+                let added_for = entry.added_for_round_of(version).unwrap_or(0);
+                if let Some(round) = unrecorded.filter(|it| *it >= added_for) {
+                    unrecorded_rounds.insert(entry.load.reference, round);
+                }
                 let gravest = pasts.entry(entry.load.reference).or_default();
                 if past > *gravest {
                     *gravest = past;
@@ -228,13 +248,21 @@ impl Bidder {
             hindrance = Some(format!("load {} {reason}", entry.load.reference));
             false
         });
-        self.revise(&entries, |entry| entry.take_in(past_of(entry), earlier))
-            .await?;
+        let take_in = |entry: &mut Entry| {
+            entry.take_in(past_of(entry), earlier);
+            entry.hold_for_unrecorded(unrecorded_rounds.get(&entry.load.reference).copied());
+        };
+        self.revise(&entries, take_in).await?;
         Ok(hindrance)
     }
 
     /// Sees to it that this version, which has that index among the earlier ones, runs none of these loads again.
-    async fn transfer_out(&self, version: usize, entries: &[Entry]) -> Result<Vec<Past>> {
+    /// Also gives its last round whose postings are lost, of which the pasts say nothing.
+    async fn transfer_out(
+        &self,
+        version: usize,
+        entries: &[Entry],
+    ) -> Result<(Vec<Past>, Option<u64>)> {
         let calendar = self.host.timeout(TIMEOUT, self.client.calendar()).await;
         let round = first_round_from(calendar.context("too few operators answer")?.open);
         let ended_with = self.last_listed_round().await.filter(|last| *last < round);
@@ -279,7 +307,27 @@ impl Bidder {
                 }
             });
         }
-        Ok(pasts)
+
+        let mut suspects = Vec::new();
+        for (entry, past) in entries.iter().zip(&pasts) {
+            // The history keeps one use of a reference, which may hide earlier auctions.
+            let mut own = uses.of(entry.load.reference).iter();
+            if *past == Past::Clear
+                && !entry.load.life.cancel_requested
+                && let Some(first) = entry.added_for_round_of(self)
+                && let Some(last) =
+                    own.rfind(|it| it.fate == Fate::Unsold || it.round < self.calendar().open.round)
+            {
+                suspects.push((entry, first..=last.round));
+            }
+        }
+        let amended = self.amended_among(&suspects).await?;
+        for (entry, past) in entries.iter().zip(&mut pasts) {
+            if amended.contains(&entry.load.reference) {
+                *past = Past::Doubtful;
+            }
+        }
+        Ok((pasts, uses.unrecorded.map(|it| it.round)))
     }
 
     async fn sign_transfers(&self, round: u64, references: Vec<u64>) -> Result<()> {
@@ -290,12 +338,7 @@ impl Bidder {
 
     /// For a load that has neither an award nor a cancellation here, and that nothing ends from round `end` on.
     fn past_before(&self, end: u64, entry: &Entry, marks: &[Use], last: Option<u64>) -> Past {
-        let version = self.client.welcome().deployment;
-        let Some(&added_for) = entry
-            .earlier_rounds
-            .as_ref()
-            .and_then(|it| it.get(&version))
-        else {
+        let Some(added_for) = entry.added_for_round_of(self) else {
             return Past::Clear;
         };
         let marked = marks.iter().map(|it| it.round);
@@ -322,7 +365,7 @@ impl Bidder {
         };
         let results = self.results(self.window(award.round, 0)).await.ok()?;
         let result = results.auctions.iter().find(|it| it.auction == auction)?;
-        (!self.has_other_parameters(entry, result)).then_some(auction)
+        (!self.may_have_other_parameters(entry, result)).then_some(auction)
     }
 
     /// Gives what holds some load up.
@@ -362,6 +405,7 @@ impl Bidder {
                 }
             }
             entry.move_to(next, life);
+            entry.hold_for_unrecorded(uses.unrecorded.as_ref().map(|it| it.round));
             entry.earlier_rounds = Some(BTreeMap::new());
             entry.transfer = Transfer::Needed;
         };
