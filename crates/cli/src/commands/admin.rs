@@ -209,7 +209,7 @@ enum Action {
         #[arg(value_parser = clap::value_parser!(u16).range(1..))]
         count: Option<u16>,
     },
-    /// Make the rounds that are open the last
+    /// Make the rounds that are open the last. Where parties post, one more runs what they have posted
     Retire {
         /// The name under which the program is deployed
         deployment: String,

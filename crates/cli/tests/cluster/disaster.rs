@@ -10,6 +10,7 @@ mod open_rounds;
 mod postings;
 mod survivors;
 mod telling;
+mod two_away;
 mod void_news;
 
 use crate::{
@@ -40,6 +41,8 @@ const ALL: Range<u8> = 0..7;
 struct Exchange {
     nodes: BTreeMap<u8, Vec<Running>>,
     folder: TempDir,
+    /// Whether the next plan must stop a rule. Otherwise it must stop none.
+    expects_stop: bool,
     _turn: Turn,
 }
 
@@ -49,6 +52,7 @@ impl Exchange {
         static CLUSTERS: AtomicU32 = AtomicU32::new(0);
         let exchange = Self {
             nodes: BTreeMap::new(),
+            expects_stop: false,
             _turn: Turn::take(),
             folder: TempDir::new().unwrap(),
         };
@@ -224,9 +228,15 @@ impl Exchange {
         assert_eq!(self.at(6, "refound plan").succeeds(), plan);
         let hash = plan.split_whitespace().last().unwrap();
         let mut sign = format!("refound sign {hash}");
-        if plan.contains("STOPPED") {
+        if std::mem::take(&mut self.expects_stop) {
+            assert!(plan.contains("STOPPED"), "no rule is stopped: {plan}");
             let refusal = self.at(2, &sign).args(["--root", "root-2.key"]).fails();
             sign += &format!(" {}", refusal.split('`').nth(1).unwrap());
+        } else {
+            assert!(
+                !plan.contains("STOPPED"),
+                "a refounding has stopped a rule with state: {plan}"
+            );
         }
         assert!(self.at(2, &sign).fails().contains("--root"));
         for operator in 2..ALL.end {
@@ -472,31 +482,6 @@ fn a_successor_runs_under_the_keys_that_have_replaced_the_founders() {
     exchange.assert_bought(1, 50, 850);
     exchange.assert_bought(0, 100, 900);
     exchange.ok("bidder buyer-0 audit");
-}
-
-#[test]
-fn five_administrators_found_a_cluster_that_two_operators_stay_away_from() {
-    let mut exchange = Exchange::configured();
-    exchange.spawn(0..5);
-    let codes = || {
-        let status = exchange.run("status").output().unwrap().stdout;
-        let status = String::from_utf8(status).unwrap();
-        let lines = status
-            .lines()
-            .filter_map(|it| it.trim().strip_prefix("code"));
-        Vec::from_iter(lines.map(|it| it.split(',').next().unwrap().trim().to_owned()))
-    };
-    until(|| codes().len() == 5);
-    assert!(exchange.run("found 1 2 3 4 5").fails().contains("own code"));
-    exchange.ok(&format!("found {}", codes().join(" ")));
-    exchange.deploy();
-    exchange.offer(0, 0, 100);
-    exchange.close(0);
-    exchange.assert_bought(0, 100, 900);
-    for latecomer in 5..7 {
-        exchange.at(latecomer, "folder --replaces 1").succeeds();
-    }
-    exchange.start(5..7);
 }
 
 /// As a reboot does. Each witness names its data folder.

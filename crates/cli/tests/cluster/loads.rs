@@ -67,6 +67,12 @@ impl Market {
         }
     }
 
+    /// Under protocol 13, however slowly the operators have told their releases.
+    fn retire(&self) {
+        crate::processes::until(|| self.admin("release").status().unwrap().success());
+        self.admin("retire lane").succeeds();
+    }
+
     /// A load's miles are its reference.
     fn add(&self, reference: u64, span: &str) -> (u16, Json) {
         let file = format!(
@@ -528,8 +534,8 @@ fn loads_end_with_their_version_of_the_rule() {
     market
         .shipper
         .until("/v1/loads/1", |it| it["cancel_requested"] == true);
-    market.admin("retire lane").succeeds();
-    market.clear(1..3);
+    market.retire();
+    market.clear(1..4);
     await_states(&staying, &["expired"]);
     market
         .shipper

@@ -42,8 +42,9 @@ fn a_revocation_reaches_the_successor_and_a_retirement_waits_for_no_poster() {
     let said = admin("limit lane-2 shipper-0 --postings 6").fails();
     assert!(said.contains("is revoked"), "{said}");
 
-    // Round 1 is open, and takes postings for a round that the retirement then cancels.
+    // Round 1 is open, and takes postings for a round that is not.
     bidder("shipper-1", r#"post 3 {"miles":333} --round 2"#).succeeds();
+    crate::processes::until(|| admin("release").status().unwrap().success());
     admin("retire lane").succeeds();
     close(&cluster, "lane");
     bidder("shipper-1", "results --round 0").succeeds();
@@ -53,9 +54,11 @@ fn a_revocation_reaches_the_successor_and_a_retirement_waits_for_no_poster() {
         "{listed}"
     );
     close(&cluster, "lane");
-    let told = bidder("shipper-1", "postings --round 2").output().unwrap();
+    let listed = bidder("carrier-0", "auctions --round 2").succeeds();
+    assert!(listed.contains("333"), "{listed}");
+    let told = bidder("shipper-1", "postings --round 3").output().unwrap();
     let said = String::from_utf8(told.stderr).unwrap();
-    assert!(said.contains("Round 2 will never open"), "{said}");
+    assert!(said.contains("Round 3 will never open"), "{said}");
 }
 
 impl Market {

@@ -35,7 +35,9 @@ impl State {
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if self.has_additions() {
-            (Writing(self), &self.additions).serialize(serializer)
+            let awaits_last_round =
+                Vec::from_iter(self.deployments.iter().map(|it| it.awaits_last_round));
+            (Writing(self), &self.additions, awaits_last_round).serialize(serializer)
         } else {
             Writing(self).serialize(serializer)
         }
@@ -44,7 +46,7 @@ impl Serialize for State {
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, StateVisitor)
+        deserializer.deserialize_tuple(3, StateVisitor)
     }
 }
 
@@ -62,6 +64,10 @@ impl<'de> Visitor<'de> for StateVisitor {
         let Reading(mut state) = parts.next_element()?.ok_or_else(cut_short)?;
         if state.has_additions() {
             state.additions = parts.next_element()?.ok_or_else(cut_short)?;
+            let awaits_last_round: Vec<bool> = parts.next_element()?.ok_or_else(cut_short)?;
+            for (deployment, awaits) in state.deployments.iter_mut().zip(awaits_last_round) {
+                deployment.awaits_last_round = awaits;
+            }
         }
         Ok(state)
     }

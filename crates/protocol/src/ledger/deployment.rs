@@ -3,6 +3,7 @@
 mod circuits;
 mod cut_rounds;
 mod refounding;
+mod retirement;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
@@ -79,6 +80,9 @@ pub struct Deployment {
     /// For each operator, the first round that was not open when it last replaced a node's folder.
     replaced_before: BTreeMap<OperatorId, u64>,
     retired: bool,
+    /// Whether it is retired, and its last round has yet to open. A snapshot has this among its `additions`.
+    #[serde(skip)]
+    pub(super) awaits_last_round: bool,
     pub(super) successor: Option<Successor>,
     refounded: Option<refounding::Refounded>,
 }
@@ -130,6 +134,7 @@ impl Deployment {
             first_future_round: OPEN_ROUNDS,
             replaced_before: BTreeMap::new(),
             retired: false,
+            awaits_last_round: false,
             successor: None,
             refounded: None,
         }
@@ -156,6 +161,7 @@ impl Deployment {
             && horizon.contains(&self.first_future_round)
             && self.admissions.iter().all(|(_, it)| it.has_a_quota())
             && self.state_keys.is_possible()
+            && (self.retired || !self.awaits_last_round)
             && self.are_postings_possible()
     }
 
@@ -209,20 +215,6 @@ impl Deployment {
     pub(super) fn note_replacement(&mut self, operator: OperatorId) {
         self.replaced_before
             .insert(operator, self.first_future_round);
-    }
-
-    /// Once the deployment is retired, the last round that takes bids. No later one will ever open.
-    pub fn last_round(&self) -> Option<u64> {
-        if self.retired {
-            Some(self.first_future_round - 1)
-        } else {
-            None
-        }
-    }
-
-    /// Whether it is retired, and all its windows are agreed.
-    pub fn has_ended(&self) -> bool {
-        self.retired && self.first_open.round >= self.first_future_round
     }
 
     /// Every window that is agreed or open, in order.
@@ -480,10 +472,6 @@ impl Deployment {
         }
     }
 
-    pub(super) fn retire(&mut self) {
-        self.retired = true;
-    }
-
     /// A shard with a seal in the log takes no more bids, so the calendar must not give its window
     /// more time.
     pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
@@ -593,14 +581,13 @@ impl Deployment {
         }
         self.moves
             .drop_spent(&self.schedule, self.first_open, self.program.form.stages);
-        let horizon = self.first_open.round + OPEN_ROUNDS;
-        if horizon > self.first_future_round && !self.retired {
+        if self.horizon() > self.first_future_round {
             // New seeds apply only to rounds that open now. Bidders have used the open rounds'
             // pads.
             if epoch != self.epoch_of(self.first_future_round) {
                 self.epochs.insert(self.first_future_round, epoch);
             }
-            self.first_future_round = horizon;
+            self.open_up_to_horizon();
         }
     }
 

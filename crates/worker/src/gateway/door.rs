@@ -60,6 +60,8 @@ struct Tray {
     weight_bytes: u64,
     /// Somebody waits for the room that the submissions hold.
     is_wanted_empty: bool,
+    /// Each is told when the links have been read once more, and their sheets handed over.
+    closers: Vec<oneshot::Sender<()>>,
     /// Whether the loop is waiting for something to come, and not for a beat.
     is_watched: bool,
     /// How many drivers ask for each interval.
@@ -122,6 +124,14 @@ impl Door {
         }
     }
 
+    /// Waits until the drivers have what is waiting for the beat now. Later sheets cannot prolong that.
+    pub async fn empty(&self) {
+        let (closer, emptied) = oneshot::channel();
+        self.tray.lock().closers.push(closer);
+        self.bell.notify_one();
+        emptied.await.ok();
+    }
+
     /// Has the door serve a link for as long as it can. Gives the receiver back, with the frame that the
     /// door has read and not served, if any.
     pub(super) async fn lend(
@@ -153,6 +163,7 @@ impl Door {
 impl Tray {
     fn is_full(&self) -> bool {
         self.is_wanted_empty
+            || !self.closers.is_empty()
             || self.sheets >= TRAY_SHEETS_MAX
             || self.weight_bytes >= TRAY_BYTES_MAX
     }
@@ -197,16 +208,20 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
     loop {
         until_batch_is_due(&gateway, &mut links).await;
         let began = worker.host.now();
-        let lent = {
+        let (lent, closers) = {
             let mut tray = worker.door.tray.lock();
             tray.is_watched = false;
-            mem::take(&mut tray.links)
+            (mem::take(&mut tray.links), mem::take(&mut tray.closers))
         };
         for (receiver, loan) in lent {
             links.insert(receiver, loan);
         }
         read_links(&gateway, &mut links, &mut slice_bytes).await;
-        if hand_over(&gateway) && worker.door.tray.lock().interval(began).is_none() {
+        let has_sheets = hand_over(&gateway);
+        for closer in closers {
+            closer.send(()).ok();
+        }
+        if has_sheets && worker.door.tray.lock().interval(began).is_none() {
             worker.host.sleep_until(began + GATHERING).await;
         }
     }

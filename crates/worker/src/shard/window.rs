@@ -236,6 +236,8 @@ impl WindowTask {
             never = self.follow_clock() => match never {},
         }
         self.backlog_is_short().await;
+        // No rule rests on when the administrators' word arrives, so this is as safe as a slower network.
+        server.worker.door.empty().await;
         self.mailbox.intake_driver.send(IntakeEvent::Close).ok();
     }
 

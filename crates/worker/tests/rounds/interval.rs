@@ -269,7 +269,6 @@ fn no_sheet_is_left_in_a_socket_at_the_close() {
 }
 
 #[test]
-#[should_panic(expected = "a sheet that came before the early close is refused")]
 fn nor_at_an_early_close() {
     long_round().run(38, async |site| {
         let mut crowd = crowd(site, CROWD, 7).await;

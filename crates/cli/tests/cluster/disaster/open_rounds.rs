@@ -23,26 +23,21 @@ fn a_saved_bid_of_an_open_round_counts_after_a_refounding() {
 
 #[test]
 fn the_published_stage_of_an_open_round_stands_after_a_refounding() {
-    assert_the_published_stage_stands("");
+    assert_the_published_stage_stands("", false);
 }
 
 #[test]
 fn the_published_stage_of_a_rule_with_state_stands_too() {
-    assert_the_published_stage_stands(STATE);
+    assert_the_published_stage_stands(STATE, true);
 }
 
 #[test]
 #[should_panic(expected = "a refounding has stopped a rule with state")]
 fn a_rule_with_state_goes_on_after_a_disaster_between_its_stages() {
-    let plan = assert_the_published_stage_stands(STATE);
-    assert!(
-        !plan.contains("STOPPED"),
-        "a refounding has stopped a rule with state"
-    );
+    assert_the_published_stage_stands(STATE, false);
 }
 
-/// Gives the plan.
-fn assert_the_published_stage_stands(declarations: &str) -> String {
+fn assert_the_published_stage_stands(declarations: &str, expects_stop: bool) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
     let source = fs::read_to_string(example("best_and_final")).unwrap();
@@ -68,12 +63,12 @@ fn assert_the_published_stage_stands(declarations: &str) -> String {
         stages[0]["auctions"][0]["public"].clone()
     };
     let first = close_and_read(&exchange);
+    exchange.expects_stop = expects_stop;
     let plan = exchange.refound(3, once);
     // The agent shows what it has stored until it has heard of the successor.
     exchange.copy("unused", "carrier");
     let second = close_and_read(&exchange);
     assert_eq!(first, second, "a published stage has a second result");
-    plan
 }
 
 /// Operator 2 cheats, and operators 0 and 1 have missed the withdrawal. So the reports are the same as

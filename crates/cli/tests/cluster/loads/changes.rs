@@ -181,40 +181,6 @@ fn a_load_does_not_run_again_with_terms_that_its_owner_has_changed() {
 }
 
 #[test]
-fn a_poster_is_told_that_a_retirement_has_dropped_its_posting() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let shipper = &market.shipper;
-    let running = shipper.start();
-    let post = || {
-        let body = r#"{"parameters": {"miles": 5}}"#;
-        shipper
-            .ask_with(
-                "PUT /v1/rounds/2/postings/17",
-                "\r\nIdempotency-Key: a",
-                body,
-            )
-            .0
-    };
-    assert_eq!(post(), 200);
-    market.admin("retire lane").succeeds();
-    shipper.until("/v1/status", |it| it["last_round"] == 1);
-    let brief = |it: &Json| json!([it["status"], it["outcome"]["fate"]]);
-    let listed = shipper.ask("GET /v1/rounds/2/postings", "").1;
-    assert_eq!(brief(&listed[0]), json!(["refused", "retired"]));
-    assert_eq!(post(), 409);
-    let event = &shipper.until("/v1/events", |it| it[0].is_object())[0];
-    assert_eq!(
-        json!([event["type"], event["data"]["reference"]]),
-        json!(["posting.dropped", 17])
-    );
-
-    drop(running);
-    let printed = bulkhead("bidder {} --round 2 postings", &[&shipper.home]).succeeds();
-    assert_eq!(brief(&printed.parse().unwrap()), brief(&listed[0]));
-}
-
-#[test]
 fn terms_can_be_amended_in_the_last_round_before_a_load_expires() {
     const DAY: Duration = Duration::from_secs(24 * 60 * 60);
     let _turn = Turn::take();
@@ -245,7 +211,6 @@ fn terms_can_be_amended_in_the_last_round_before_a_load_expires() {
 }
 
 #[test]
-#[should_panic(expected = "a retirement has dropped a saved posting")]
 fn a_posting_that_is_saved_two_rounds_ahead_outlasts_a_retirement() {
     let _turn = Turn::take();
     let market = Market::open();
@@ -253,12 +218,22 @@ fn a_posting_that_is_saved_two_rounds_ahead_outlasts_a_retirement() {
     let _running = shipper.start();
     let body = r#"{"parameters": {"miles": 5}}"#;
     assert_eq!(shipper.ask("PUT /v1/rounds/2/postings/17", body).0, 200);
-    market.admin("retire lane").succeeds();
+    market.retire();
     let status = shipper.until("/v1/status", |it| it["last_round"].is_u64());
     assert_eq!(
         status["last_round"], 2,
         "a retirement has dropped a saved posting"
     );
+    market.clear(0..1);
+    assert_eq!(shipper.ask("PUT /v1/rounds/3/postings/18", body).0, 409);
+    market.clear(1..3);
+    shipper.until("/v1/rounds/2/postings", |it| {
+        it[0]["outcome"]["fate"] == "listed"
+    });
+    shipper.until("/v1/rounds/2/results", |it| {
+        it[0]["auctions"][0].is_object()
+    });
+    assert!(market.admin("close lane").fails().contains("retired"));
 }
 
 #[test]

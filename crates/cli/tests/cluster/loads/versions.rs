@@ -175,23 +175,24 @@ fn a_load_that_may_have_expired_with_the_old_version_is_held() {
     let (new, running) = Successor::of(&market);
     let _running = market.shipper.start();
     for folder in [&market.shipper, &new.shipper] {
-        add(folder, &[1], "first_round=2&last_round=9");
+        add(folder, &[1], "first_round=3&last_round=9");
     }
     drop(running);
-    market.admin("retire lane").succeeds();
-    market.clear(0..2);
+    market.retire();
+    market.clear(0..3);
     market.await_states(&["expired"]);
 
+    close_new(&market);
     close_new(&market);
     let _running = new.shipper.start();
     add(&new.shipper, &[2], "last_round=9");
     let posted = new
         .shipper
-        .until("/v1/rounds/2/postings", |it| it[0].is_object());
+        .until("/v1/rounds/3/postings", |it| it[0].is_object());
     assert_eq!(posted[0]["reference"], 2);
     await_states(&new.shipper, &["held", "waiting"]);
     assert_eq!(new.shipper.ask("POST /v1/loads/resume", "[1]").0, 200);
-    await_saved(&new.shipper, 2, 2);
+    await_saved(&new.shipper, 3, 2);
 }
 
 #[test]
@@ -264,8 +265,9 @@ fn the_old_versions_retirement_holds_no_load() {
     let _turn = Turn::take();
     let (market, new, _running) = with_an_old_quota_of(1);
     add(&new.shipper, &[1, 2, 3, 4], "first_round=2&last_round=99");
-    for words in ["retire lane", "close lane", "close lane"] {
-        market.admin(words).succeeds();
+    market.retire();
+    for _ in 0..3 {
+        market.admin("close lane").succeeds();
     }
     close_new(&market);
     let are_posted = || new.shipper.ask("GET /v1/rounds/2/postings", "").1[3].is_object();

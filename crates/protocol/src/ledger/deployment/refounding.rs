@@ -221,6 +221,7 @@ impl Deployment {
             first_open: old.first_open,
             first_future_round: old.first_future_round,
             retired: old.is_retired,
+            awaits_last_round: false,
             refounded: Some(Refounded {
                 former_hash: old.former_hash,
                 first_open: old.first_to_vouch_for,

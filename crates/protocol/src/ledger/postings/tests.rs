@@ -434,6 +434,27 @@ fn nothing_is_collected_after_a_retired_deployments_last_round() {
     assert_eq!(ledger.deployments()[1].window_to_list(), None);
 }
 
+#[test]
+fn from_protocol_13_a_retirement_leaves_a_round_for_every_open_rounds_postings() {
+    let mut ledger = postable(1, None);
+    crate::fixtures::raise_protocol(&mut ledger);
+    enact(&mut ledger, Change::Retire { deployment: 1 }).unwrap();
+    for round in 0..2 {
+        ledger.state = codec::decode(&codec::encode(&ledger.state)).unwrap();
+        assert_eq!(ledger.deployments()[1].last_round(), Some(2));
+        assert_eq!(ledger.deployments()[1].first_future_round(), round + 2);
+        agree(&mut ledger, round);
+        submit(&mut ledger, shard(round, 0), &[posting(0, 7, 1, Some(1))]);
+        assert_eq!(fates(&ledger, round + 1), [(0, 7, PostingFate::Listed(0))]);
+    }
+    let again = ledger.deployments_after([&Change::Retire { deployment: 1 }]);
+    assert_eq!(again[1].last_round(), Some(2));
+    assert!(!ledger.deployments()[1].has_ended());
+    agree(&mut ledger, 2);
+    assert!(ledger.deployments()[1].has_ended());
+    assert_eq!(ledger.deployments()[1].window_to_list(), None);
+}
+
 fn terms(number: u32, reference: u64, version: u64, lane: u64) -> Terms {
     Terms {
         posting: PostingId::new(reference, version, &load(number, lane)),

@@ -59,6 +59,8 @@ const CROWDED_TIME: Duration = Duration::from_millis(500);
 /// After the close only so many more sheets are checked, in case a peer's book has them. A longer
 /// backlog would hold up the seals, and what is wanted of it can be fetched.
 const LATE_SHEETS_MAX: usize = 4096;
+/// A flood holds up a close by hand only for so many sheets.
+const LAST_SHEETS_MAX: usize = 4096;
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -452,10 +454,21 @@ impl IntakeDriver {
             }
             IntakeEvent::Vouched(word) => self.intake.vouch(word, ledger),
             IntakeEvent::Ready(since) => self.intake.set_ready_since(since, ledger),
-            IntakeEvent::Close => self.intake.close(ledger),
+            IntakeEvent::Close => self.close_by_hand(),
             IntakeEvent::Due => self.intake.close_by_clock(ledger),
             IntakeEvent::Finish => self.finished = true,
         }
+    }
+
+    /// Bidders have had no warning, so the sheets that came before the word are taken first.
+    fn close_by_hand(&mut self) {
+        let mut taken = 0;
+        while taken < LAST_SHEETS_MAX && !self.backlog.is_empty() && !self.intake.is_closed() {
+            let batch = self.backlog.next_batch(self.live.server.worker.host.now());
+            taken += batch.len();
+            self.take_batch(batch);
+        }
+        self.intake.close(&self.view.ledger);
     }
 
     fn send_own_sheets(&self, account: &Account, after: Option<SheetId>) {

@@ -161,7 +161,9 @@ impl Mover {
     /// Takes one step, if one is due. Says whether it did.
     async fn look(&mut self) -> Result<bool, Trouble> {
         let server = self.server.clone();
-        let number = self.keeper.read_horizon().await?;
+        let reading = self.keeper.read_horizon().await;
+        server.searches.set_store_failing(reading.is_err());
+        let number = reading?;
         let horizon = self.follow_horizon().await?;
         server.searches.set_store_unheard(false);
         self.keeper.inspect(number, server.worker.host.now()).await;
@@ -325,6 +327,9 @@ impl Mover {
         else {
             return Ok(false);
         };
+        if !has_voucher && server.awaits_remade_voucher(window) {
+            return Ok(false);
+        }
         let Some(folder) = self.keeper.layout.folder(self.number_of(window)) else {
             return Ok(false);
         };

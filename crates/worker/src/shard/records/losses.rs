@@ -1,7 +1,8 @@
 //! Deciding that a record from before a refounding is lost: rule G10.
 //!
 //! A worker first *gives up* a record, so that nothing waits for it. It tells parties of a loss only if,
-//! besides, nobody says that a cold store may have it. A store's error is no loss.
+//! besides, nobody says that a cold store may have it. A store's error is no loss, but neither does it
+//! hide one that the plan has declared.
 
 use crate::{shard::ShardServer, wire::Note};
 use bulkhead_primitives::{Instant, OperatorId, Window};
@@ -22,12 +23,18 @@ struct State {
     /// For how many more searches a peer's word counts that its store may have the record.
     claimed: BTreeMap<Window, u32>,
     is_store_unheard: bool,
+    is_store_failing: bool,
 }
 
 impl Searches {
     /// Whether we have a cold store that has not yet told this process its horizon.
     pub fn set_store_unheard(&self, is_unheard: bool) {
         self.0.lock().is_store_unheard = is_unheard;
+    }
+
+    /// Whether our cold store gave an error when it was last asked for its horizon.
+    pub fn set_store_failing(&self, is_failing: bool) {
+        self.0.lock().is_store_failing = is_failing;
     }
 
     pub fn end(&self, window: Window) {
@@ -41,7 +48,18 @@ impl ShardServer {
     /// Whether parties are told that the window is lost.
     pub(in crate::shard) fn is_lost(&self, window: Window) -> bool {
         let is_claimed = self.searches.0.lock().claimed.contains_key(&window);
-        (self.archive.is_lost(window) && !is_claimed) || self.worker.view().ledger.is_cut(window)
+        (self.archive.is_lost(window) && !is_claimed)
+            || self.worker.view().ledger.is_cut(window)
+            || self.cannot_refute_loss(window)
+    }
+
+    /// A store's horizon passes lost windows too, so only the record itself speaks against the plan.
+    fn cannot_refute_loss(&self, window: Window) -> bool {
+        let is_failing = self.searches.0.lock().is_store_failing;
+        (is_failing || self.archive.is_unreadable(window))
+            && self.archive.is_cold(window)
+            && self.can_be_lost(window)
+            && self.worker.view().ledger.is_declared_lost(window)
     }
 
     /// Without a disaster, some honest operator has every record.

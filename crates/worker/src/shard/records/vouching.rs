@@ -5,6 +5,8 @@
 //! a lost message or a restart costs only time. A voucher that the others have finished first, or
 //! whose seeds are gone, comes by `voucher_transfer`.
 
+mod remaking;
+
 use crate::{
     Error,
     gateway::TokenBucket,
@@ -28,7 +30,11 @@ use bulkhead_protocol::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// After a record is stored, the cores and links are left to the delivery of its results for so long.
 const DELIVERY_TIME: Duration = Duration::from_secs(1);
@@ -66,6 +72,11 @@ type Inbox = BTreeMap<(OperatorId, Kind), (Window, VouchingMessage)>;
 #[derive(Default)]
 pub struct Vouching {
     inbox: Latest<Inbox>,
+    /// Where the task began.
+    first: OnceLock<Window>,
+    /// For the windows before that one.
+    remaking_inbox: Latest<Inbox>,
+    remaking_since: Mutex<Option<Instant>>,
     /// The task needs no seeds for this window, or for any before it.
     passed: Mutex<Option<Window>>,
     /// When the log agreed the window after that one, or the task came to it if that was later.
@@ -79,6 +90,18 @@ impl Vouching {
         let due_since = *self.due_since.lock();
         let is_stuck = due_since.is_some_and(|since| now.since(since) >= SEEDS_HELD_MAX);
         !has_passed && !is_stuck
+    }
+
+    fn has_skipped(&self, window: Window) -> bool {
+        self.first.get().is_some_and(|first| window < *first)
+    }
+
+    fn inbox_of(&self, window: Window) -> &Latest<Inbox> {
+        if self.has_skipped(window) {
+            &self.remaking_inbox
+        } else {
+            &self.inbox
+        }
     }
 }
 
@@ -102,7 +125,7 @@ impl ShardServer {
             }
             VouchingMessage::Vote(_) => Kind::Vote,
         };
-        let inbox = &self.vouching.inbox;
+        let inbox = self.vouching.inbox_of(window);
         inbox.update(|inbox| inbox.insert((from, kind), (window, message)));
     }
 
@@ -147,11 +170,21 @@ impl ShardServer {
 
 pub async fn vouch(server: Arc<ShardServer>) -> Result<(), Error> {
     let worker = &server.worker;
+    let first_in_log = worker.view().deployment(server.deployment).first_in_log();
+    let skip = || server.skip_old_vouchers().max(first_in_log);
+    let first = *server.vouching.first.get_or_init(skip);
+    tokio::select! {
+        biased;
+        outcome = vouch_from(server.clone(), first) => outcome,
+        outcome = remaking::remake(&server) => outcome,
+    }
+}
+
+async fn vouch_from(server: Arc<ShardServer>, mut window: Window) -> Result<(), Error> {
+    let worker = &server.worker;
     let vouching = &server.vouching;
     let program = voucher::program_digest(&server.program);
     let mut allowances = BTreeMap::new();
-    let first_in_log = worker.view().deployment(server.deployment).first_in_log();
-    let mut window = server.skip_old_vouchers().max(first_in_log);
     loop {
         worker
             .view
@@ -209,7 +242,7 @@ async fn make(
     allowances: &mut BTreeMap<OperatorId, TokenBucket>,
 ) -> (Certificate<Voucher>, Leaves) {
     let host = &server.worker.host;
-    let inbox = &server.vouching.inbox;
+    let inbox = server.vouching.inbox_of(window);
     let mut draft = Draft::begin(server, window, program).await;
     let mut pause = timing::RETRY;
     let mut next_question = host.now();

@@ -55,10 +55,17 @@ impl State {
         if window.round >= deployment.first_future_round() {
             return true;
         }
-        // A round's state is under the seeds of the round before.
         let has_state = deployment.program.form.state_key.is_some();
-        let first_round = self.next.round.saturating_sub(has_state.into());
-        (first_round..=window.round).any(|it| self.may_lose(view, deployment.epoch_of(it)))
+        (self.next.round..=window.round).any(|round| {
+            let epoch = deployment.epoch_of(round);
+            // No further voucher can be made under erased seeds, so to wait for one would be in vain.
+            if view.erased.contains(epoch) {
+                return false;
+            }
+            // A round's state is under the seeds of the round before.
+            let epoch_of_state = deployment.epoch_of(round.saturating_sub(has_state.into()));
+            self.may_lose(view, epoch) || self.may_lose(view, epoch_of_state)
+        })
     }
 
     fn may_lose(&self, view: &FeedState, epoch: SeedEpoch) -> bool {
@@ -66,7 +73,6 @@ impl State {
             view.ledger.has_missed_seeds(epoch, operator)
                 && !self.latecomers.contains(&(epoch, operator))
         };
-        // No further voucher can be made under erased seeds, so to wait for one would be in vain.
         !view.erased.contains(epoch) && view.ledger.roster().committee().operators().any(may_lack)
     }
 }

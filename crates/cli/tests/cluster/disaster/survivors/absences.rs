@@ -1,7 +1,7 @@
 //! Refoundings with an operator that has been away.
 
 use super::{ALL, Exchange, once};
-use crate::{Expect, formats::contents, processes::until};
+use crate::{Expect, agent::Agent, formats::contents, processes::until};
 use std::fs;
 
 /// Every gift goes to a member who need not be admitted yet.
@@ -62,16 +62,19 @@ impl Exchange {
 }
 
 impl Exchange {
-    /// Operator 2 stays away from here on.
-    fn renew_without_a_survivor(&mut self) {
+    /// The operator stays away from here on.
+    fn renew_without(&mut self, operator: u8, epoch: u32) {
         self.ok("keygen --out new.key");
-        self.ok("roster sign 2 --root root-2.key --key new.key --out rotation.json");
-        self.ok("roster rotate rotation.json");
-        self.nodes.remove(&2);
-        fs::rename(self.path("new.key"), self.path("operator-2/identity.key")).unwrap();
+        self.ok(&format!(
+            "roster sign {operator} --root root-{operator}.key --key new.key --out {operator}.json"
+        ));
+        self.ok(&format!("roster rotate {operator}.json"));
+        self.nodes.remove(&operator);
+        let identity = self.path(&format!("operator-{operator}/identity.key"));
+        fs::rename(self.path("new.key"), identity).unwrap();
         until(|| {
             let status = self.run("status --admin-key 0=admin.key").output();
-            String::from_utf8_lossy(&status.unwrap().stdout).contains("epoch 1,")
+            String::from_utf8_lossy(&status.unwrap().stdout).contains(&format!("epoch {epoch},"))
         });
     }
 }
@@ -79,7 +82,7 @@ impl Exchange {
 /// The buyer has just read round 2.
 fn with_a_budget_under_seeds_that_a_survivor_missed() -> Exchange {
     let mut exchange = Exchange::new();
-    exchange.renew_without_a_survivor();
+    exchange.renew_without(2, 1);
     for round in 0..3 {
         exchange.list(round + 1);
         exchange.offer(0, round, 100);
@@ -91,7 +94,7 @@ fn with_a_budget_under_seeds_that_a_survivor_missed() -> Exchange {
 
 fn with_a_survivor_that_missed_the_seeds_of_round_2() -> Exchange {
     let mut exchange = Exchange::of_gifts();
-    exchange.renew_without_a_survivor();
+    exchange.renew_without(2, 1);
     // Only the last of these opens under the new seeds.
     for round in 0..3 {
         exchange.give(round, 10 + round as u32);
@@ -122,6 +125,7 @@ fn a_published_round_that_nobody_can_finish_does_not_run_again() {
 #[test]
 fn a_result_under_a_rule_with_state_is_kept_from_the_moment_that_it_can_be_read() {
     let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
+    exchange.expects_stop = true;
     let plan = exchange.refound(3, once);
     assert!(plan.contains("kept: rounds 0 to 2"), "{plan}");
     for round in 0..3 {
@@ -137,6 +141,7 @@ fn a_rule_with_state_stops_at_a_published_round_whose_records_are_destroyed() {
     for operator in 0..2 {
         fs::remove_dir_all(exchange.journal(operator, 0, "record-d0-r2-s0-0")).ok();
     }
+    exchange.expects_stop = true;
     let plan = exchange.refound(3, once);
     assert!(
         plan.contains("CUT: round 2 ") && plan.contains("STOPPED"),
@@ -162,17 +167,41 @@ fn a_rule_with_state_stops_at_a_published_round_whose_records_are_destroyed() {
 #[should_panic(expected = "a refounding has stopped a rule with state")]
 fn a_rule_with_state_goes_on_although_a_survivor_has_missed_the_last_seeds() {
     let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
-    let plan = exchange.found_successor(3, once);
-    assert!(
-        !plan.contains("STOPPED"),
-        "a refounding has stopped a rule with state"
-    );
+    exchange.found_successor(3, once);
+}
+
+#[test]
+fn a_kept_round_waits_for_no_voucher_whose_seeds_are_lost() {
+    let mut exchange = Exchange::new();
+    exchange.renew_without(6, 1);
+    exchange.ok("roster update");
+    (0..2).for_each(|round| exchange.close(round));
+    exchange.renew_without(2, 2);
+    exchange.ok("roster update");
+    (2..4).for_each(|round| exchange.close(round));
+    // This round is under epoch 2, and the state that it starts from is under epoch 1.
+    exchange.list(4);
+    exchange.offer(0, 4, 100);
+    exchange.close(4);
+    exchange.assert_bought(4, 100, 900);
+    // Each shard releases its results only once all five that run have stored them.
+    exchange.nodes.clear();
+    for (operator, shard) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let voucher = format!("voucher-d0-r4-s0-{shard}");
+        fs::remove_dir_all(exchange.journal(operator, 0, &voucher)).unwrap();
+    }
+    exchange.expects_stop = true;
+    let plan = exchange.refound(3, once);
+    assert!(plan.contains("kept: rounds 0 to 4"), "{plan}");
+    let agent = Agent::at(exchange.path("carrier-0"));
+    let _running = agent.start();
+    agent.until("/v1/awards", |it| it[0]["round"] == 4);
 }
 
 #[test]
 fn an_award_can_be_proved_although_the_disaster_comes_as_soon_as_it_is_read() {
     let mut exchange = Exchange::of_gifts();
-    exchange.renew_without_a_survivor();
+    exchange.renew_without(2, 1);
     (0..2).for_each(|round| exchange.give(round, 10));
     exchange.ok("bidder member-0 --round 2 bid gift 0 12");
     exchange.ok("admin close gifts --round 2");
