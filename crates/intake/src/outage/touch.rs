@@ -78,7 +78,7 @@ impl Outages {
         self.ability.last_able(self.now, self.now + time_left)
     }
 
-    /// As in a [`Heartbeat`].
+    /// As in a `Heartbeat`.
     pub(super) fn unable_for(&self, situation: Situation) -> Option<Duration> {
         Some(self.now.since(self.last_able(situation)?))
     }
