@@ -72,12 +72,17 @@ The first batch had not ended 55 s after the close, and [the next round's close 
 | f5b439b7: the mends of loads | 1971 to 1979 |
 | those of withdrawals and changes of key | 1981 to 1987 |
 | those of refounding | 1991 to 1993 |
+| 7c3fc36e: five records of 9,065 requests against the promises | None new. 1941 still showed |
+| 7c3fc36e: the operator's tools, with upgrades from 8ac24a05 under load | None |
+| 7c3fc36e: of the clients, only variants of one file of postings | None |
+| ce1deadd: the mends of sweeps, struck sheets and ids | 2001 to 2003 |
 
 ## Mends that no independent test has run
 
 1302 through a power cut, 1307, 1312, 1313, 1330, 1334, 1373, 1408, 1418, 1419, 1425, 1433, 1451, 1458, 1464 to 1466, 1610, 1612, 1622, 1631, 1701 to 1718 but 1711 and 1715, 1723, 1735, 1801, the overload of a worker, and all from 1852 on but 1855, 1856 and 1866.
 Of the later mends, none has run 1425, 1445, 1464, 1896, 1903, 1905, 1911, 1941, 1951 to 1956, 1963, or the undoing of 1895 and 1904.
-Since the circuits changed, `verify/upgrades/rolling.py` has not been run. `upkeep.py` went through every step twice on three cores, and broke only `timely`. Most planted bugs from 1731 on are only known to apply.
+Nor has any run 1420, 1994 or 1995.
+Since the circuits changed, only the plain upgrade of `verify/upgrades/rolling.py` has been run, from 8ac24a05 to 7c3fc36e. It saved all 14,078 bids, with and without two liars. `upkeep.py` went through every step twice on three cores, and broke only `timely`. Most planted bugs from 1731 on are only known to apply.
 
 ## Leads
 

@@ -59,3 +59,11 @@ A model that wrote none of the changes compared 79d54110 with fae0b801, and read
 | `mixed.py` | Has no added rounds. While awards are lacking, each of its own closes waits 4 s longer |
 | `overruns` | Each approval must fail for the overrun, or because the motion is gone |
 | 1420 | [Mended](bugs/1420-the-ledgers-functions-were-not-hashed.md) |
+
+## A reading of the repairs
+
+Another model compared 7c3fc36e with 7a22a8db. These have lost something, and the rest are as strict or stricter.
+
+- `mixed.py` waits 4 s longer at each close until three awards exist, so few of its early closes race the agents.
+- `awards::resuming` demands the refusal at the second start after a loss, and not at the first. The old case of events is still an expected failure.
+- The withdrawal in `open_rounds` is now always named.

@@ -19,6 +19,8 @@
 | 1971 | The stream goes to the oldest version that has unread results | Only the finder's script |
 | 1979 | A round that no window posts for has an empty listing | `a_load_stays_resumed_after_a_refounding_has_reopened_round_0` |
 
-**Cost.** A transfer reads the old version's rounds since the load was added. If those do not come in time, the load is held.
+The four tests fail on 7c3fc36e, and the finder's five scripts now hold.
+
+**Cost.** A true award under a version with other parameters makes its load `unknown`. A transfer reads the old version's rounds since the load was added. If those do not come in time, the load is held.
 
 **1975 is open,** and no mend was tried. `a_load_is_cancelled_under_a_quota_of_no_postings` is expected to fail.
