@@ -1,7 +1,5 @@
 //! Circuits that a rule or a round can ask for, and that must not stop a worker.
 
-#![cfg(test)]
-
 use bulkhead_circuit::{Circuit, CostModel, Number, Wire, public_values, resize};
 use bulkhead_mpc_core::PlaintextBackend;
 use futures::executor::block_on;

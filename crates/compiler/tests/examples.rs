@@ -1,9 +1,6 @@
 //! What the examples release, and that their role programs compute what they say.
 
-mod common;
-#[path = "common/examples.rs"]
-mod examples;
-
+use crate::common::{self, examples};
 use bulkhead_compiler::{Options, compile};
 use bulkhead_engine::{Engine, rehearse};
 use bulkhead_language::Source;

@@ -1,7 +1,6 @@
 //! Labels and costs pick the mechanisms, and no program names one.
 
-mod common;
-
+use crate::common;
 use bulkhead_compiler::{
     Explanation,
     Mechanism::{self, Commitment, Local, Replicated, Shared, Signed},

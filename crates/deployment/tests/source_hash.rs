@@ -1,7 +1,5 @@
 //! Which edits keep the hash of a version of the circuits.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 #[path = "../build/libraries.rs"]
 mod libraries;
 #[path = "../build/sources.rs"]

@@ -1,7 +1,5 @@
 //! The size of a batch is the one that the log states for the deployment.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_lab::simulate::{Cluster, Scenario, stage};
 use bulkhead_protocol::admin::Status;
 use bulkhead_workload::Arbitrary;

@@ -4,8 +4,6 @@
 //! named, and that the public record passes the audit. Each test adds that the cheaters really
 //! acted, and who is named for it.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::{Cheat, bidders::Trick},

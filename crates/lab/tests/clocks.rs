@@ -1,7 +1,5 @@
 //! A wall clock that jumps by hours, either way, costs no round and no bid.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Fault, Member, Scenario, stage};
 use bulkhead_primitives::{OperatorId, Time};

@@ -1,5 +1,4 @@
 //! Sequences of faults that chance seldom finds. Every promise is checked, as in any simulation.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{

@@ -3,8 +3,6 @@
 //! Every staged run also checks that each bidder has read exactly the results that concern it, and
 //! that they are the central program's. Times are the simulator's, and the same on every machine.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,

@@ -2,8 +2,6 @@
 //! before they endorse it. Each of these attacks once won. A staged simulation holds every result
 //! to the central program's.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_lab::{
     cheaters::bidders::Trick,
     simulate::{Scenario, stage},

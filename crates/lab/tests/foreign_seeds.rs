@@ -1,6 +1,5 @@
 //! A worker that is fed another operator's seeds, or another cluster's ledger, stops with an
 //! error, and does not panic.
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{

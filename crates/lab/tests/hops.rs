@@ -4,8 +4,6 @@
 //! The simulator's time passes only on wires, on disks and in timers. So these are counts, and the
 //! same on every machine. Run with `--nocapture` to see them.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_consensus::{LogMessage, View, leader};
 use bulkhead_intake::IntakeMessage;
 use bulkhead_lab::{

@@ -1,6 +1,5 @@
 //! Counts the log's heartbeats, and the control nodes' standings, far from a close and near it, in
 //! the simulator's time.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_consensus::LogMessage;
 use bulkhead_control::message::ControlMessage;

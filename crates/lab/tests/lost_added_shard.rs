@@ -2,7 +2,6 @@
 //!
 //! Rounds must then wait and not guess, and no operator may pass for recovered meanwhile. These are
 //! the schedules that seeds 71,202,539 and 71,202,555 once drew (journal/bugs/1487 and 1488).
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_client::Fate;
 use bulkhead_lab::simulate::{Cluster, Member, Scenario, Staged, stage};

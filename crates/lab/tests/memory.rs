@@ -5,8 +5,6 @@
 //! what killing the process frees. So memory that is never freed at all escapes it, and is left to
 //! `verify/history/soak.py`.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_consensus::Final;
 use bulkhead_host::Host;
 use bulkhead_lab::simulate::{Cluster, Fault, Member, Scenario, stage};

@@ -1,6 +1,5 @@
 //! Under the default policy, no worker seals before it has every sheet that it gave a receipt for,
 //! and none waits for a person where it need not.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_client::Fate;
 use bulkhead_devnet::local::Node;

@@ -5,8 +5,6 @@
 //! simulation ends only when the payee has read every result, and compares each with the central
 //! program's.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_client::{Client, Config, Ending, Focus, Published};
 use bulkhead_lab::{
     cheaters::Cheat,

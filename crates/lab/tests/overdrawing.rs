@@ -3,8 +3,6 @@
 //! Every staged run also checks that no saved sheet is lost, that the results are the central
 //! program's, that only cheaters are named, and that the public record passes the audit.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_client::{Client, Config, Error, Fate, Order, Post};
 use bulkhead_lab::{
     cheaters::bidders::Trick,

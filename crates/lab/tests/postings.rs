@@ -4,8 +4,6 @@
 //! posted, that its poster is told so, that the results are the central program's, and that the
 //! public record passes the audit.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::{Cheat, bidders::Trick},

@@ -1,7 +1,6 @@
 //! Three operators in turn replace a process that is only cut off. Then the three old ones and two
 //! operators are a quorum by themselves, and so are the three new ones and the other two. Every
 //! promise is checked.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Scenario, Staged, stage};

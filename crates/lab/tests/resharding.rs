@@ -2,7 +2,6 @@
 //!
 //! A staged simulation compares every result with the central program's, sees every mask, and ends with
 //! an audit of all records and vouchers.
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_client::{Client, Config};
 use bulkhead_devnet::local::Node;

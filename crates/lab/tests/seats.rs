@@ -1,6 +1,5 @@
 //! A replaced node stays replaced, whichever machine restarts and however long either is away.
 //! Every promise is checked.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Replaced, Scenario, Staged, stage};

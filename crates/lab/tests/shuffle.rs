@@ -3,8 +3,6 @@
 //! A staged simulation compares every result with the central program's, and its audit repeats the
 //! shuffle.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},

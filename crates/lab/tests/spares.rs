@@ -1,5 +1,4 @@
 //! A lost worker's shard moves to a spare, even while two other operators are down.
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use bulkhead_client::Fate;
 use bulkhead_devnet::local::Node;

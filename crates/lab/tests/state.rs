@@ -3,8 +3,6 @@
 //! A staged simulation compares every result with the central program's, and audits that each key
 //! is in exactly one shard of each window.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},

@@ -3,8 +3,6 @@
 //! Every staged run also checks each result against the central program, and that no mask covers
 //! two values.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_compiler::Network;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},

@@ -1,5 +1,4 @@
 //! A worker has signed the announcement of an incarnation that never began, and only cheaters have it.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_client::Fate;
 use bulkhead_devnet::local::Node;

@@ -3,8 +3,6 @@
 //! The new release is simulated: it has other names for the same code. `verify/upgrades/rolling.py`
 //! runs builds that really differ.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_deployment::this_release;
 use bulkhead_lab::{
     cheaters::Cheat,

@@ -1,7 +1,5 @@
 //! Awards can be proved although two operators lie about pads, and the log has their vouchers.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 use bulkhead_client::{Client, Config, Ending, Focus, proof::Claim};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{

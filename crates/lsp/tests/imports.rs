@@ -1,7 +1,5 @@
 //! The server, on rules that share a file.
 
-#![cfg(test)]
-
 use bulkhead_lsp::serve;
 use lsp_server::{Connection, Message, Notification, Request};
 use serde_json::{Value as Json, json};

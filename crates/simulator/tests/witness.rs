@@ -1,5 +1,4 @@
 //! An attestation outlasts a kill, and nothing that could lose a synced record.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_host::Host;
 use bulkhead_primitives::SecretKey;

@@ -22,7 +22,6 @@
 //!   them all.
 //! - The cheater may propose any announcement at any time, even before its process would have made
 //!   it.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_consensus::{Block, BlockRef, Final};
 use bulkhead_primitives::{Digest, OperatorId, Signed, codec};

@@ -17,7 +17,6 @@
 //! - The cheater repeats whatever an honest operator has just answered, since any other answer could
 //!   only hold votes back.
 //! - A vote that is held back matters only if it is to nullify. Any other can be cast later.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_consensus::{LastVote, View, Vote, Wariness};
 use bulkhead_primitives::{Committee, OperatorId};

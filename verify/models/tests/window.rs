@@ -8,7 +8,6 @@
 //! The search is our own, because "ends up stored" is about graphs with cycles, for which
 //! Stateright's `eventually` is not sound. We require that from every state the window can retire
 //! by [reliable](Step::is_reliable) steps alone.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_primitives::{
     Certificate, Committee, Digest, OperatorId, Signed, Window, merkle::Proof,

@@ -1,6 +1,6 @@
 //! What a cheater can and cannot do in an accepted program. What it can is in `docs/labels.md`.
 
-use crate::accepted;
+use super::accepted;
 use bulkhead_engine::{Auction, Batch, Bids, Engine, Participant};
 use bulkhead_language::interpreter::Verdict;
 use bulkhead_mpc_core::PlaintextBackend;

@@ -1,6 +1,6 @@
 //! No number of bids stops a deployment, and no gap between rounds loses its state.
 
-use crate::{
+use super::{
     accepted,
     cheats::{CARRIER, OFFERS, Play, RESERVE, SHIPPER},
 };
@@ -154,9 +154,9 @@ fn a_list_may_have_fewer_slots() {
         "[u8] slots 257 from Carrier",
         "u8? slots 2 from shipper",
     ] {
-        let text = crate::program(&format!("input few: {wrong} {{read: all, trust: nobody}};"));
+        let text = super::program(&format!("input few: {wrong} {{read: all, trust: nobody}};"));
         let errors = bulkhead_language::lower(&text).expect_err(wrong);
-        assert!(crate::rendered(&errors, &text).contains(" slot"), "{wrong}");
+        assert!(super::rendered(&errors, &text).contains(" slot"), "{wrong}");
     }
 }
 

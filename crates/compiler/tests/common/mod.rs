@@ -1,3 +1,5 @@
+pub mod examples;
+
 use bulkhead_compiler::{Options, Split};
 use bulkhead_engine::{Engine, rehearse};
 use bulkhead_language::{Diagnostic, Source};

@@ -4,7 +4,7 @@
 //! Secret sharing and its proofs are tested where they live. What is at stake here is what the
 //! *programs* make operators send and open, and in what order.
 
-use crate::central::RANDOM_WORD;
+use super::central::RANDOM_WORD;
 use bulkhead_compiler::{Compiled, Mechanism};
 use bulkhead_engine::{Batch, ClearedAuction, Engine, Participant};
 use bulkhead_language::ir::Op;

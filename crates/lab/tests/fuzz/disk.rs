@@ -1,6 +1,6 @@
 //! One operator's processes start again and again on damaged disks. They may refuse to go on.
 
-use crate::{scenario, seeds, survive};
+use super::{scenario, seeds, survive};
 use bulkhead_lab::simulate::{Cluster, Member};
 use bulkhead_primitives::OperatorId;
 use rand::{RngExt, seq::IteratorRandom};

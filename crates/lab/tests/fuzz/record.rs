@@ -4,7 +4,7 @@
 //! A live cluster sends few of these, and each has many fields, so garbling its frames leaves most
 //! untried.
 
-use crate::{garble::garbled, scenario, seeds, survive, within_memory};
+use super::{garble::garbled, scenario, seeds, survive, within_memory};
 use bulkhead_audit::PublicRecord;
 use bulkhead_consensus::Final;
 use bulkhead_host::Rng;

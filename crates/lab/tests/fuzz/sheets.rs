@@ -1,7 +1,7 @@
 //! A bidder signs garbled copies of its sheets. The honest operators are all given the same ones,
 //! since no sheet counts that fewer than three have had.
 
-use crate::{garble::garbled, scenario, seeds, within_memory};
+use super::{garble::garbled, scenario, seeds, within_memory};
 use bulkhead_host::Rng;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},

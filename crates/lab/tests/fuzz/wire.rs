@@ -1,7 +1,7 @@
 //! As many operators as may cheat send garbled copies of all that they send, to peers and to
 //! bidders.
 
-use crate::{garble::garbled, scenario, seeds, survive};
+use super::{garble::garbled, scenario, seeds, survive};
 use bulkhead_consensus::LogMessage;
 use bulkhead_control::message::ControlMessage;
 use bulkhead_intake::IntakeMessage;

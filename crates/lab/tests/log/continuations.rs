@@ -1,7 +1,7 @@
 //! Two cheaters each sign thousands of continuations for one shard. Each would take effect, and so
 //! is free, until one of them is final.
 
-use crate::{CHEATERS, lane};
+use super::{CHEATERS, lane};
 use bulkhead_audit::PublicRecord;
 use bulkhead_consensus::LogMessage;
 use bulkhead_lab::{

@@ -1,7 +1,7 @@
 //! For five seconds, while one honest control node is down, two cheaters vote to notarize and not to
 //! finalize. Views go on turning, and all their blocks then become final together, as one lot.
 
-use crate::{CHEATERS, rounds_of_lane};
+use super::{CHEATERS, rounds_of_lane};
 use bulkhead_audit::{PublicRecord, fetch_ledger};
 use bulkhead_consensus::{BLOCK_BYTES_MAX, Channel, ENTRY_BYTES_MAX, Final, LogMessage};
 use bulkhead_devnet::local::Node;

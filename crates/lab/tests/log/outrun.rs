@@ -1,7 +1,7 @@
 //! An honest operator restarts, on its own disk. Until it votes again, two cheaters decide which
 //! views are finalized, and keep the log running faster than it can follow.
 
-use crate::{CHEATERS, lane};
+use super::{CHEATERS, lane};
 use bulkhead_consensus::{Channel, LogMessage};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{

@@ -1,6 +1,6 @@
 //! A party audits a running deployment through the gateways, beside cheaters and floods.
 
-use crate::{CHEATERS, lane};
+use super::{CHEATERS, lane};
 use bulkhead_audit::{Findings, audit_as_party, fetch_as_party};
 use bulkhead_client::{Client, Config};
 use bulkhead_devnet::local::Node;

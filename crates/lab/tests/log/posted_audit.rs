@@ -1,6 +1,6 @@
 //! Audits of rounds that parties post, and whose bids cross from one shard to another.
 
-use crate::{
+use super::{
     party_audit::{PATIENCE, party, run},
     struck::{SHIPPER, market, strike},
 };

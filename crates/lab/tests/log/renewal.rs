@@ -1,6 +1,6 @@
 //! Seeds are renewed although two operators spoil every ceremony that they are in, or are away.
 
-use crate::{CHEATERS, rounds_of_lane};
+use super::{CHEATERS, rounds_of_lane};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,

@@ -1,6 +1,6 @@
 //! A cheating leader spends its allowance on a motion that has been enacted before.
 
-use crate::{CHEATERS, lane};
+use super::{CHEATERS, lane};
 use bulkhead_consensus::LogMessage;
 use bulkhead_control::message::ControlMessage;
 use bulkhead_lab::{

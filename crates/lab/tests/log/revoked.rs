@@ -1,7 +1,7 @@
 //! Two cheaters and a worker that is cut off from its control node book a sheet that a revoked party
 //! signs after the administrators have been told that it is in force.
 
-use crate::{CHEATERS, rounds_of_lane};
+use super::{CHEATERS, rounds_of_lane};
 use bulkhead_audit::fetch_ledger;
 use bulkhead_devnet::local::Node;
 use bulkhead_intake::IntakeMessage;

@@ -2,7 +2,7 @@
 //! sign another genesis with its successor. Only then does the dead process's `Locked` reach three
 //! of them.
 
-use crate::lane;
+use super::lane;
 use bulkhead_control::message::ControlMessage;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{

@@ -1,7 +1,7 @@
 //! Two honest operators have seen a change become final, and the other three have not. Two cheaters
 //! tell the first that they have it too, and the others that they do not.
 
-use crate::{CHEATERS, lane};
+use super::{CHEATERS, lane};
 use bulkhead_audit::fetch_ledger;
 use bulkhead_consensus::{Channel, LogMessage};
 use bulkhead_control::message::ControlMessage;

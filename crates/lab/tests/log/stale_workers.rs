@@ -1,7 +1,7 @@
 //! Workers that are cut off from their control nodes go on sighting sheets by an old ledger, even
 //! after their shards have gone to their siblings.
 
-use crate::lane;
+use super::lane;
 use bulkhead_audit::fetch_ledger;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, stage};

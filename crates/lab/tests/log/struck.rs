@@ -3,7 +3,7 @@
 //! Every staged run compares the results and the listing with those of the agreed sheets, and its
 //! audit repeats the shuffle.
 
-use crate::{
+use super::{
     CHEATERS,
     revoked::{LAGGARD, SightEverything},
 };

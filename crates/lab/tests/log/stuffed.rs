@@ -1,7 +1,7 @@
 //! One cheating operator submits motions that nobody has signed. They must not take the honest
 //! control nodes' disks, which are never pruned.
 
-use crate::{CHEATERS, lane};
+use super::{CHEATERS, lane};
 use bulkhead_audit::fetch_ledger;
 use bulkhead_consensus::{CHEATERS_BURST_BYTES_MAX, CHEATERS_BYTES_PER_DAY_MAX};
 use bulkhead_devnet::local::Node;

@@ -1,7 +1,7 @@
 //! A thief has a removed device, and the help of two cheaters and of a worker that is cut off from its control
 //! node. The registrar helps too.
 
-use crate::{CHEATERS, revoked::LAGGARD, rounds_of_lane};
+use super::{CHEATERS, revoked::LAGGARD, rounds_of_lane};
 use bulkhead_client::{
     Client, Config, Order,
     account::{AccountKeys, Amendment, RecoveryCode, Registry},

@@ -1,6 +1,6 @@
 //! Cheaters that send the true record slowly must cost a time that does not grow with the record.
 
-use crate::{BULKY, until_read, worker};
+use super::{BULKY, until_read, worker};
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Scenario, stage},

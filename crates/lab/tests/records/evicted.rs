@@ -1,6 +1,6 @@
 //! The results of a long, stored round must come at once, whatever else the workers are asked.
 
-use crate::{
+use super::{
     long::{browse, client},
     until_read,
 };

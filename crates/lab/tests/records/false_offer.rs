@@ -1,6 +1,6 @@
 //! A cheater's offer of a record must not keep a worker from the honest peers that have it.
 
-use crate::{until_read, worker};
+use super::{until_read, worker};
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Scenario, stage},

@@ -1,6 +1,6 @@
 //! A record of many pieces must come at the pace of its link, whatever else its source is asked.
 
-use crate::{BULKY, until_read, worker};
+use super::{BULKY, until_read, worker};
 use bulkhead_client::{Client, Config, Focus};
 use bulkhead_lab::simulate::{Cluster, Scenario, stage};
 use bulkhead_primitives::{OperatorId, Window};

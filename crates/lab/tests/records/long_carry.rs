@@ -1,6 +1,6 @@
 //! Every shard of an operator must get a long carry, however many ask for it at once.
 
-use crate::{until_read, worker};
+use super::{until_read, worker};
 use bulkhead_host::Host;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},

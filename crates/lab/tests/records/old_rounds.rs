@@ -1,6 +1,6 @@
 //! Questions about several old rounds at once must not each have a record read anew.
 
-use crate::{LANE, until_read};
+use super::{LANE, until_read};
 use bulkhead_client::{Client, Config, Focus};
 use bulkhead_lab::simulate::{Cluster, Scenario, stage};
 use bulkhead_primitives::Window;

@@ -1,6 +1,6 @@
 //! A worker that adopts a record must serve it in a form that bidders and auditors accept.
 
-use crate::BULKY;
+use super::BULKY;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},

@@ -1,6 +1,6 @@
 //! A shard's records must reach its new worker from the old one, however slow the link is.
 
-use crate::{BULKY, until_read, worker};
+use super::{BULKY, until_read, worker};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Scenario, stage};
 use bulkhead_primitives::OperatorId;

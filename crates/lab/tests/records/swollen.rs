@@ -1,6 +1,6 @@
 //! A false record must not take more memory than the worker has.
 
-use crate::{LANE, until_read, worker};
+use super::{LANE, until_read, worker};
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, Peer, TappedLink},
     simulate::{Cluster, Member, Scenario, stage},

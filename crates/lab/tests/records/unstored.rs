@@ -1,7 +1,7 @@
 //! The ledger forgets a round's seals four rounds later. From then on only its record can save it in a
 //! disaster, so some operator among any three must have that.
 
-use crate::{until_read, worker};
+use super::{until_read, worker};
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{LANE, Scenario, stage},

@@ -1,6 +1,6 @@
 //! A thief or a leaver keeps its key, its disks and its addresses, and carries on as if nothing had changed.
 
-use crate::scene::*;
+use super::scene::*;
 use bulkhead_client::{Error, NotEnacted, Order};
 use bulkhead_control::message::ControlMessage;
 use bulkhead_lab::{

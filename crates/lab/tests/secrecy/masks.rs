@@ -5,7 +5,7 @@
 //! then put the same mask on the same value, and the two would look alike. That a retry under one
 //! label sends the same bytes is checked in every simulation, by the wiretap.
 
-use crate::recording::Recording;
+use super::recording::Recording;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, MpcAddress, Peer, TappedLink},

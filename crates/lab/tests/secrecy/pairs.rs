@@ -2,7 +2,7 @@
 //!
 //! Operators 0 and 1 pool all that they have with carrier 2, who bids too much and wins nothing.
 
-use crate::recording::{FOLDED, Frame, GROUP_BYTES, Recording, WIDE};
+use super::recording::{FOLDED, Frame, GROUP_BYTES, Recording, WIDE};
 use bulkhead_compiler::Network;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::simulate::{LANE, Member, Scenario};

@@ -1,6 +1,6 @@
 //! No bid is ever written down in plaintext, anywhere but on its bidder's own disk.
 
-use crate::{
+use super::{
     masks::{SOURCE, restart_workers, workload},
     recording::Recording,
 };

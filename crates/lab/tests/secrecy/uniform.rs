@@ -5,7 +5,7 @@
 //! other. The XOR of those two is then lopsided. So every group of 1,536 bits is compared with
 //! every other.
 
-use crate::{
+use super::{
     pairs::{WINDOW, World, record_on},
     recording::{GROUP_BYTES, Recording, WIDE},
 };

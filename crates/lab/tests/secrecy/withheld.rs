@@ -1,7 +1,7 @@
 //! What a program does not release stays shut, also where an optional's flag and value are opened
 //! together.
 
-use crate::recording::{Recording, WIDE};
+use super::recording::{Recording, WIDE};
 use bulkhead_compiler::Network;
 use bulkhead_lab::simulate::Scenario;
 use bulkhead_language::interface::Interface;

@@ -1,6 +1,6 @@
 //! The states of the model, its steps and its promises.
 
-use crate::rules::{Rules, Size, When};
+use super::rules::{Rules, Size, When};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model, Property};
 
 pub const SAVED_COUNTS: &str = "a saved sheet is in the agreed set";

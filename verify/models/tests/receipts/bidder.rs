@@ -1,6 +1,6 @@
 //! Whether the bidder may have been told that its sheet is saved, by the real [`ReceiptTally`].
 
-use crate::{CHEATER, OPERATORS, SHARD, log::Log, memo::Memo};
+use super::{CHEATER, OPERATORS, SHARD, log::Log, memo::Memo};
 use bulkhead_primitives::{Digest, OperatorId, Signed};
 use bulkhead_protocol::{
     fixtures,

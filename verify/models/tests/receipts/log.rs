@@ -1,6 +1,6 @@
 //! The log, as a small value that stands for a real [`Ledger`].
 
-use crate::{COMMITTEE, OPERATORS, SHARD, memo::Memo, process::SHEET_ID};
+use super::{COMMITTEE, OPERATORS, SHARD, memo::Memo, process::SHEET_ID};
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::{
     close::{Cause, MoveClose, OutageReport},

@@ -6,7 +6,7 @@
 //! Processes with equal summaries are taken to be equal, and whatever is asked of one is asked of
 //! each history that gets there, to check it.
 
-use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
+use super::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
 use bulkhead_intake::{
     BookName, BookReport, Effect, Intake, IntakeContext, IntakeMessage, RollCall, Start,
 };

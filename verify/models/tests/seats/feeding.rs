@@ -5,7 +5,7 @@
 //! replaced itself, and frames may be late. So restarts of either add no run, since all that a
 //! worker goes by is on its disk.
 
-use crate::{GENESIS, ME, assert_breaks, assert_sound, unsigned};
+use super::{GENESIS, ME, assert_breaks, assert_sound, unsigned};
 use bulkhead_protocol::{
     folder::{Folder, Identity, NewGeneration, Role, worker_seat},
     ledger::{Entry, Ledger},

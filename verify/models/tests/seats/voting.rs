@@ -6,7 +6,7 @@
 //! process has looked at. Only this operator's announcements are in the log, so an epoch is a
 //! length of the log.
 
-use crate::{GENESIS, ME, assert_breaks, assert_sound, unsigned};
+use super::{GENESIS, ME, assert_breaks, assert_sound, unsigned};
 use bulkhead_protocol::{
     folder::{Folder, Identity, Role},
     incarnation::{Announced, NewIncarnation, Scope},

@@ -1,7 +1,5 @@
 //! Stored records: fetching them from peers that lie or stall, and reading them for many at once.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 mod carry_flood;
 mod dripped;
 mod evicted;

@@ -4,8 +4,6 @@
 //! These tests find mistakes, and prove nothing: a leak that no statistic here is sensitive to
 //! would pass. Each has a control, in which the same check must find what it looks for.
 
-#![expect(clippy::unwrap_used, reason = "the tests' helpers are tests too")]
-
 mod masks;
 mod pairs;
 mod recording;

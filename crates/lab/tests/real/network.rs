@@ -1,5 +1,4 @@
 //! The product's commands, against real operators that are 60 ms apart.
-#![allow(clippy::unwrap_used)]
 
 use bulkhead_client::Admin;
 use bulkhead_devnet::local::{Launcher, Layout, LocalCluster, Size, make_key};

@@ -1,20 +1,12 @@
-//! What the engine allocates for a few very wide rows, against the bound that `explain` prints. It
-//! counts the whole process, so this is its only test.
+//! What the engine allocates for a few very wide rows, against the bound that `explain` prints.
 
-#![cfg(test)]
-
-mod loops;
-
+use crate::{ALLOCATOR, loops, turn};
 use bulkhead_compiler::{Network, Options, compile};
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_mpc_core::PlaintextBackend;
 use bulkhead_primitives::Window;
 use futures::executor::block_on;
-use peak_alloc::PeakAlloc;
 use std::time::Duration;
-
-#[global_allocator]
-static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 const FAR: Network = Network {
     round_trip_micros: 60_000,
@@ -83,6 +75,7 @@ fn engine_for(plan: &str, result: &str) -> Engine {
 
 #[test]
 fn wide_rows_stay_within_their_bound_on_memory() {
+    let _turn = turn();
     let mut beyond = Vec::new();
     for (plan, result, bids) in RULES {
         let engine = engine_for(plan, result);

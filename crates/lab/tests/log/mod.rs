@@ -1,5 +1,4 @@
 //! Cheaters who make the log grow, or keep others from reading it.
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod continuations;
 mod long_lot;

@@ -27,7 +27,6 @@
 //! - Time. A window closes, and its close moves, whenever the search likes.
 //! - Crashes between a write and its sync, quotas, and the worker's judgement of its disk, which is
 //!   a [`Belief`] here.
-#![allow(clippy::unwrap_used)]
 
 mod bidder;
 mod log;

@@ -6,14 +6,10 @@
 //! - [`cheats`] and [`sizes`] play bidders who do not follow their programs, or who flood an
 //!   auction.
 
-#[expect(dead_code, reason = "what labels release is not asked here")]
-#[path = "../random_programs/central.rs"]
-mod central;
 mod cheats;
-#[path = "../random_programs/committee.rs"]
-mod committee;
 mod sizes;
 
+use crate::random_programs::{central, committee};
 use bulkhead_compiler::{Options, Split};
 use bulkhead_engine::Engine;
 use bulkhead_language::{Diagnostic, Source};

@@ -2,8 +2,6 @@
 //! that no saved bid is lost, that each result follows from the secret state, and that the whole record
 //! passes an audit.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 mod leavers;
 mod scene;
 

@@ -1,37 +1,30 @@
-//! The estimate of memory against what the engine allocates. It counts the whole process, so this
-//! is its only test.
+//! The estimate of memory against what the engine allocates.
 
-#![cfg(test)]
-
-mod loops;
-
+use crate::{ALLOCATOR, loops, turn};
 use bulkhead_compiler::{Network, Options, compile};
 use bulkhead_engine::{Engine, STREAM_BIDS_MIN};
 use bulkhead_mpc_core::PlaintextBackend;
 use bulkhead_primitives::Window;
 use futures::executor::block_on;
-use peak_alloc::PeakAlloc;
-
-#[global_allocator]
-static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 #[test]
 fn the_estimate_of_memory_is_within_a_factor_of_two() {
+    let _turn = turn();
     let far = Network {
         round_trip_micros: 60_000,
         megabits_per_second: 1_000,
     };
     let mut wrong = Vec::new();
     for (source, auctions, bids) in [
-        (include_str!("loops/greedy.bh"), 1, 200),
-        (include_str!("loops/greedy.bh"), 1, 2_000),
-        (include_str!("loops/greedy.bh"), 250, 200),
-        (include_str!("loops/pairs.bh"), 250, 12),
-        (include_str!("loops/blend.bh"), 1, 20),
-        (include_str!("loops/until_full.bh"), 250, 200),
-        (include_str!("loops/running_cap.bh"), 250, 200),
-        (include_str!("../../../examples/lane.bh"), 250, 200),
-        (include_str!("../../../examples/capacity.bh"), 250, 200),
+        (include_str!("../loops/greedy.bh"), 1, 200),
+        (include_str!("../loops/greedy.bh"), 1, 2_000),
+        (include_str!("../loops/greedy.bh"), 250, 200),
+        (include_str!("../loops/pairs.bh"), 250, 12),
+        (include_str!("../loops/blend.bh"), 1, 20),
+        (include_str!("../loops/until_full.bh"), 250, 200),
+        (include_str!("../loops/running_cap.bh"), 250, 200),
+        (include_str!("../../../../examples/lane.bh"), 250, 200),
+        (include_str!("../../../../examples/capacity.bh"), 250, 200),
     ] {
         for network in [Network::default(), far] {
             let engine = Engine::new(

@@ -1,15 +1,9 @@
-//! Finding 294. A worker finds the parties in a public output without decoding it. This counts the
-//! memory of the whole process, so it is its only test.
+//! Finding 294. A worker finds the parties in a public output without decoding it.
 
-#![cfg(test)]
-
+use crate::{ALLOCATOR, turn};
 use bulkhead_compiler::{Options, compile};
 use bulkhead_engine::Engine;
 use bulkhead_primitives::Party;
-use peak_alloc::PeakAlloc;
-
-#[global_allocator]
-static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 const BOOK: &str = "
 committee 7 tolerating 2;
@@ -22,6 +16,7 @@ program week() {
 #[test]
 fn finding_the_parties_takes_less_memory_than_the_result() {
     const ROWS: u32 = 2_000;
+    let _turn = turn();
     let engine = Engine::new(compile(BOOK, Options::default()).unwrap().into());
     // The output's tag, and then its columns. Every flag is set, and 32 carriers take turns.
     let mut public = vec![0, 0];

@@ -1,20 +1,12 @@
-//! The budget for one auction's memory against what the engine allocates. It counts the whole
-//! process, so this is its only test.
+//! The budget for one auction's memory against what the engine allocates.
 
-#![cfg(test)]
-
-mod loops;
-
+use crate::{ALLOCATOR, loops, turn};
 use bulkhead_compiler::{Network, Options, compile};
 use bulkhead_engine::{Budget, Engine};
 use bulkhead_mpc_core::PlaintextBackend;
 use bulkhead_primitives::Window;
 use futures::executor::block_on;
-use peak_alloc::PeakAlloc;
 use std::time::Duration;
-
-#[global_allocator]
-static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 /// A worker sets 80 MiB aside for any batch, so a smaller budget would show nothing.
 const BUDGET: Budget = Budget {
@@ -24,18 +16,19 @@ const BUDGET: Budget = Budget {
 
 #[test]
 fn the_largest_auction_that_a_budget_admits_stays_within_it() {
+    let _turn = turn();
     let far = Network {
         round_trip_micros: 60_000,
         megabits_per_second: 1_000,
     };
     let mut beyond = Vec::new();
     for source in [
-        include_str!("loops/greedy.bh"),
-        include_str!("loops/pairs.bh"),
-        include_str!("loops/running_cap.bh"),
-        include_str!("../../../examples/lane.bh"),
-        include_str!("../../../examples/capacity.bh"),
-        include_str!("../../../examples/business/rate_index.bh"),
+        include_str!("../loops/greedy.bh"),
+        include_str!("../loops/pairs.bh"),
+        include_str!("../loops/running_cap.bh"),
+        include_str!("../../../../examples/lane.bh"),
+        include_str!("../../../../examples/capacity.bh"),
+        include_str!("../../../../examples/business/rate_index.bh"),
     ] {
         for network in [Network::default(), far] {
             let options = Options {

@@ -9,7 +9,6 @@
 //! the holder (`Identity::role`), and whether a ledger refutes a disk. The order in which a node
 //! asks those is restated here. The log itself is taken as given: it orders anything that was ever
 //! submitted, at any time.
-#![allow(clippy::unwrap_used)]
 
 mod feeding;
 mod voting;

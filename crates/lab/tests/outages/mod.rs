@@ -4,8 +4,6 @@
 //! close. The simulator checks by itself that every window gets its least time and that no seal is
 //! taken back.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
-
 mod appeals;
 mod cheaters;
 mod disks;

@@ -1,14 +1,13 @@
-//! Properties of random programs. `PROGRAMS=5000 cargo test --test random_programs -- --nocapture`
+//! Properties of random programs. `PROGRAMS=5000 cargo test --test all random_programs -- --nocapture`
 //! tries more of them, and prints how often each construct and mechanism was reached.
 
-mod central;
-mod committee;
-#[path = "../common/examples.rs"]
-mod examples;
+pub mod central;
+pub mod committee;
 mod generator;
 mod releases;
 mod sway;
 
+use crate::common::examples;
 use bulkhead_compiler::{Mechanism, Options, Split};
 use bulkhead_engine::Engine;
 use bulkhead_language::{Source, ir::Op, scalar::Binary};

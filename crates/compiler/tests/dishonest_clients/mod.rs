@@ -2,10 +2,8 @@
 //!
 //! For each random program, a search runs the central program on every honest bid that one carrier
 //! could make. Whatever bytes that carrier then sends, the compiled protocol must give one of those
-//! results. `PROGRAMS=20000 cargo test --test dishonest_clients -- --nocapture` tries more
+//! results. `PROGRAMS=20000 cargo test --test all dishonest_clients -- --nocapture` tries more
 //! programs.
-
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod generator;
 

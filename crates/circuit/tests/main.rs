@@ -1,0 +1,6 @@
+//! Circuits against the plain functions that they compute.
+
+#![cfg(test)]
+
+mod circuits;
+mod hostile;

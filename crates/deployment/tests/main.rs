@@ -1,0 +1,6 @@
+//! The hash of the circuits.
+
+#![cfg(test)]
+
+mod released;
+mod source_hash;

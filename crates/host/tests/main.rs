@@ -1,0 +1,10 @@
+//! Hosts on this machine.
+
+#![cfg(test)]
+
+mod far;
+mod link_set;
+mod lookups;
+mod machine;
+mod quic;
+mod websocket;

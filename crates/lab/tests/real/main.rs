@@ -1,0 +1,7 @@
+//! Clusters of real processes. They miss their deadlines beside the simulator's busy threads, so
+//! they are a program of their own.
+
+#![cfg(test)]
+
+mod network;
+mod processes;

@@ -1,0 +1,6 @@
+//! The language server, through its protocol.
+
+#![cfg(test)]
+
+mod editing;
+mod imports;

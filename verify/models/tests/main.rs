@@ -1,0 +1,27 @@
+//! Every model. Each says at its top what it covers and what it leaves out.
+
+#![cfg(test)]
+
+mod checkpoints;
+mod consensus_epochs;
+mod disaster;
+mod extracts;
+mod first_raise;
+mod key_change;
+mod later_keys;
+mod lines;
+mod load_transfer;
+mod mirror;
+mod missed_seeds;
+mod new_shard;
+mod one_close;
+mod open_rounds;
+mod power_cut;
+mod receipts;
+mod refounding;
+mod resharding;
+mod rosters;
+mod seats;
+mod upgrades;
+mod wary_voting;
+mod window;
