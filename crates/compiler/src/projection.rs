@@ -107,7 +107,11 @@ impl fmt::Display for Compiled {
             writeln!(
                 f,
                 "\nrole {}, getting {}",
-                if output.public { "anyone" } else { "recipient" },
+                if output.is_private() {
+                    "recipient"
+                } else {
+                    "anyone"
+                },
                 output.name
             )?;
             block(f, recipient, "receive", "learn")?;

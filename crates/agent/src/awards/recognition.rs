@@ -26,7 +26,7 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
         if output.stage < final_stage || (must_confirm && output.name != WINNER) {
             continue;
         }
-        let outputs = if output.public {
+        let outputs = if output.is_public() {
             &result.public
         } else {
             &result.private
@@ -34,7 +34,11 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
         let Some(value) = outputs.as_ref().and_then(|all| all.get(&output.name)) else {
             continue;
         };
-        let is_for_party = if is_own { !is_unsold } else { !output.public };
+        let is_for_party = if is_own {
+            !is_unsold
+        } else {
+            output.is_private()
+        };
         if names(&output.shape, value, party) || (is_for_party && is_something(value)) {
             return true;
         }

@@ -69,7 +69,7 @@ pub(crate) fn public_party<'a>(interface: &'a Interface, name: &str) -> Option<&
         shape => shape,
     };
     let is_party = matches!(shape, Shape::Member(_) | Shape::Scalar(Scalar::Party));
-    (output.public && is_party).then_some(output)
+    (output.is_public() && is_party).then_some(output)
 }
 
 impl AuctionResult {

@@ -252,7 +252,7 @@ pub fn winning_output(
     let mut parties = Vec::new();
     let mut flags = Vec::new();
     // Anyone sees how many bids follow a win, so they must not depend on a private output.
-    for output in interface.outputs.iter().filter(|output| output.public) {
+    for output in interface.outputs.iter().filter(|output| output.is_public()) {
         let shape = match &output.shape {
             Shape::Optional(value) => value,
             shape => shape,

@@ -53,7 +53,7 @@ impl Client {
             named.insert(result.auction, &public | &private.unwrap_or_default());
         }
         let mut outputs = self.engine().interface().outputs.iter();
-        let may_name_in_secret = outputs.any(|it| !it.public && can_name_a_party(&it.shape));
+        let may_name_in_secret = outputs.any(|it| it.is_private() && can_name_a_party(&it.shape));
         let select = |known: &Profiles| {
             let find = |party: &Party| Some((*party, known.get(party)?.clone()));
             let auctions = named.iter();

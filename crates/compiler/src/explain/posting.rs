@@ -52,6 +52,18 @@ fn sentences(interface: &Interface, posting: &Posting) -> Vec<String> {
     let mut sentences = vec![format!(
         "Auctions may be posted by {by}, who is then their `{poster}`. No administrator sees them first."
     )];
+    sentences.push(match interface.award_output().map(|it| &interface.outputs[it]) {
+        Some(output) if output.is_public() => format!(
+            "A load runs until `{}` names somebody, or it is cancelled or expires.",
+            output.name
+        ),
+        Some(_) => "A load runs until it is `awarded`, is cancelled or expires. No party is sent that output. \
+                    Operators see it, and any one could leak it unnoticed."
+            .to_owned(),
+        None => "No output says whether a load is awarded, so each load runs once. \
+                 To let unsold loads run again, output `awarded` to `operators`."
+            .to_owned(),
+    });
     if !posting.chooses.is_empty() {
         sentences.push(format!(
             "The poster chooses {}, and may give any value of the type.",

@@ -210,9 +210,9 @@ impl<'a> Authority<'a> {
     /// What a recipient computes for itself bears no operator's signature, so nobody else can rely
     /// on it.
     pub fn finished_by_recipient(&self, output: usize) -> Verdict {
-        let is_public = self.source.interface.outputs[output].public;
+        let is_private = self.source.interface.outputs[output].is_private();
         require(
-            !is_public && !self.relied_on.contains(&output),
+            is_private && !self.relied_on.contains(&output),
             Flaw::Uncertified(output),
         )
     }

@@ -113,7 +113,7 @@ impl Operator<'_> {
                     .clear(&batch, &mut self)
                     .await
                     .expect("a small batch clears");
-                for ((auction, ClearedAuction { outcome, carry }), line) in
+                for ((auction, ClearedAuction { outcome, carry, .. }), line) in
                     batch.auctions.iter().zip(endings).zip(&mut lines[first..])
                 {
                     self.see_outcome(&outcome);

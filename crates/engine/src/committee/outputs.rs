@@ -7,11 +7,14 @@ use crate::{
     machine::{Delivery, Effects},
 };
 use bulkhead_compiler::Compiled;
+use bulkhead_language::interface::{Award, Interface};
 use bulkhead_mpc_core::{MpcBackend, Rows};
 use bulkhead_primitives::{AuctionId, Party};
 use std::ops::Range;
 
-pub struct Outputs {
+pub struct Outputs<'a> {
+    interface: &'a Interface,
+    award_output: Option<usize>,
     /// In the program's order.
     parcels: Vec<Parcel>,
 }
@@ -32,8 +35,8 @@ impl Parcel {
             when,
             values,
         } = delivery;
-        // An output without a recipient is published, so it must be one that is declared public.
-        if compiled.interface().outputs[*output].public != to.is_none() {
+        // An output without a recipient is published, so it must be one that is declared no secret.
+        if compiled.interface().outputs[*output].is_private() != to.is_some() {
             return Err(Error::Invalid("an output has the wrong recipient"));
         }
         let values = match to {
@@ -77,20 +80,31 @@ impl Parcel {
     }
 }
 
-impl Outputs {
-    pub fn new(compiled: &Compiled, effects: &Effects) -> Result<Self, Error> {
+impl<'a> Outputs<'a> {
+    pub fn new(compiled: &'a Compiled, effects: &Effects) -> Result<Self, Error> {
         let parcels = effects
             .deliveries
             .iter()
             .map(|delivery| Parcel::new(compiled, delivery));
         Ok(Self {
+            interface: compiled.interface(),
+            award_output: compiled.interface().award_output(),
             parcels: parcels.collect::<Result<_, _>>()?,
         })
     }
 
+    pub fn award(&self, lane: usize) -> Option<Award> {
+        let output = self.award_output?;
+        let parcel = self.parcels.iter().find(|it| it.output == output)?;
+        let place = parcel.places(lane).next()?;
+        let columns = parcel.values.iter().map(|value| value.planes[0][place]);
+        self.interface.outputs[output].award_in(&Vec::from_iter(columns))
+    }
+
     pub fn write_public(&self, lane: usize, to: &mut Vec<u8>) {
         for parcel in &self.parcels {
-            let is_public = parcel.to.is_none();
+            // Every party can ask for these bytes, so what is for the operators stays out.
+            let is_public = self.interface.outputs[parcel.output].is_public();
             if !is_public || parcel.places(lane).count() == 0 {
                 continue;
             }

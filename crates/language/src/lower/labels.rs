@@ -194,11 +194,21 @@ impl<'a> Lowerer<'a> {
                 .collect::<Lowered<_>>()
         };
         self.step(principal.span, |this| match &principal.node {
+            // One cheating operator can tell everyone, so what it reads is no secret.
+            _ if this.names_operators(principal) => Ok(Principal::All),
             PrincipalKind::Path(name, fields) => this.named_principal(name, fields, owners),
             PrincipalKind::Operators(count) => this.operators(*count).map(Principal::Operators),
             PrincipalKind::Either(parts) => each(this, parts).map(Principal::Either),
             PrincipalKind::Together(parts) => each(this, parts).map(Principal::Together),
         })
+    }
+
+    /// Whether it is just the word `operators`, and no variable has that name.
+    pub fn names_operators(&mut self, principal: &syntax::Principal) -> bool {
+        let PrincipalKind::Path(name, fields) = &principal.node else {
+            return false;
+        };
+        name.node == "operators" && fields.is_empty() && self.local(&name.node).is_none()
     }
 
     fn named_principal(

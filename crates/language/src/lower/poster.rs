@@ -6,7 +6,8 @@
 
 use super::{Lowered, Lowerer};
 use crate::{
-    interface::{Field, Shape, state_key_line},
+    interface::{AWARDED, Field, Output, Recipients, Shape, state_key_line},
+    scalar::Scalar,
     syntax::Name,
     table::POSTING_KEYS,
 };
@@ -52,6 +53,35 @@ impl Lowerer<'_> {
         );
         let note = "a list such as `[party; ..8]` is only data, and may be posted, but everyone can read it and the other parameters";
         Err(self.report(error.note(note)))
+    }
+
+    /// For an output to `operators`.
+    pub fn check_awarded(&mut self, output: &Output) -> Lowered<()> {
+        if self.interface.poster.is_none() || output.name != AWARDED {
+            return self.fail_with(
+                "only `awarded` goes to `operators`, in a program with `posted by`",
+                "it tells them that the load must run no more: `output awarded to operators = winner;`",
+            );
+        }
+        if !output.is_party() && output.shape != Shape::Scalar(Scalar::Bool) {
+            return self.fail_with(
+                "`awarded` must be a `bool` or a `party?`",
+                "say whether there is a deal, as in `deal.is_some()`, or with whom",
+            );
+        }
+        Ok(())
+    }
+
+    /// A later stage could still undo the deal, or make one.
+    pub fn check_nothing_is_awarded_yet(&mut self) -> Lowered<()> {
+        let mut outputs = self.interface.outputs.iter();
+        if outputs.any(|output| output.to == Recipients::Operators) {
+            return self.fail_with(
+                "no stage can follow the one that outputs `awarded`",
+                "output `awarded` in the last stage",
+            );
+        }
+        Ok(())
     }
 
     /// Whoever can name a key can use its state, and can keep others from it for a round.

@@ -138,7 +138,7 @@ impl Clearing {
             .pad_owners(live.window.round);
         let pads = Arc::new(PadCache::for_bids(seeds.clone(), server.deployment, owners));
         let outputs = &self.engine.interface().outputs;
-        let has_private = outputs.iter().any(|output| !output.public);
+        let has_private = outputs.iter().any(|output| output.is_private());
         let output_keys = OutputKeys::shared(&server.worker, server.deployment, &seeds);
         let _deriving = has_private.then(|| {
             self.host
