@@ -20,6 +20,7 @@ mod power_cut;
 mod receipts;
 mod refounding;
 mod resharding;
+mod resting_terms;
 mod rosters;
 mod seats;
 mod upgrades;
