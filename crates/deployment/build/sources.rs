@@ -87,7 +87,7 @@ const ITEMS: &[(&str, &[&str])] = &[
         &["TERMS_VERSION", "bid_of", "new", "rows"],
     ),
     ("worker/src/shard", &["listing", "shard", "sharding"]),
-    ("worker/src/view", &["seeds_of"]),
+    ("protocol/src/view", &["seeds_of"]),
 ];
 
 /// The hash of those items in the last release that left them out (8ac24a05). They count for nothing

@@ -9,6 +9,7 @@ use bulkhead_lab::{
 };
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::voucher::Voucher;
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
@@ -84,7 +85,7 @@ struct LosePages(Arc<Mutex<BTreeSet<u8>>>);
 
 impl Meddler for LosePages {
     fn incoming(&mut self, _: &mut Insider, link: &TappedLink, message: Message) -> Vec<Message> {
-        if let Message::Note(Note::VoucherPage(..)) = message
+        if let Message::Note(Note::Records(RecordMessage::VoucherPage(..))) = message
             && let Peer::Operator(sender) = link.peer
             && self.0.lock().contains(&sender.0)
         {

@@ -64,4 +64,5 @@ pub mod stock;
 pub mod terms;
 pub mod timing;
 pub mod versions;
+pub mod view;
 pub mod voucher;

@@ -6,20 +6,19 @@ use bulkhead_primitives::{
     DeploymentId, Digest, Party, PublicKey, Roster, SeedEpoch, Shard, Signed, Window, codec,
 };
 use bulkhead_protocol::{
-    bidder::{Interest, Packing, Part, REQUEST_BYTES_MAX},
+    bidder::REQUEST_BYTES_MAX,
     circuits::CircuitsSerial,
-    extract::Extract,
     incarnation::Incarnation,
     ledger::MirrorName,
-    record::Piece,
     results::{ShardResult, SignedHead},
     versions::GrantPage,
-    voucher::VoucherPage,
 };
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
+
+pub use bulkhead_records::watch::{Packed, ShardReport, Ticket, Watch};
 
 pub const COUNTERPART_LIMITS: Limits = Limits {
     kind: LinkKind::Counterpart,
@@ -144,8 +143,7 @@ impl Greeting {
 pub enum Note {
     Intake(Window, bulkhead_intake::IntakeMessage),
     Vote(Signed<ShardResult>),
-    WantPiece(Window, u32),
-    Piece(Piece),
+    Records(bulkhead_records::RecordMessage),
     /// Asks which of the sender's incarnations the receiver has seen in the log.
     WantMyIncarnation,
     YourIncarnation(Incarnation),
@@ -159,17 +157,8 @@ pub enum Note {
         nonce: u64,
         page: GrantPage,
     },
-    Vouching(Window, crate::shard::records::vouching::VouchingMessage),
-    WantVoucherPage(Window, u32),
-    /// `None` if the sender lacks the voucher, or that page.
-    VoucherPage(Window, Option<VoucherPage>),
     /// Passes on the sender's siblings' [`SiblingMessage::NewShardUnableFor`], by the shards' indices.
     NewShardsUnableFor(Window, Vec<(u16, Duration)>),
-    /// Answered only by those who have synced the window's voucher.
-    WhoKeepsVoucher(Window),
-    KeepsVoucher(Window),
-    /// Answers a probe for a record from before a refounding.
-    MayBeCold(Window),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean
@@ -235,49 +224,6 @@ pub struct PassedKeys {
     pub epoch: SeedEpoch,
     /// Each party comes with the key that it reads by.
     pub held: Vec<((Party, PublicKey), HeldOutputKeys)>,
-}
-
-/// Names a watch, among all that one gateway's process ever has.
-pub type Ticket = u64;
-
-/// One bidder's wait for one shard's results.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Watch {
-    pub ticket: Ticket,
-    pub party: Party,
-    pub also: Interest,
-    pub packing: Packing,
-}
-
-/// A shard's answer to many watches of one gateway.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ShardReport {
-    pub index: u16,
-    pub head: SignedHead,
-    /// Rising.
-    pub answered: Vec<Range<Ticket>>,
-    /// For those of them that the shard has anything for, rising.
-    pub parts: Vec<(Ticket, Packed)>,
-}
-
-/// What a shard has for one watch, in the watch's [`Packing`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Packed {
-    Extract(Extract),
-    Excerpt(Part),
-}
-
-impl Packed {
-    pub fn size_bytes(&self) -> u64 {
-        match self {
-            Self::Extract(extract) => extract.size_bytes(),
-            Self::Excerpt(part) => part.size_bytes(),
-        }
-    }
-
-    pub fn has_excerpt(&self) -> bool {
-        matches!(self, Self::Excerpt(part) if part.excerpt.is_some())
-    }
 }
 
 /// A bidder's request on its way to the worker that serves its shard, or a reply on its way back.

@@ -13,7 +13,8 @@ use bulkhead_protocol::{
     bidder::Reply,
     voucher::{Leaves, VoucherPage},
 };
-use bulkhead_worker::{VouchingMessage, wire::Note};
+use bulkhead_records::{RecordMessage, VouchingMessage};
+use bulkhead_worker::wire::Note;
 use bytes::Bytes;
 
 #[derive(Default)]
@@ -40,16 +41,24 @@ impl Meddler for Lie {
                     commitment.0[0] ^= 1;
                 }
             }
-            Message::Note(Note::Vouching(_, VouchingMessage::Column { column, .. })) => {
+            Message::Note(Note::Records(RecordMessage::Vouching(
+                _,
+                VouchingMessage::Column { column, .. },
+            ))) => {
                 column.fill(Digest::ZERO);
             }
-            Message::Note(Note::Vouching(_, VouchingMessage::Vote(vote))) => {
+            Message::Note(Note::Records(RecordMessage::Vouching(
+                _,
+                VouchingMessage::Vote(vote),
+            ))) => {
                 vote.statement.pads = Digest::ZERO;
                 if let Some(signed) = insider.sign(vote.statement.clone()) {
                     **vote = signed;
                 }
             }
-            Message::Note(Note::VoucherPage(_, Some(page))) => falsify_voucher(page),
+            Message::Note(Note::Records(RecordMessage::VoucherPage(_, Some(page)))) => {
+                falsify_voucher(page)
+            }
             _ => {}
         }
         vec![message]

@@ -7,6 +7,7 @@
 use crate::intercept::{Insider, Meddler, Message, MpcAddress, Peer, TappedLink};
 use bulkhead_control::message::ControlMessage;
 use bulkhead_primitives::{Shard, Window};
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use rand::RngExt;
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ impl Meddler for Silent {
                 _,
             )
             | Message::Note(Note::Intake(window, _)) => *window,
-            Message::Note(Note::Vote(_) | Note::Piece(_))
+            Message::Note(Note::Vote(_) | Note::Records(RecordMessage::Piece(_)))
             | Message::Control(ControlMessage::Head(_)) => {
                 return vec![];
             }

@@ -13,6 +13,7 @@ use bulkhead_mpc_core::{
 use bulkhead_mpc_net::wire::MpcMessage;
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::bidder::Reply;
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -73,7 +74,7 @@ impl Meddler for SoreLoser {
             Message::Note(Note::Vote(vote)) => {
                 (vote.statement.shard.window, Some(vote.statement.results))
             }
-            Message::Note(Note::Piece(piece)) => (piece.shard.window, None),
+            Message::Note(Note::Records(RecordMessage::Piece(piece))) => (piece.shard.window, None),
             Message::Control(ControlMessage::Head(head)) => {
                 (head.statement.window, Some(head.statement.shards))
             }

@@ -6,6 +6,7 @@ use bulkhead_lab::{
     simulate::{Cluster, Scenario, stage},
 };
 use bulkhead_primitives::OperatorId;
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
@@ -24,7 +25,7 @@ impl Meddler for Drip {
         line: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        let Message::Note(Note::Piece(piece)) = &message else {
+        let Message::Note(Note::Records(RecordMessage::Piece(piece))) = &message else {
             return vec![message];
         };
         if !CHEATERS.contains(&insider.me.0) || piece.number == 0 || piece.answers_probe() {

@@ -7,6 +7,7 @@ use bulkhead_lab::{
 };
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::record::{FIRST_PROBE, PIECE_BYTES, Piece};
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use std::{
@@ -35,7 +36,7 @@ impl Meddler for FalseOffer {
         message: Message,
     ) -> Vec<Message> {
         if CHEATERS.contains(&insider.me)
-            && let Message::Note(Note::WantPiece(window, number)) = &message
+            && let Message::Note(Note::Records(RecordMessage::WantPiece(window, number))) = &message
             && let Peer::Operator(peer) = line.peer
         {
             if *number >= FIRST_PROBE && self.is_offering.load(Relaxed) {
@@ -50,7 +51,7 @@ impl Meddler for FalseOffer {
                     bytes: vec![0; PIECE_BYTES].into(),
                 };
                 insider.confess("offered a long record");
-                insider.tell(peer, shard, Note::Piece(piece));
+                insider.tell(peer, shard, Note::Records(RecordMessage::Piece(piece)));
             }
             return Vec::new();
         }

@@ -8,6 +8,7 @@ use bulkhead_lab::{
 };
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::bidder::Reply;
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
@@ -33,7 +34,7 @@ impl Meddler for Recut {
         }
         match &mut message {
             Message::Reply(Reply::Record(..)) => return Vec::new(),
-            Message::Note(Note::Piece(piece))
+            Message::Note(Note::Records(RecordMessage::Piece(piece)))
                 if self.is_recutting && !piece.answers_probe() && piece.shard.window.round == 0 =>
             {
                 assert_eq!(piece.of, 2);

@@ -7,6 +7,7 @@ use bulkhead_lab::{
 };
 use bulkhead_primitives::{OperatorId, Shard, codec};
 use bulkhead_protocol::record::{FIRST_PROBE, PIECE_BYTES, Piece, Record};
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
@@ -32,12 +33,12 @@ impl Swell {
     fn false_piece(shard: Shard, number: u32, start: &[u8]) -> Note {
         let mut bytes = vec![0; PIECE_BYTES];
         bytes[..start.len()].copy_from_slice(start);
-        Note::Piece(Piece {
+        Note::Records(RecordMessage::Piece(Piece {
             shard,
             number,
             of: PIECES,
             bytes: bytes.into(),
-        })
+        }))
     }
 }
 
@@ -49,7 +50,10 @@ impl Meddler for Swell {
         message: Message,
     ) -> Vec<Message> {
         if insider.me == CHEATER
-            && let Message::Note(Note::WantPiece(window, number @ 1..FIRST_PROBE)) = &message
+            && let Message::Note(Note::Records(RecordMessage::WantPiece(
+                window,
+                number @ 1..FIRST_PROBE,
+            ))) = &message
             && let Peer::Operator(peer) = line.peer
         {
             let shard = window.shard(0);
@@ -65,7 +69,7 @@ impl Meddler for Swell {
         _: &TappedLink,
         message: Message,
     ) -> Vec<Message> {
-        let Message::Note(Note::Piece(piece)) = &message else {
+        let Message::Note(Note::Records(RecordMessage::Piece(piece))) = &message else {
             return vec![message];
         };
         if insider.me != CHEATER || piece.answers_probe() {

@@ -7,6 +7,7 @@ use bulkhead_lab::{
     simulate::{LANE, Scenario, stage},
 };
 use bulkhead_protocol::ledger::REMEMBERED_ROUNDS;
+use bulkhead_records::RecordMessage;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use futures::future::{Either, select};
@@ -33,7 +34,7 @@ impl Meddler for Hindrance {
     ) -> Vec<Message> {
         let shard = match &message {
             Message::Mpc(address, _) => address.shard,
-            Message::Note(Note::Piece(piece)) => piece.shard,
+            Message::Note(Note::Records(RecordMessage::Piece(piece))) => piece.shard,
             _ => return vec![message],
         };
         if insider.me.0 >= 5 && shard.window.round == 0 && !self.is_lifted.load(Relaxed) {

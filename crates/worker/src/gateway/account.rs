@@ -1,18 +1,15 @@
 //! What one party may cost this worker, so that its flood delays nobody but itself.
 
 use crate::wire::{Relayed, SiblingMessage};
-use bulkhead_host::{Host, Sender};
-use bulkhead_primitives::{DeploymentId, Instant, Party, codec};
+use bulkhead_host::{Host, Sender, TokenBucket};
+use bulkhead_primitives::{DeploymentId, Party, codec};
 use bulkhead_protocol::{bidder::Reply, sheet::Refusal};
+use bulkhead_records::askers;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Work is reckoned in bytes: those read, those written, and a price for whatever else takes time.
-const BYTES_A_SECOND: u64 = 32 << 20;
-/// An allowance saves up for this long at most.
-const BURST: Duration = Duration::from_secs(4);
 const REQUEST_BYTES: usize = 2 << 10;
 /// An honest bidder seldom sends a sheet that is refused for good.
 const REFUSAL_BYTES: usize = 16 << 10;
@@ -23,22 +20,6 @@ const FORGERY_BYTES: usize = 4 << 20;
 const UNCHECKED_BYTES: u32 = 8 << 20;
 /// How many replies may wait for another, to share its packet.
 const HELD_REPLIES_MAX: usize = 16;
-
-/// A token bucket, kept as the moment at which it will be full again.
-#[derive(Default)]
-pub struct TokenBucket(Mutex<Instant>);
-
-impl TokenBucket {
-    pub fn charge(&self, bytes: usize, now: Instant) {
-        let mut full = self.0.lock();
-        *full = now.max(*full) + Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND);
-    }
-
-    /// How long until it is no longer overdrawn.
-    pub fn debt(&self, now: Instant) -> Duration {
-        self.0.lock().since(now).saturating_sub(BURST)
-    }
-}
 
 /// A way to reach a party.
 pub enum Outlet {
@@ -253,24 +234,24 @@ impl Outlet {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+impl askers::Account for Account {
+    fn party(&self) -> Party {
+        self.party
+    }
 
-    #[test]
-    fn an_allowance_permits_a_burst_and_then_its_rate() {
-        let allowance = TokenBucket::default();
-        let start = Instant::LONG_AGO + Duration::from_secs(1000);
-        allowance.charge(4 * BYTES_A_SECOND as usize, start);
-        assert_eq!(allowance.debt(start), Duration::ZERO);
-        allowance.charge(3 * BYTES_A_SECOND as usize, start);
-        assert_eq!(
-            allowance.debt(start + Duration::from_secs(1)),
-            Duration::from_secs(2)
-        );
+    fn allowance(&self) -> &TokenBucket {
+        &self.allowance
+    }
 
-        let much_later = start + Duration::from_secs(1000);
-        allowance.charge(5 * BYTES_A_SECOND as usize, much_later);
-        assert_eq!(allowance.debt(much_later), Duration::from_secs(1));
+    fn charge(&self, bytes: usize) {
+        self.charge(bytes);
+    }
+
+    fn debt(&self) -> Duration {
+        self.debt()
+    }
+
+    fn tell(&self, reply: &Reply) {
+        self.tell(reply);
     }
 }

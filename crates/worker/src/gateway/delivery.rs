@@ -15,14 +15,16 @@ use super::{
 use crate::{
     precedence::Claim,
     view::FeedState,
-    wire::{Relayed, SiblingMessage, Watch},
+    wire::{Relayed, ShardReport, SiblingMessage, Watch},
 };
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{EXACT_WATCH_MAX, Interest, Packing, Reply},
+    results::SignedHead,
     timing,
 };
+use bulkhead_records::askers;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -44,7 +46,6 @@ pub struct Delivery {
 }
 
 /// A gateway, as a shard server on this worker reaches it.
-#[derive(Clone)]
 pub struct Subscriber {
     own_gateway: Arc<Gateway>,
     /// `None` for this worker's own.
@@ -52,34 +53,36 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    pub(super) fn new(own_gateway: &Arc<Gateway>, link: Option<Sender>) -> Self {
-        Self {
+    pub(super) fn shared(own_gateway: &Arc<Gateway>, link: Option<Sender>) -> askers::Subscriber {
+        Arc::new(Self {
             own_gateway: own_gateway.clone(),
             link,
-        }
+        })
     }
 
-    pub fn tell(&self, message: SiblingMessage) {
+    fn tell(&self, message: SiblingMessage) {
         match &self.link {
             Some(link) => drop(link.send(codec::encode(&message))),
             None => self.own_gateway.hear_shard(message),
         }
     }
+}
 
-    /// The account, on this worker, of a party that the gateway watches for.
-    pub fn account(&self, deployment: DeploymentId, party: Party) -> Arc<Account> {
+impl askers::Gateway for Subscriber {
+    fn report(&self, report: ShardReport) {
+        self.tell(SiblingMessage::Report(report));
+    }
+
+    fn certify(&self, head: SignedHead) {
+        self.tell(SiblingMessage::Certified(head));
+    }
+
+    fn account(&self, deployment: DeploymentId, party: Party) -> Arc<dyn askers::Account> {
         self.own_gateway.account(deployment, party)
     }
 
-    pub fn is_same(&self, other: &Self) -> bool {
-        match (&self.link, &other.link) {
-            (Some(link), Some(other)) => link.is_same(other),
-            (link, other) => link.is_none() && other.is_none(),
-        }
-    }
-
-    pub fn is_gone(&self) -> bool {
-        self.link.as_ref().is_some_and(Sender::is_closed)
+    fn link(&self) -> Option<&Sender> {
+        self.link.as_ref()
     }
 }
 
@@ -213,7 +216,9 @@ impl Gateway {
     fn subscribe_to(self: &Arc<Self>, shard: Shard, watches: Vec<Watch>) {
         let deployment = shard.window.deployment;
         if let Some(server) = self.worker.server(deployment, shard.index) {
-            server.subscribe(shard.window, &Subscriber::new(self, None), watches);
+            server
+                .records
+                .subscribe(shard.window, &Subscriber::shared(self, None), watches);
         } else {
             let message = SiblingMessage::Subscribe(shard, watches);
             self.tell_sibling(deployment, shard.index, &message);

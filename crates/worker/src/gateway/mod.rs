@@ -17,10 +17,9 @@ mod selections;
 mod subscription;
 mod watches;
 
-pub use account::{Account, Room, TokenBucket};
-pub use delivery::Subscriber;
+pub use account::{Account, Room};
+pub use bulkhead_host::TokenBucket;
 pub use door::{Door, Submission};
-pub use watches::INTERESTS_MAX;
 
 use crate::{
     wire::{Greeting, SIBLING_LIMITS},

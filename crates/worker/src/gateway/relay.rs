@@ -10,9 +10,10 @@
 //! them together stay few.
 
 use super::{
-    Account, Gateway, Subscriber,
+    Account, Gateway,
     account::Outlet,
     bidder::{shard_of, weight_bytes},
+    delivery::Subscriber,
 };
 use crate::{
     shard::OutputKeys,
@@ -231,8 +232,8 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
             Ok(SiblingMessage::Leases(shard, leases)) => gateway.worker.take_leases(shard, leases),
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
-                    let subscriber = Subscriber::new(gateway, Some(link.sender.clone()));
-                    server.subscribe(shard.window, &subscriber, watches);
+                    let subscriber = Subscriber::shared(gateway, Some(link.sender.clone()));
+                    server.records.subscribe(shard.window, &subscriber, watches);
                 }
             }
             _ => {}

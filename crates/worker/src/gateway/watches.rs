@@ -15,14 +15,13 @@ use bulkhead_protocol::{
     page::PAGE_BYTES,
     results::SignedHead,
 };
+use bulkhead_records::watch::INTERESTS_MAX;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-/// How many different interests one party may have waiting on one window.
-pub const INTERESTS_MAX: usize = 4;
-/// The same over all windows. This also ends the watches that a dead shard never completes.
+/// How many watches one party may have over all windows. This also ends the watches that a dead shard never completes.
 const WATCHES_MAX: usize = 32;
 
 /// Replies that are due, each with its bidder.

@@ -2,7 +2,7 @@
 
 use super::{
     clearing::attempts,
-    seat::{handover, incarnation, record_handover},
+    seat::{handover, incarnation},
 };
 use crate::wire::{Greeting, MpcHeader, Note, SiblingMessage};
 use bulkhead_primitives::golden::Vectors;
@@ -18,8 +18,8 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<handover::Answer>("answer with a sibling's journals");
     vectors.encodings::<incarnation::Note>("record of a disk's history");
     vectors.encodings::<attempts::Note>("record of an attempt");
-    vectors.encodings::<record_handover::Want>("request for a sibling's record");
-    vectors.encodings::<record_handover::Answer>("answer with a sibling's record");
+    vectors.encodings::<super::records::handover::Want>("request for a sibling's record");
+    vectors.encodings::<super::records::handover::Answer>("answer with a sibling's record");
     vectors.encodings::<super::records::cold_layout::Contents>("contents of a cold window");
     vectors.encodings::<super::seat::mirror::Batch>("updates of a mirror");
     vectors.check(env!("CARGO_MANIFEST_DIR"));

@@ -11,7 +11,8 @@
 //! counterpart does not answer while others do, or never learns of our incarnation.
 
 use super::ShardServer;
-use crate::{latest::Latest, wire::Note};
+use crate::wire::Note;
+use bulkhead_host::Latest;
 use bulkhead_primitives::{Committee, Instant, OperatorId};
 use bulkhead_protocol::timing;
 use parking_lot::Mutex;

@@ -4,6 +4,7 @@
 pub use super::records::{
     archive::{intake_journal, record_journal},
     cold_holdings::ask_cold_store,
+    holdings::{AllHoldings, Holdings},
     voucher_store::voucher_journal,
 };
 
@@ -21,45 +22,10 @@ use bulkhead_protocol::{
     record::{PIECE_BYTES, Record},
     sighting::SightedSheet,
 };
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// So many of a shard's latest records are read, since those decide which rounds are void.
 const RECORDS_CHECKED: usize = 16;
-
-/// What a disk has of one shard of a deployment's windows.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holdings {
-    /// The operator's cold store has the records before this one.
-    pub horizon: Option<Window>,
-    pub records: BTreeSet<Window>,
-    pub books: BTreeMap<Window, HeldBooks>,
-}
-
-impl Holdings {
-    pub fn has_record(&self, window: Window) -> bool {
-        Some(window) < self.horizon || self.records.contains(&window)
-    }
-
-    /// Leaves out this window and all later ones.
-    pub fn cut_at(&mut self, end: Window) {
-        self.horizon = self.horizon.min(Some(end));
-        self.records.split_off(&end);
-        self.books.split_off(&end);
-    }
-
-    /// Adds what another of the operator's workers has. They share one cold store.
-    pub fn add(&mut self, other: Self) {
-        self.horizon = self.horizon.max(other.horizon);
-        self.records.extend(other.records);
-        for (window, books) in other.books {
-            self.books.entry(window).or_default().add(books);
-        }
-    }
-}
-
-/// By deployment and shard.
-pub type AllHoldings = BTreeMap<(DeploymentId, u16), Holdings>;
 
 /// It finds all that a worker would, if it started here. Whatever is damaged is left out.
 pub async fn read_holdings(host: &Host, roster: &Roster) -> Result<AllHoldings, Error> {

@@ -23,8 +23,8 @@ use super::{
     lifecycle::{self, Context, Standing, Timer},
     records::{archive::Announcement, record::EncodedRecord, results::ResultIndex, state_sync},
 };
-use crate::{Error, latest::Latest, view::FeedState, wire::Note};
-use bulkhead_host::{DiskError, Task, backend::Sleep};
+use crate::{Error, view::FeedState, wire::Note};
+use bulkhead_host::{DiskError, Latest, Task, backend::Sleep};
 use bulkhead_intake::{AgreedSet, IntakeContext, KeptSheet, Start};
 use bulkhead_mpc_net::{Computation, Leftovers};
 use bulkhead_primitives::{Window, codec};
@@ -213,7 +213,7 @@ impl WindowTask {
             && let Some(previous) = self.server.previous(self.window)
         {
             self.server.archive.published(previous).await;
-            self.server.until_released(previous).await;
+            self.server.records.until_released(previous).await;
         }
         self.backlog_is_short().await;
         let since = postings::until_listed(&self.server, self.window.round).await;
@@ -327,7 +327,7 @@ impl WindowTask {
     }
 
     fn index(&self, computed: Computed) -> Event {
-        let index = ResultIndex::new(&self.server, self.window, computed.results);
+        let index = ResultIndex::new(&self.server.records, self.window, computed.results);
         Event::Indexed(Arc::new(OwnResults {
             agreed: computed.agreed,
             index: Arc::new(index),
@@ -368,13 +368,13 @@ impl WindowTask {
     }
 
     async fn fetch(&self) -> Result<Event, Error> {
-        let record = state_sync::adopt(&self.server, self.window).await;
+        let record = state_sync::adopt(&self.server.records, self.window).await;
         Ok(Event::Recorded(record))
     }
 
     async fn encode(&self, own: Arc<OwnResults>, publication: Publication) -> Result<Event, Error> {
         let worker = &self.server.worker;
-        if !self.server.is_withheld(self.window) {
+        if !self.server.records.is_withheld(self.window) {
             worker.after_delivery(self.window).await;
         }
         let spool = worker.spool();
@@ -455,6 +455,7 @@ impl<'a> Driver<'a> {
         }
         live.count(&computed);
         live.server
+            .records
             .note_computed(live.server.worker.me, live.window);
         let vote = live.server.worker.sign(computed.cleared.clone());
         live.mailbox.handle(Event::Computed(vote));

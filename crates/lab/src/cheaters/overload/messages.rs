@@ -22,7 +22,8 @@ use bulkhead_protocol::{
     snapshot::Summary,
     voucher::{PAGE_RECIPIENTS, VoucherPage},
 };
-use bulkhead_worker::{VouchingMessage, wire::Note};
+use bulkhead_records::{RecordMessage, VouchingMessage};
+use bulkhead_worker::wire::Note;
 use bytes::Bytes;
 
 const SHEETS_KEPT: usize = 1024;
@@ -276,7 +277,10 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
             incarnation: ours.incarnation,
             tick: 0,
         }),
-        _ => Message::Note(Note::WantPiece(Window::first(shard.window.deployment), 0)),
+        _ => Message::Note(Note::Records(RecordMessage::WantPiece(
+            Window::first(shard.window.deployment),
+            0,
+        ))),
     };
     // Beside each kind goes a book of sheets that nobody will ever get, which the peer keeps
     // looking for.
@@ -319,7 +323,10 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
 
 /// Requests that make the peer read its disk, and a full page that it has not asked for.
 fn about_stored_vouchers(insider: &Insider, shard: Shard) -> Option<Vec<Bytes>> {
-    let request = Note::WantVoucherPage(Window::first(shard.window.deployment), 0);
+    let request = Note::Records(RecordMessage::WantVoucherPage(
+        Window::first(shard.window.deployment),
+        0,
+    ));
     let page = VoucherPage {
         certificate: forged_voucher(insider, shard)?,
         number: 0,
@@ -327,13 +334,24 @@ fn about_stored_vouchers(insider: &Insider, shard: Shard) -> Option<Vec<Bytes>> 
         path: merkle::Tree::new(vec![Digest::ZERO]).prove([0]),
     };
     let mut frames = copies(&Message::Note(request), NOTES_A_VOLLEY / 2);
-    frames.push(Message::Note(Note::VoucherPage(shard.window, Some(page))).encode());
+    frames.push(
+        Message::Note(Note::Records(RecordMessage::VoucherPage(
+            shard.window,
+            Some(page),
+        )))
+        .encode(),
+    );
     Some(frames)
 }
 
 /// Questions that are answered with columns, forged votes, and a full column.
 fn about_vouching(insider: &Insider, Aim { shard, peer, .. }: Aim) -> Option<Vec<Bytes>> {
-    let note = |message| Message::Note(Note::Vouching(shard.window, message));
+    let note = |message| {
+        Message::Note(Note::Records(RecordMessage::Vouching(
+            shard.window,
+            message,
+        )))
+    };
     let committee = insider.ledger.as_ref()?.roster().committee();
     let vote = Signed {
         statement: forged_voucher(insider, shard)?.statement,

@@ -11,10 +11,10 @@
 
 use crate::{
     gateway::Room,
-    latest::Latest,
     shard::{ShardServer, intake::driver::IntakeEvent, window::Lifecycle},
     wire::Note,
 };
+use bulkhead_host::Latest;
 use bulkhead_intake::{BookReport, IntakeMessage};
 use bulkhead_primitives::{OperatorId, Party, Window, codec};
 use bulkhead_protocol::{incarnation::Incarnation, timing, versions::GrantPage};

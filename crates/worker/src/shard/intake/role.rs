@@ -63,11 +63,11 @@ impl ShardServer {
             {
                 let ids = sheets.iter().map(|sheet| sheet.id(genesis)).collect();
                 self.archive
-                    .ask(window, Query::Verdicts(account, ids, room));
+                    .ask(window, Query::Verdicts(account, ids, Box::new(room)));
             }
         } else if let Some(mailbox) = self.mailbox(window) {
             mailbox.intake_driver.send(IntakeEvent::Sheets(batch)).ok();
-        } else if self.is_lost(window) {
+        } else if self.records.is_lost(window) {
             for Submission {
                 account, sheets, ..
             } in batch

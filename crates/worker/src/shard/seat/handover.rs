@@ -31,7 +31,7 @@ use crate::{
         seat::{
             incarnation::{DiskEvidence, DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
             mirror::spare::Mirror,
-            record_handover::{self, receive},
+            record_handover,
         },
         window::Mailbox,
     },
@@ -48,6 +48,7 @@ use bulkhead_protocol::{
     timing,
     versions::{GrantPage, HighestGrants},
 };
+use bulkhead_records::handover::receive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -213,7 +214,7 @@ impl Bequest<'_> {
     async fn answer(mut self, mut link: Link) -> Result<ControlFlow<()>, DiskError> {
         let mut answered = None;
         loop {
-            let question = match receive(self.worker, &mut link).await {
+            let question = match receive(&self.worker.host, &mut link).await {
                 Some(Need::Part(question)) => question,
                 Some(Need::Nothing) => return Ok(ControlFlow::Break(())),
                 Some(Need::Unknown) | None => return Ok(ControlFlow::Continue(())),
@@ -441,7 +442,7 @@ impl ShardServer {
             Err(need) => {
                 link.sender.send(codec::encode(&need));
                 // Closing the link first could cut that short.
-                receive::<Answer>(&self.worker, &mut link).await;
+                receive::<Answer>(&self.worker.host, &mut link).await;
                 return None;
             }
         };

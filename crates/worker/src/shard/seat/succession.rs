@@ -13,7 +13,8 @@
 //!
 //! Recovery asks for the same, but it also ends once the log has fixed the window.
 
-use crate::{latest::Latest, shard::ShardServer, wire::Note};
+use crate::{shard::ShardServer, wire::Note};
+use bulkhead_host::Latest;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{incarnation::Incarnation, timing};
 use std::collections::BTreeMap;

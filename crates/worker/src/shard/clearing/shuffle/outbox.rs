@@ -2,7 +2,6 @@
 
 use crate::{
     Error,
-    latest::Latest,
     shard::{
         ShardServer,
         clearing::gathering_pause,
@@ -10,7 +9,7 @@ use crate::{
     },
     wire::{Greeting, Manifest, StreamId, Streamed},
 };
-use bulkhead_host::{DiskError, Host, Link, Sender, Spool, Spooled, Tasks};
+use bulkhead_host::{DiskError, Host, Latest, Link, Sender, Spool, Spooled, Tasks};
 use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_primitives::{Party, Window, codec};
 use bulkhead_protocol::{

@@ -15,11 +15,10 @@ use super::outbox::{Splitter, routing_of};
 use crate::{
     Error,
     gateway::TokenBucket,
-    latest::Latest,
     shard::ShardServer,
     wire::{CARRY_LIMITS, Greeting, RescueRequest},
 };
-use bulkhead_host::{DiskError, Fetch, Fetcher, Link, Overlap, Spool, Spooled};
+use bulkhead_host::{DiskError, Fetch, Fetcher, Latest, Link, Overlap, Spool, Spooled};
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{ledger::Deployment, shards::Routing, terms::ListedPostings, timing};

@@ -3,11 +3,10 @@
 use super::{Batch, Update};
 use crate::{
     Error,
-    latest::Latest,
     shard::ShardServer,
     wire::{Greeting, SIBLING_LIMITS},
 };
-use bulkhead_host::{DiskError, Link, Spool, Spooled};
+use bulkhead_host::{DiskError, Latest, Link, Spool, Spooled};
 use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{
     feed::Report,

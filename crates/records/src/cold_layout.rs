@@ -3,7 +3,7 @@
 //! Each cluster has a part of the store. A window that a refounding has kept stays in the part of the
 //! *ancestor* that ran it.
 
-use crate::shard::ShardServer;
+use crate::Records;
 use bulkhead_cold_store::{ColdStore, Failure, HORIZON, Layout, Retention};
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Roster, Window};
 use serde::{Deserialize, Serialize};
@@ -14,14 +14,14 @@ const ADOPTED: &str = "ancestors-adopted";
 
 /// The pieces of one window.
 #[derive(Default, Serialize, Deserialize)]
-pub(in crate::shard) struct Contents {
+pub struct Contents {
     pub record: Vec<Digest>,
     /// One for each page. Empty if a quorum lacked the voucher.
     pub voucher: Vec<Digest>,
 }
 
 /// One shard's folders in an operator's store.
-pub(super) struct Parts {
+pub(crate) struct Parts {
     roster: Roster,
     deployment: DeploymentId,
     /// This cluster's part.
@@ -76,18 +76,17 @@ impl Parts {
     }
 }
 
-pub(super) struct WindowLayout {
-    server: Arc<ShardServer>,
+pub(crate) struct WindowLayout {
+    records: Arc<Records>,
     pub parts: Parts,
 }
 
 impl WindowLayout {
-    pub fn new(server: &Arc<ShardServer>, retention: &Retention) -> Self {
-        let worker = &server.worker;
-        let shard = (server.deployment, server.index);
+    pub fn new(records: &Arc<Records>, retention: &Retention) -> Self {
+        let shard = (records.deployment, records.index);
         Self {
-            server: server.clone(),
-            parts: Parts::new(retention, &worker.roster, worker.me, shard),
+            records: records.clone(),
+            parts: Parts::new(retention, &records.roster, records.me, shard),
         }
     }
 
@@ -117,17 +116,17 @@ impl WindowLayout {
 
     /// The horizon also passes the windows that have no shard of our index. Nothing of them can be lost.
     pub fn has_shard(&self, window: Window) -> bool {
-        self.server.is_in(&self.server.worker.view(), window)
+        self.records.is_in(&self.records.view(), window)
     }
 
     pub fn number_of(&self, window: Window) -> u64 {
-        window.round * u64::from(self.server.program.form.stages) + u64::from(window.stage)
+        window.round * u64::from(self.records.program.form.stages) + u64::from(window.stage)
     }
 
     pub fn window_numbered(&self, number: u64) -> Window {
-        let stages = u64::from(self.server.program.form.stages);
+        let stages = u64::from(self.records.program.form.stages);
         Window {
-            deployment: self.server.deployment,
+            deployment: self.records.deployment,
             round: number / stages,
             stage: (number % stages) as u8,
         }
@@ -143,13 +142,13 @@ impl Layout for WindowLayout {
     }
 
     fn end(&self) -> u64 {
-        let view = self.server.worker.view();
-        self.number_of(view.deployment(self.server.deployment).first_open())
+        let view = self.records.view();
+        self.number_of(view.deployment(self.records.deployment).first_open())
     }
 
     fn pieces(&self, number: u64, contents: Contents) -> Result<Vec<Digest>, Failure> {
         // A voucher may turn up after its window has gone to the store.
-        if contents.voucher.is_empty() && self.server.vouchers.has(self.window_numbered(number)) {
+        if contents.voucher.is_empty() && self.records.vouchers.has(self.window_numbered(number)) {
             return Err(Failure::Lost);
         }
         Ok([contents.record, contents.voucher].concat())
@@ -180,7 +179,7 @@ impl Layout for WindowLayout {
     }
 
     fn report_loss(&self, number: u64) {
-        let shard = self.server.shard(self.window_numbered(number));
+        let shard = self.records.shard(self.window_numbered(number));
         tracing::warn!(path = "cold-window-lost", %shard, "the cold store has lost a window, which will be fetched again");
     }
 }

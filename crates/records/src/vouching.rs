@@ -5,25 +5,15 @@
 //! a lost message or a restart costs only time. A voucher that the others have finished first, or
 //! whose seeds are gone, comes by `voucher_transfer`.
 
-use crate::{
-    Error,
-    gateway::TokenBucket,
-    latest::Latest,
-    shard::{
-        OutputKeys, ShardServer,
-        records::{archive::Announcement, voucher_store::Need},
-    },
-    view::FeedState,
-    wire::Note,
-};
-use bulkhead_host::DiskError;
+use crate::{RecordMessage, Records, archive::Announcement, voucher_store::Need};
+use bulkhead_host::{DiskError, Latest, TokenBucket};
 use bulkhead_mpc_core::{Holders, Seeds, output_keys::HeldOutputKeys};
-use bulkhead_primitives::{Certificate, Digest, Instant, OperatorId, Party, Signed, Window, codec};
+use bulkhead_primitives::{Certificate, Digest, Instant, OperatorId, Party, Signed, Window};
 use bulkhead_protocol::{
-    feed::Report,
     ledger::Entry,
     results::ShardResult,
     timing,
+    view::FeedState,
     voucher::{self, Column, Columns, Leaves, OwnColumns, Voucher},
 };
 use parking_lot::Mutex;
@@ -62,7 +52,7 @@ enum Kind {
 
 type Inbox = BTreeMap<(OperatorId, Kind), (Window, VouchingMessage)>;
 
-/// What the rest of the shard's server sees of the task.
+/// What the rest of the crate sees of the task.
 #[derive(Default)]
 pub struct Vouching {
     inbox: Latest<Inbox>,
@@ -82,19 +72,14 @@ impl Vouching {
     }
 }
 
-impl ShardServer {
-    pub(in crate::shard) fn take_vouching(
-        &self,
-        from: OperatorId,
-        window: Window,
-        message: VouchingMessage,
-    ) {
+impl Records {
+    pub fn take_vouching(&self, from: OperatorId, window: Window, message: VouchingMessage) {
         let kind = match &message {
             VouchingMessage::Want { .. } => Kind::Want,
             VouchingMessage::Column {
                 holders, column, ..
             } => {
-                let is_lacked = self.seeds_lacked(from, self.worker.me).contains(holders);
+                let is_lacked = self.seeds_lacked(from, self.me).contains(holders);
                 if !is_lacked || column.len() > voucher::PAGE_RECIPIENTS {
                     return;
                 }
@@ -108,7 +93,7 @@ impl ShardServer {
 
     /// The seeds that `holder` has and `other` has not.
     fn seeds_lacked(&self, holder: OperatorId, other: OperatorId) -> Vec<Holders> {
-        let held = Holders::including(self.worker.roster.committee(), holder);
+        let held = Holders::including(self.roster.committee(), holder);
         held.filter(|holders| !holders.contains(other)).collect()
     }
 
@@ -121,12 +106,12 @@ impl ShardServer {
     /// Passes over the old windows whose vouchers the log has, and gives the next. On a new disk its
     /// voucher would otherwise wait for all of theirs.
     fn skip_old_vouchers(&self) -> Window {
-        let view = self.worker.view();
+        let view = self.view();
         let recent = view.deployment(self.deployment).first_to_remember();
         let mut window = self.archive.horizon();
         while window < recent && self.is_logged(&view, window) {
             // They then come beside the records, and not after them. A cold store may have them.
-            if self.worker.config.retention.is_none() && self.is_in(&view, window) {
+            if self.retention.is_none() && self.is_in(&view, window) {
                 self.vouchers.want(window, Need::Wanted);
             }
             window = window.next(self.program.form.stages);
@@ -145,72 +130,70 @@ impl ShardServer {
     }
 }
 
-pub async fn vouch(server: Arc<ShardServer>) -> Result<(), Error> {
-    let worker = &server.worker;
-    let vouching = &server.vouching;
-    let program = voucher::program_digest(&server.program);
+pub async fn vouch(records: Arc<Records>) -> Result<(), DiskError> {
+    let vouching = &records.vouching;
+    let program = voucher::program_digest(&records.program);
     let mut allowances = BTreeMap::new();
-    let first_in_log = worker.view().deployment(server.deployment).first_in_log();
-    let mut window = server.skip_old_vouchers().max(first_in_log);
+    let first_in_log = records.view().deployment(records.deployment).first_in_log();
+    let mut window = records.skip_old_vouchers().max(first_in_log);
     loop {
-        worker
+        records
             .view
-            .until(|view| server.is_agreed(view, window))
+            .until(|view| records.is_agreed(view, window))
             .await;
-        if !server.is_in(&worker.view(), window) {
+        if !records.is_in(&records.view(), window) {
             *vouching.passed.lock() = Some(window);
-            window = window.next(server.program.form.stages);
+            window = window.next(records.program.form.stages);
             continue;
         }
-        *vouching.due_since.lock() = Some(worker.host.now());
-        let is_erased = |view: &Arc<FeedState>| server.has_erased_seeds_of(view, window);
+        *vouching.due_since.lock() = Some(records.host.now());
+        let is_erased = |view: &Arc<FeedState>| records.has_erased_seeds_of(view, window);
         let made = tokio::select! {
             biased;
-            () = server.vouchers.until_stored(window) => None,
-            () = worker.view.until(is_erased) => None,
-            () = server.archive.lost(window) => None,
-            made = make(&server, window, program, &mut allowances) => Some(made),
-            () = fetch_once_logged(&server, window) => None,
+            () = records.vouchers.until_stored(window) => None,
+            () = records.view.until(is_erased) => None,
+            () = records.archive.lost(window) => None,
+            made = make(&records, window, program, &mut allowances) => Some(made),
+            () = fetch_once_logged(&records, window) => None,
         };
         match made {
             Some((certificate, leaves)) => {
                 let pages = leaves.into_pages(&certificate);
-                server.vouchers.store(window, &pages).await?;
+                records.vouchers.store(window, &pages).await?;
             }
-            None => server.vouchers.want(window, Need::Wanted),
+            None => records.vouchers.want(window, Need::Wanted),
         }
         // No honest worker goes on before this, so the log never has a later voucher first.
-        put_into_log(&server, window).await?;
+        put_into_log(&records, window).await?;
         *vouching.passed.lock() = Some(window);
         *vouching.due_since.lock() = None;
-        window = window.next(server.program.form.stages);
+        window = window.next(records.program.form.stages);
     }
 }
 
 /// Those who have a voucher answer no more questions about its making. But a cheater can put one
 /// into the log and give it to nobody, so we go on making it meanwhile, and this never ends.
-async fn fetch_once_logged(server: &ShardServer, window: Window) {
-    let worker = &server.worker;
-    worker
+async fn fetch_once_logged(records: &Records, window: Window) {
+    records
         .view
-        .until(|view| server.is_logged(view, window))
+        .until(|view| records.is_logged(view, window))
         .await;
     loop {
-        server.vouchers.want(window, Need::Wanted);
-        worker.host.sleep(timing::RESEND_MIN).await;
+        records.vouchers.want(window, Need::Wanted);
+        records.host.sleep(timing::RESEND_MIN).await;
     }
 }
 
 /// Rules T1 to T3. Peers are answered from the moment that we have our own columns.
 async fn make(
-    server: &Arc<ShardServer>,
+    records: &Arc<Records>,
     window: Window,
     program: Digest,
     allowances: &mut BTreeMap<OperatorId, TokenBucket>,
 ) -> (Certificate<Voucher>, Leaves) {
-    let host = &server.worker.host;
-    let inbox = &server.vouching.inbox;
-    let mut draft = Draft::begin(server, window, program).await;
+    let host = &records.host;
+    let inbox = &records.vouching.inbox;
+    let mut draft = Draft::begin(records, window, program).await;
     let mut pause = timing::RETRY;
     let mut next_question = host.now();
     loop {
@@ -241,7 +224,7 @@ async fn make(
 
 /// One window's voucher in the making.
 struct Draft {
-    server: Arc<ShardServer>,
+    records: Arc<Records>,
     cleared: ShardResult,
     program: Digest,
     own: OwnColumns,
@@ -255,23 +238,21 @@ struct Draft {
 
 impl Draft {
     /// Waits until the window is stored and its seeds are here. The log must have agreed it.
-    async fn begin(server: &Arc<ShardServer>, window: Window, program: Digest) -> Self {
-        let worker = &server.worker;
-        if !server.archive.is_stored(window) {
-            server.archive.stored(window).await;
-            if !server.is_withheld(window) {
-                worker.host.sleep(DELIVERY_TIME).await;
+    async fn begin(records: &Arc<Records>, window: Window, program: Digest) -> Self {
+        if !records.archive.is_stored(window) {
+            records.archive.stored(window).await;
+            if !records.is_withheld(window) {
+                records.host.sleep(DELIVERY_TIME).await;
             }
         }
-        let seeds = worker.view.find(|view| view.seeds_of(window)).await;
-        let announcement = server.archive.announcement(window).await;
+        let seeds = records.view.find(|view| view.seeds_of(window)).await;
+        let announcement = records.archive.announcement(window).await;
         let cleared = announcement.publication.cleared.clone();
-        let keys = OutputKeys::shared(worker, server.deployment, &seeds);
-        let keys_of = keys.in_window(window, &worker.view());
+        let keys_of = records.server.output_keys(window, &seeds);
         let commit = move || own_columns(&announcement, &seeds, keys_of);
-        let own = worker.host.compute(commit).await;
+        let own = records.host.compute(commit).await;
         Self {
-            server: server.clone(),
+            records: records.clone(),
             cleared,
             program,
             columns: own.page(0),
@@ -281,17 +262,17 @@ impl Draft {
         }
     }
 
-    fn note(&self, message: VouchingMessage) -> Note {
-        Note::Vouching(self.cleared.shard.window, message)
+    fn note(&self, message: VouchingMessage) -> RecordMessage {
+        RecordMessage::Vouching(self.cleared.shard.window, message)
     }
 
     fn ask(&self) {
-        let worker = &self.server.worker;
-        for peer in worker.roster.committee().peers(worker.me) {
+        let records = &self.records;
+        for peer in records.roster.committee().peers(records.me) {
             let awaits_columns = self.columns.as_ref().is_some_and(|it| it.awaits(peer));
             let page = awaits_columns.then_some(self.leaves.pages());
-            self.server
-                .tell(peer, &self.note(VouchingMessage::Want { page }));
+            self.records
+                .tell(peer, self.note(VouchingMessage::Want { page }));
         }
     }
 
@@ -310,7 +291,7 @@ impl Draft {
                 }
             }
             VouchingMessage::Vote(vote) => {
-                if vote.signer == from && vote.verify(&self.server.worker.roster) {
+                if vote.signer == from && vote.verify(&self.records.roster) {
                     self.votes.insert(from, *vote);
                 }
             }
@@ -318,13 +299,13 @@ impl Draft {
     }
 
     fn answer(&self, peer: OperatorId, page: Option<u32>, allowance: &TokenBucket) {
-        let worker = &self.server.worker;
-        let now = worker.host.now();
+        let records = &self.records;
+        let now = records.host.now();
         if !allowance.debt(now).is_zero() {
             return;
         }
         let mut answers = Vec::new();
-        for holders in self.server.seeds_lacked(worker.me, peer) {
+        for holders in self.records.seeds_lacked(records.me, peer) {
             if let Some(page) = page
                 && let Some(column) = self.own.column(holders, page)
             {
@@ -337,14 +318,13 @@ impl Draft {
         }
         answers.extend(
             self.votes
-                .get(&worker.me)
+                .get(&records.me)
                 .map(|vote| VouchingMessage::Vote(vote.clone().into())),
         );
         allowance.charge(ANSWER_BYTES, now);
         for answer in answers {
-            let frame = codec::encode(&self.note(answer));
-            allowance.charge(frame.len(), now);
-            self.server.counterparts.send(peer, frame);
+            let bytes = records.server.tell(peer, self.note(answer));
+            allowance.charge(bytes, now);
         }
     }
 
@@ -359,23 +339,23 @@ impl Draft {
         if self.columns.is_some() {
             return true;
         }
-        let worker = &self.server.worker;
-        let vote = worker.sign(Voucher {
+        let records = &self.records;
+        let vote = records.sign(Voucher {
             cleared: self.cleared.clone(),
             program: self.program,
             pads: self.leaves.root(),
         });
         let note = self.note(VouchingMessage::Vote(vote.clone().into()));
-        self.server.counterparts.broadcast(codec::encode(&note));
-        self.votes.insert(worker.me, vote);
+        records.server.broadcast(note);
+        self.votes.insert(records.me, vote);
         false
     }
 
     /// Rule T3. Only with our own vote do we have the leaves that a certificate is for.
     fn certificate(&self) -> Option<Certificate<Voucher>> {
-        let worker = &self.server.worker;
-        let own = self.votes.get(&worker.me)?;
-        let committee = worker.roster.committee();
+        let records = &self.records;
+        let own = self.votes.get(&records.me)?;
+        let committee = records.roster.committee();
         Certificate::gather(&own.statement, self.votes.values(), committee)
     }
 }
@@ -397,25 +377,25 @@ fn own_columns(
 }
 
 /// Submits a window's voucher, if we have it, until the log has it.
-async fn put_into_log(server: &ShardServer, window: Window) -> Result<(), DiskError> {
-    let worker = &server.worker;
-    let is_logged = |view: &Arc<FeedState>| server.is_logged(view, window);
-    if is_logged(&worker.view()) {
+async fn put_into_log(records: &Records, window: Window) -> Result<(), DiskError> {
+    let is_logged = |view: &Arc<FeedState>| records.is_logged(view, window);
+    if is_logged(&records.view()) {
         return Ok(());
     }
-    let Some(page) = server.vouchers.page(window, 0).await? else {
+    let Some(page) = records.vouchers.page(window, 0).await? else {
         return Ok(());
     };
-    let report = Report::Submit(Entry::Voucher(Box::new(page.certificate)));
+    let entry = Entry::Voucher(Box::new(page.certificate));
     // Operators have different signatures on it, so they take turns, or the log would hold seven.
-    let turn = (worker.me.index() + usize::from(server.index)) % worker.roster.committee().size();
+    let turn =
+        (records.me.index() + usize::from(records.index)) % records.roster.committee().size();
     let mut pause = timing::RETRY * turn as u32;
     loop {
-        let logged = worker.host.timeout(pause, worker.view.until(is_logged));
+        let logged = records.host.timeout(pause, records.view.until(is_logged));
         if logged.await.is_some() {
             return Ok(());
         }
-        worker.report(&report);
+        records.server.submit(entry.clone());
         pause = timing::RESEND_MIN;
     }
 }

@@ -7,11 +7,8 @@
 //! A journal has one record for each [page](VoucherPage). All but the last are padded to one
 //! length, so any page can be read by itself.
 
-use crate::{
-    latest::Latest,
-    shard::records::archive::{Rota, shard_named},
-};
-use bulkhead_host::{DiskError, Host};
+use crate::archive::{Rota, shard_named};
+use bulkhead_host::{DiskError, Host, Latest};
 use bulkhead_primitives::{DeploymentId, Shard, Window, codec};
 use bulkhead_protocol::voucher::{PAGE_BYTES_MAX, VoucherPage};
 use std::{

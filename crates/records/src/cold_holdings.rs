@@ -4,7 +4,7 @@
 //! An error shows no loss, so the note counts only for what the store fails to answer.
 
 use super::cold_layout::{Contents, Parts};
-use crate::shard::refounding::{AllHoldings, Holdings};
+use crate::holdings::{AllHoldings, Holdings};
 use bulkhead_cold_store::{CONTENTS, Retention};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::ledger::Ledger;

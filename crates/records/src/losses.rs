@@ -3,7 +3,7 @@
 //! A worker first *gives up* a record, so that nothing waits for it. It tells parties of a loss only if,
 //! besides, nobody says that a cold store may have it. A store's error is no loss.
 
-use crate::{shard::ShardServer, wire::Note};
+use crate::{RecordMessage, Records};
 use bulkhead_primitives::{Instant, OperatorId, Window};
 use bulkhead_protocol::ledger::LOSSES_NOTED_SINCE;
 use parking_lot::Mutex;
@@ -37,34 +37,32 @@ impl Searches {
     }
 }
 
-impl ShardServer {
+impl Records {
     /// Whether parties are told that the window is lost.
-    pub(in crate::shard) fn is_lost(&self, window: Window) -> bool {
+    pub fn is_lost(&self, window: Window) -> bool {
         let is_claimed = self.searches.0.lock().claimed.contains_key(&window);
-        (self.archive.is_lost(window) && !is_claimed) || self.worker.view().ledger.is_cut(window)
+        (self.archive.is_lost(window) && !is_claimed) || self.view().ledger.is_cut(window)
     }
 
     /// Without a disaster, some honest operator has every record.
     fn can_be_lost(&self, window: Window) -> bool {
-        self.worker.roster.lineage().genesis_of(window).is_some()
+        self.roster.lineage().genesis_of(window).is_some()
     }
 
     /// Answers a peer's probe at once, since the store may never give the record.
-    pub(in crate::shard) fn claim_if_cold(&self, peer: OperatorId, window: Window) {
+    pub fn claim_if_cold(&self, peer: OperatorId, window: Window) {
         let is_unheard = self.searches.0.lock().is_store_unheard;
         if self.can_be_lost(window)
             && (is_unheard || self.archive.is_cold(window))
-            && self.worker.view().ledger.protocol() >= LOSSES_NOTED_SINCE
+            && self.view().ledger.protocol() >= LOSSES_NOTED_SINCE
         {
-            self.tell(peer, &Note::MayBeCold(window));
+            self.tell(peer, RecordMessage::MayBeCold(window));
         }
     }
 
-    pub(in crate::shard) fn hear_claim(&self, peer: OperatorId, window: Window) {
+    pub fn hear_claim(&self, peer: OperatorId, window: Window) {
         // Otherwise one cheater could keep parties waiting for a record that no report had.
-        if !self.downloads.is_open(peer, window)
-            || self.worker.view().ledger.is_declared_lost(window)
-        {
+        if !self.downloads.is_open(peer, window) || self.view().ledger.is_declared_lost(window) {
             return;
         }
         if self.archive.is_lost(window) {
@@ -74,9 +72,9 @@ impl ShardServer {
     }
 
     /// Gives the record up if that is due. The search goes on all the same.
-    pub(super) fn note_vain_search(&self, window: Window) {
+    pub(crate) fn note_vain_search(&self, window: Window) {
         // The survivors' reports have asked the stores for such a record already.
-        let is_declared = self.worker.view().ledger.is_declared_lost(window);
+        let is_declared = self.view().ledger.is_declared_lost(window);
         let mut state = self.searches.0.lock();
         if let Some(left @ 1..) = state.claimed.remove(&window) {
             state.claimed.insert(window, left - 1);
@@ -85,11 +83,10 @@ impl ShardServer {
         if !self.can_be_lost(window) || self.archive.is_lost(window) || awaits_store {
             return;
         }
-        let now = self.worker.host.now();
+        let now = self.host.now();
         let (since, count) = state.in_vain.entry(window).or_insert((now, 0));
         // A worker that is cut off knows nothing of what its peers have.
-        let committee = self.worker.roster.committee();
-        if !self.reach.has_heard_quorum_since(committee, *since) {
+        if !self.server.has_heard_quorum_since(*since) {
             return;
         }
         *count += 1;

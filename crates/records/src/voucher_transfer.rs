@@ -4,23 +4,15 @@
 //! shard before is asked ahead of the peers, which may all be new to the shard too.
 
 use crate::{
-    Error,
-    gateway::TokenBucket,
-    latest::Latest,
-    shard::{
-        ShardServer,
-        records::{
-            archive::{Announcement, Rota},
-            cold::ColdQuery,
-            record::EncodedRecord,
-            voucher_store::{Need, page_in},
-        },
-        seat::record_handover,
-    },
-    wire::Note,
+    RecordMessage, Records,
+    archive::{Announcement, Rota},
+    cold::ColdQuery,
+    handover,
+    record::EncodedRecord,
+    voucher_store::{Need, page_in},
 };
-use bulkhead_host::DiskError;
-use bulkhead_primitives::{AuctionId, OperatorId, Party, Window, codec};
+use bulkhead_host::{DiskError, Latest, TokenBucket};
+use bulkhead_primitives::{AuctionId, OperatorId, Party, Window};
 use bulkhead_protocol::{
     timing,
     voucher::{self, PAGE_RECIPIENTS, VoucherExcerpt, VoucherPage},
@@ -47,38 +39,39 @@ pub struct Inboxes {
 }
 
 /// Sends peers the pages that they ask for. A question is dropped if its asker is in debt.
-pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
-    let host = &server.worker.host;
-    let questions = &server.voucher_transfer.questions;
+pub async fn answer(records: Arc<Records>) -> Result<(), DiskError> {
+    let host = &records.host;
+    let questions = &records.voucher_transfer.questions;
     let mut allowances = BTreeMap::<OperatorId, TokenBucket>::new();
     loop {
         questions.until(|questions| !questions.is_empty()).await;
         for (peer, (window, number)) in questions.update(std::mem::take) {
             let allowance = allowances.entry(peer).or_default();
-            if server.archive.is_cold(window) {
+            if records.archive.is_cold(window) {
                 // To say that we lack it could make the asker give it up.
-                server
+                records
                     .archive
                     .cold_queries
                     .push(window, ColdQuery::VoucherPage(peer, number));
             } else if allowance.debt(host.now()).is_zero() {
-                let page = server.vouchers.page(window, number).await?;
+                let page = records.vouchers.page(window, number).await?;
                 // The record has been fetched, and the store may still have the voucher.
-                if page.is_none() && server.archive.is_unreadable(window) {
+                if page.is_none() && records.archive.is_unreadable(window) {
                     continue;
                 }
-                let frame = codec::encode(&Note::VoucherPage(window, page));
-                allowance.charge(ANSWER_BYTES + frame.len(), host.now());
-                server.counterparts.send(peer, frame);
+                let bytes = records
+                    .server
+                    .tell(peer, RecordMessage::VoucherPage(window, page));
+                allowance.charge(ANSWER_BYTES + bytes, host.now());
             }
         }
     }
 }
 
 /// Fetches the vouchers that this disk lacks. One that nobody has holds up no other.
-pub async fn fetch_missing(server: Arc<ShardServer>) -> Result<(), Error> {
-    let host = &server.worker.host;
-    let vouchers = &server.vouchers;
+pub async fn fetch_missing(records: Arc<Records>) -> Result<(), DiskError> {
+    let host = &records.host;
+    let vouchers = &records.vouchers;
     let mut rota = Rota::From(host.rng().random());
     let mut next_remote = host.now() + REMOTE_PAUSE;
     loop {
@@ -89,7 +82,7 @@ pub async fn fetch_missing(server: Arc<ShardServer>) -> Result<(), Error> {
         };
         let window = needed.or_else(|| vouchers.missing_in_turn(&mut rota));
         if let Some(window) = window {
-            fetch(&server, window).await?;
+            fetch(&records, window).await?;
         }
         // A peer that turns out to have one may well have the others.
         if needed.is_none() && !window.is_some_and(|window| vouchers.has(window)) {
@@ -99,16 +92,16 @@ pub async fn fetch_missing(server: Arc<ShardServer>) -> Result<(), Error> {
 }
 
 /// Goes on until the voucher is stored or set aside.
-async fn fetch(server: &Arc<ShardServer>, window: Window) -> Result<(), DiskError> {
-    let host = &server.worker.host;
-    let from_sibling = record_handover::fetch_voucher(server, window).shared();
+async fn fetch(records: &Arc<Records>, window: Window) -> Result<(), DiskError> {
+    let host = &records.host;
+    let from_sibling = handover::fetch_voucher(records, window).shared();
     // A sibling's disk may be slow or hang, so it has only a head start, and the last word.
     let fetching = async {
         let early = host.timeout(timing::HEDGE, from_sibling.clone()).await;
         if let Some(pages) = early.flatten() {
             return Some(pages);
         }
-        if let Some(pages) = from_peers(server, window).await {
+        if let Some(pages) = from_peers(records, window).await {
             return Some(pages);
         }
         let late = host.timeout(timing::STEP_TIMEOUT, from_sibling.clone());
@@ -116,26 +109,26 @@ async fn fetch(server: &Arc<ShardServer>, window: Window) -> Result<(), DiskErro
     };
     let pages = tokio::select! {
         biased;
-        () = server.vouchers.until_stored(window) => return Ok(()),
+        () = records.vouchers.until_stored(window) => return Ok(()),
         pages = fetching => pages,
     };
     match pages {
-        Some(pages) => server.vouchers.store(window, &pages).await?,
-        None => server.vouchers.set_aside(window),
+        Some(pages) => records.vouchers.store(window, &pages).await?,
+        None => records.vouchers.set_aside(window),
     }
     Ok(())
 }
 
 /// The voucher in the records of a sibling's journal, if it is whole and verifies.
 pub async fn inherited_pages(
-    server: &ShardServer,
+    records: &Records,
     journal: EncodedRecord,
 ) -> Option<Vec<VoucherPage>> {
     let window = journal.shard.window;
     let mut pages = Vec::new();
     for (number, record) in (0..).zip(&journal.pieces) {
         let page = page_in(&record.read().ok()?)?;
-        pages.push(verified(server, window, number, page).await?);
+        pages.push(verified(records, window, number, page).await?);
     }
     if pages.len() != pages.first()?.pages() as usize {
         return None;
@@ -145,27 +138,26 @@ pub async fn inherited_pages(
 }
 
 /// `None` if so many peers lack it that the others could all be cheaters.
-async fn from_peers(server: &ShardServer, window: Window) -> Option<Vec<VoucherPage>> {
-    let mut pages = vec![page_from_peers(server, window, 0).await?];
+async fn from_peers(records: &Records, window: Window) -> Option<Vec<VoucherPage>> {
+    let mut pages = vec![page_from_peers(records, window, 0).await?];
     for number in 1..pages[0].pages() {
-        pages.push(page_from_peers(server, window, number).await?);
+        pages.push(page_from_peers(records, window, number).await?);
     }
     Some(pages)
 }
 
-async fn page_from_peers(server: &ShardServer, window: Window, number: u32) -> Option<VoucherPage> {
-    let worker = &server.worker;
-    let committee = worker.roster.committee();
-    let answers = &server.voucher_transfer.answers;
+async fn page_from_peers(records: &Records, window: Window, number: u32) -> Option<VoucherPage> {
+    let committee = records.roster.committee();
+    let answers = &records.voucher_transfer.answers;
     let mut lacking = BTreeSet::new();
     let mut pause = timing::HEDGE;
     loop {
-        for peer in committee.peers(worker.me) {
+        for peer in committee.peers(records.me) {
             if !lacking.contains(&peer) {
-                server.tell(peer, &Note::WantVoucherPage(window, number));
+                records.tell(peer, RecordMessage::WantVoucherPage(window, number));
             }
         }
-        let mut overdue = worker.host.sleep(pause);
+        let mut overdue = records.host.sleep(pause);
         while lacking.len() < committee.size() - 1 {
             tokio::select! {
                 biased;
@@ -180,7 +172,7 @@ async fn page_from_peers(server: &ShardServer, window: Window, number: u32) -> O
                     lacking.insert(peer);
                     continue;
                 };
-                if let Some(page) = verified(server, window, number, page).await {
+                if let Some(page) = verified(records, window, number, page).await {
                     return Some(page);
                 }
             }
@@ -194,24 +186,24 @@ async fn page_from_peers(server: &ShardServer, window: Window, number: u32) -> O
 }
 
 async fn verified(
-    server: &ShardServer,
+    records: &Records,
     window: Window,
     number: u32,
     page: VoucherPage,
 ) -> Option<VoucherPage> {
     // A page of another shard or window verifies too.
-    if page.certificate.statement.cleared.shard != server.shard(window) || page.number != number {
+    if page.certificate.statement.cleared.shard != records.shard(window) || page.number != number {
         return None;
     }
-    let roster = server.worker.roster.clone();
+    let roster = records.roster.clone();
     let check = move || page.verify(&roster).then_some(page);
-    server.worker.host.compute(check).await
+    records.host.compute(check).await
 }
 
-impl ShardServer {
+impl Records {
     /// Waits until this disk has every voucher that the log has by now, or the peers lack it too.
-    pub(in crate::shard) async fn await_vouchers(&self) {
-        let view = self.worker.view();
+    pub async fn await_vouchers(&self) {
+        let view = self.view();
         let deployment = view.deployment(self.deployment);
         let mut window = self.archive.horizon().max(deployment.first_in_log());
         while !deployment.takes_voucher_of(self.shard(window)) {
@@ -226,7 +218,7 @@ impl ShardServer {
     }
 
     /// `None` if there is no voucher yet, or no such auction.
-    pub(in crate::shard) async fn voucher_excerpt(
+    pub async fn voucher_excerpt(
         &self,
         announcement: Arc<Announcement>,
         party: Party,
@@ -245,7 +237,7 @@ impl ShardServer {
             let own = outputs.remove(&party).unwrap_or_default();
             Some((result.view_size_bytes(party), own, index))
         };
-        let host = &self.worker.host;
+        let host = &self.host;
         let Some((view_bytes, outputs, index)) = host.compute(look_up).await else {
             return Ok(None);
         };

@@ -4,6 +4,7 @@
 //! replay.
 
 use parking_lot::Mutex;
+use std::sync::Arc;
 use tokio::sync::Notify;
 
 #[derive(Default)]
@@ -43,5 +44,13 @@ impl<T> Latest<T> {
 
     pub async fn until(&self, mut holds: impl FnMut(&T) -> bool) {
         self.find(|value| holds(value).then_some(())).await;
+    }
+}
+
+impl<T> Latest<Arc<T>> {
+    /// Waits for another value than the one that was seen.
+    pub async fn after(&self, seen: &Arc<T>) -> Arc<T> {
+        let if_newer = |value: &Arc<T>| (!Arc::ptr_eq(value, seen)).then(|| value.clone());
+        self.find(if_newer).await
     }
 }

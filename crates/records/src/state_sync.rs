@@ -5,18 +5,12 @@
 //! slowly. So a copy that takes long is joined by another, up to t + 1, of which one is honest.
 
 use crate::{
-    Error,
-    shard::{
-        ShardServer,
-        records::{
-            archive::{Announcement, Rota},
-            record::EncodedRecord,
-        },
-        seat::record_handover,
-    },
-    wire::Note,
+    RecordMessage, Records,
+    archive::{Announcement, Rota},
+    handover,
+    record::EncodedRecord,
 };
-use bulkhead_host::{Fetch, Fetcher, Overlap};
+use bulkhead_host::{DiskError, Fetch, Fetcher, Overlap};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     record::{FIRST_PROBE, PIECE_BYTES, Piece, SignedId},
@@ -66,7 +60,7 @@ impl Downloads {
 }
 
 struct Download<'a> {
-    server: &'a Arc<ShardServer>,
+    records: &'a Arc<Records>,
     window: Window,
     /// Never contended, since a peer is not asked for an offer while it has an attempt.
     pieces: BTreeMap<OperatorId, tokio::sync::Mutex<mpsc::Receiver<Piece>>>,
@@ -79,60 +73,59 @@ struct Download<'a> {
 }
 
 /// Fetches and announces a window's record, however long that takes.
-pub async fn adopt(server: &Arc<ShardServer>, window: Window) -> EncodedRecord {
-    let download = Download::new(server, window);
+pub async fn adopt(records: &Arc<Records>, window: Window) -> EncodedRecord {
+    let download = Download::new(records, window);
     tokio::select! {
         biased;
-        record = Fetcher::new(&server.worker.host, &download).run() => record,
-        record = record_handover::fetch_when_offered(server, window) => record,
+        record = Fetcher::new(&records.host, &download).run() => record,
+        record = handover::fetch_when_offered(records, window) => record,
     }
 }
 
 /// Fetches the records that the archive lacks and no live window will bring. One that nobody has
 /// for now does not hold up the others.
-pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
-    let host = &server.worker.host;
+pub async fn fill_gaps(records: Arc<Records>) -> Result<(), DiskError> {
+    let host = &records.host;
     // This comes first, so that nothing is fetched which the cold store is known to have.
-    let _keeper = super::cold::start(&server).await?;
+    let _keeper = super::cold::start(&records).await?;
     let mut laps = 1;
     let mut rota = Rota::From(0);
     loop {
         let mut is_stuck = true;
-        let mut missing = server.archive.missing().await;
+        let mut missing = records.archive.missing().await;
         // However many are lost, they must not hold up one that can be had.
-        let lost = server.archive.lost_in_turn(&mut rota);
-        missing.retain(|it| Some(*it) == lost || !server.archive.is_lost(*it));
-        if server.worker.config.retention.is_some() {
+        let lost = records.archive.lost_in_turn(&mut rota);
+        missing.retain(|it| Some(*it) == lost || !records.archive.is_lost(*it));
+        if records.retention.is_some() {
             // The cold store takes the oldest first, and the disk may not have room for all.
-            let recent = server
-                .worker
+            let recent = records
                 .view()
-                .deployment(server.deployment)
+                .deployment(records.deployment)
                 .first_to_remember();
             let old = missing.partition_point(|window| *window >= recent);
             missing[old..].reverse();
         }
         for window in missing {
-            if server.mailbox(window).is_some() || server.archive.has_copy(window) {
+            if records.server.is_live(window) || records.archive.has_copy(window) {
                 continue;
             }
-            let mut fetched = inherit(&server, window).await;
+            let mut fetched = inherit(&records, window).await;
             if fetched.is_none() {
-                let download = Download::new(&server, window);
+                let download = Download::new(&records, window);
                 fetched = Fetcher::new(host, &download).run_lap(laps).await;
             }
             let Some(record) = fetched else {
-                if !server.archive.is_stored(window) {
-                    server.note_vain_search(window);
+                if !records.archive.is_stored(window) {
+                    records.note_vain_search(window);
                 }
                 continue;
             };
             // Whoever has brought this one may well have the others.
             if Some(window) == lost {
-                server.archive.hope_again();
+                records.archive.hope_again();
             }
-            server.archive.store_fetched(record).await?;
-            server.searches.end(window);
+            records.archive.store_fetched(record).await?;
+            records.searches.end(window);
             is_stuck = false;
         }
         laps = if is_stuck { laps.saturating_add(1) } else { 1 };
@@ -142,33 +135,33 @@ pub async fn fill_gaps(server: Arc<ShardServer>) -> Result<(), Error> {
 
 /// Takes a record from a sibling that offers it. That sibling's disk may be slow or hang, so it has
 /// no more time to itself than a peer has.
-async fn inherit(server: &Arc<ShardServer>, window: Window) -> Option<EncodedRecord> {
-    let host = &server.worker.host;
+async fn inherit(records: &Arc<Records>, window: Window) -> Option<EncodedRecord> {
+    let host = &records.host;
     let from_peers = async {
         host.sleep(HEDGE_AFTER).await;
-        let download = Download::new(server, window);
+        let download = Download::new(records, window);
         Fetcher::new(host, &download).run().await
     };
     tokio::select! {
         biased;
-        record = record_handover::fetch(server, window) => record,
+        record = handover::fetch(records, window) => record,
         record = from_peers => Some(record),
     }
 }
 
 impl<'a> Download<'a> {
-    fn new(server: &'a Arc<ShardServer>, window: Window) -> Self {
-        let committee = server.worker.roster.committee();
-        let mut downloads = server.downloads.0.lock();
+    fn new(records: &'a Arc<Records>, window: Window) -> Self {
+        let committee = records.roster.committee();
+        let mut downloads = records.downloads.0.lock();
         downloads.retain(|_, download| !download.is_closed());
         let mut pieces = BTreeMap::new();
-        for peer in committee.peers(server.worker.me) {
+        for peer in committee.peers(records.me) {
             let (sender, receiver) = mpsc::channel(2 * PIECES_AT_ONCE);
             downloads.insert((window, peer), sender);
             pieces.insert(peer, receiver.into());
         }
         Self {
-            server,
+            records,
             window,
             pieces,
             piece_timeout: Mutex::new(PieceTimeout::new(committee)),
@@ -208,7 +201,7 @@ impl Fetch for Download<'_> {
             }
         }
         let wait = timing::HEDGE * lap.min(8);
-        let host = &self.server.worker.host;
+        let host = &self.records.host;
         let peer = host.timeout(wait, offers.next()).await??;
         Some((peer, room))
     }
@@ -232,8 +225,8 @@ impl Fetch for Download<'_> {
 impl Download<'_> {
     /// Never ends if the peer lacks the record.
     async fn offer_of(&self, peer: OperatorId) -> OperatorId {
-        let probe = Note::WantPiece(self.window, FIRST_PROBE);
-        self.server.tell(peer, &probe);
+        let probe = RecordMessage::WantPiece(self.window, FIRST_PROBE);
+        self.records.tell(peer, probe);
         let mut arrivals = self.pieces[&peer].lock().await;
         while let Some(piece) = arrivals.recv().await {
             if piece.answers_probe() {
@@ -249,13 +242,13 @@ impl Download<'_> {
 
     /// A peer's copy, unless it opens falsely, a piece is cut wrongly, or the peer falls silent.
     async fn fetch(&self, peer: OperatorId) -> Option<EncodedRecord> {
-        let server = self.server;
-        let host = &server.worker.host;
+        let records = self.records;
+        let host = &records.host;
         let window = self.window;
         // The first piece says how many there are.
         let mut count = 1;
         let mut arrivals = self.pieces[&peer].lock().await;
-        let mut record = EncodedRecord::new(server.shard(window), server.worker.spool());
+        let mut record = EncodedRecord::new(records.shard(window), records.spool());
         let mut latest_progress = host.now();
         // Those that have overtaken an earlier one.
         let mut pieces = BTreeMap::new();
@@ -263,7 +256,7 @@ impl Download<'_> {
             let next = (record.pieces.len() as u32..count).take(PIECES_AT_ONCE);
             let mut wanted: Vec<u32> = next.filter(|number| !pieces.contains_key(number)).collect();
             for &number in &wanted {
-                server.tell(peer, &Note::WantPiece(window, number));
+                records.tell(peer, RecordMessage::WantPiece(window, number));
             }
             // Each repeat is answered in full. On a slow link those would take all of its time, so
             // we repeat only if a later probe is answered and a piece has not come.
@@ -274,7 +267,7 @@ impl Download<'_> {
                     return None;
                 }
                 let Some(piece) = host.timeout(PROBE_AFTER, arrivals.recv()).await.flatten() else {
-                    server.tell(peer, &Note::WantPiece(window, probe));
+                    records.tell(peer, RecordMessage::WantPiece(window, probe));
                     continue;
                 };
                 if piece.number == probe {
@@ -288,7 +281,7 @@ impl Download<'_> {
             }
             while let Some(piece) = pieces.remove(&(record.pieces.len() as u32)) {
                 if piece.number == 0 {
-                    if !piece.opens_record_of(record.shard, &server.worker.roster) {
+                    if !piece.opens_record_of(record.shard, &records.roster) {
                         return None;
                     }
                     count = piece.of;
@@ -304,20 +297,20 @@ impl Download<'_> {
 
     async fn check(&self, encoded: EncodedRecord) -> Option<EncodedRecord> {
         let _turn = self.checking.lock().await;
-        check(self.server, encoded).await
+        check(self.records, encoded).await
     }
 }
 
 /// Announces the record, if it is the certified one of its shard.
-pub async fn check(server: &Arc<ShardServer>, encoded: EncodedRecord) -> Option<EncodedRecord> {
-    let owner = server;
-    let server = server.clone();
+pub async fn check(records: &Arc<Records>, encoded: EncodedRecord) -> Option<EncodedRecord> {
+    let owner = records;
+    let records = records.clone();
     let shard = encoded.shard;
     let check = move || {
-        let view = server.worker.view();
+        let view = records.view();
         let mut sheets = Vec::new();
         let mut struck = Vec::new();
-        let genesis = server.worker.roster.genesis_of(shard.window);
+        let genesis = records.roster.genesis_of(shard.window);
         let record = encoded
             .read_with_struck(
                 |sheet| sheets.push(SignedId::of(&sheet, genesis)),
@@ -326,17 +319,17 @@ pub async fn check(server: &Arc<ShardServer>, encoded: EncodedRecord) -> Option<
             .ok()?;
         sheets.append(&mut struck);
         record
-            .verify_with(&sheets, &view.ledger, &mut server.worker.host.rng())
+            .verify_with(&sheets, &view.ledger, &mut records.host.rng())
             .ok()?;
         // The record of another shard or window verifies too.
         if record.shard() != shard {
             return None;
         }
-        Some((Announcement::of(record, &server), encoded))
+        Some((Announcement::of(record, &records), encoded))
     };
-    let (announcement, record) = owner.worker.host.compute(check).await?;
+    let (announcement, record) = owner.host.compute(check).await?;
     tracing::info!(path = "record-adopted", %shard, "took a shard's record from a peer");
-    owner.worker.counters.lock().shards_adopted += 1;
+    owner.server.count_adoption();
     owner.archive.announce(Arc::new(announcement));
     Some(record)
 }

@@ -9,23 +9,17 @@
 //! *thawed*: copied back to the disk. One task does all of it, so a slow store holds up nothing else.
 
 use crate::{
-    Error,
-    gateway::TokenBucket,
-    shard::{
-        ShardServer,
-        records::{
-            archive::shard_named,
-            cold_layout::{Contents, WindowLayout},
-            piece_reader::{self, PieceQuery},
-            query_queue::{Asker, Queued, WAITING_MAX},
-            record::EncodedRecord,
-            record_reader::Query,
-            voucher_store::Need,
-        },
-    },
+    Records,
+    archive::shard_named,
+    cold_layout::{Contents, WindowLayout},
+    piece_reader::{self, PieceQuery},
+    query_queue::{Asker, Queued, WAITING_MAX},
+    record::EncodedRecord,
+    record_reader::Query,
+    voucher_store::Need,
 };
 use bulkhead_cold_store::{Failure, Keeper, LOOK_PERIOD, Layout};
-use bulkhead_host::{DiskError, Task};
+use bulkhead_host::{DiskError, Task, TokenBucket};
 use bulkhead_primitives::{OperatorId, Window, codec};
 use bulkhead_protocol::timing;
 use futures::FutureExt;
@@ -68,38 +62,31 @@ enum Trouble {
     #[error(transparent)]
     Store(#[from] Failure),
     #[error(transparent)]
-    Worker(#[from] Error),
-}
-
-impl From<DiskError> for Trouble {
-    fn from(error: DiskError) -> Self {
-        Self::Worker(error.into())
-    }
+    Disk(#[from] DiskError),
 }
 
 /// Gives the shard's task, if the operator has a cold store. Until the store answers, the worker
 /// goes by the horizon that it last saw. So an outage of the store costs no fetching.
-pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
-    let worker = &server.worker;
-    let Some(retention) = &worker.config.retention else {
+pub async fn start(records: &Arc<Records>) -> Result<Option<Task>, DiskError> {
+    let Some(retention) = &records.retention else {
         return Ok(None);
     };
-    server.searches.set_store_unheard(true);
-    let journal = format!("horizon-d{}-{}", server.deployment, server.index);
-    let remembered = match worker.host.open_journal(&journal).await {
+    records.searches.set_store_unheard(true);
+    let journal = format!("horizon-d{}-{}", records.deployment, records.index);
+    let remembered = match records.host.open_journal(&journal).await {
         Ok((_, mut records)) => records.pop().and_then(|it| codec::decode(&it).ok()),
         Err(error) if error.is_damage => None,
-        Err(error) => return Err(error.into()),
+        Err(error) => return Err(error),
     };
-    let journals = worker.host.journals().await?;
+    let journals = records.host.journals().await?;
     let intakes = journals.iter().filter_map(|it| shard_named(it, "intake"));
     let unfinished = intakes
-        .filter(|it| (it.window.deployment, it.index) == (server.deployment, server.index))
+        .filter(|it| (it.window.deployment, it.index) == (records.deployment, records.index))
         .map(|it| it.window);
-    let layout = WindowLayout::new(server, retention);
+    let layout = WindowLayout::new(records, retention);
     let store = layout.parts.store.clone();
     let mover = Mover {
-        server: server.clone(),
+        records: records.clone(),
         keeper: Keeper::with_layout(layout, store, retention.scrub_time),
         keep_rounds: retention.keep_rounds,
         journal,
@@ -113,12 +100,12 @@ pub async fn start(server: &Arc<ShardServer>) -> Result<Option<Task>, Error> {
         mover.keeper.remember_horizon(mover.number_of(horizon));
         mover.believe(horizon);
     }
-    Ok(Some(worker.spawn_vital(mover.run())))
+    Ok(Some(records.spawn_vital(mover.run())))
 }
 
 /// Moves windows between the disk and the store, and has the archive follow what the keeper finds there.
 struct Mover {
-    server: Arc<ShardServer>,
+    records: Arc<Records>,
     keeper: Keeper<WindowLayout>,
     keep_rounds: u64,
     /// It has our copy of the horizon.
@@ -135,10 +122,10 @@ struct Mover {
 }
 
 impl Mover {
-    async fn run(mut self) -> Result<(), Error> {
-        let server = self.server.clone();
-        let host = &server.worker.host;
-        let questions = &server.archive.cold_queries;
+    async fn run(mut self) -> Result<(), DiskError> {
+        let records = self.records.clone();
+        let host = &records.host;
+        let questions = &records.archive.cold_queries;
         let mut next_look = host.now();
         loop {
             if host.now() >= next_look && survive(self.look().await)? != Some(true) {
@@ -160,28 +147,28 @@ impl Mover {
 
     /// Takes one step, if one is due. Says whether it did.
     async fn look(&mut self) -> Result<bool, Trouble> {
-        let server = self.server.clone();
+        let records = self.records.clone();
         let number = self.keeper.read_horizon().await?;
         let horizon = self.follow_horizon().await?;
-        server.searches.set_store_unheard(false);
-        self.keeper.inspect(number, server.worker.host.now()).await;
+        records.searches.set_store_unheard(false);
+        self.keeper.inspect(number, records.host.now()).await;
         self.follow_faults();
 
         // An intake journal goes when its window's record is stored, and nobody fetches a cold one.
         // An old disk has such journals, and so has one that crashed in a thaw.
         while let Some(&window) = self.unfinished.range(..horizon).next() {
-            let is_live = server.live.read(|live| live.contains_key(&window));
-            if !is_live && server.archive.is_cold(window) {
-                server.archive.lose_cold(window);
+            let is_live = records.server.is_live(window);
+            if !is_live && records.archive.is_cold(window) {
+                records.archive.lose_cold(window);
             }
             self.unfinished.remove(&window);
         }
 
         // A crash has left these here, or they have been fetched again.
         let count = THAWED_MAX + self.put_off.len() + 1;
-        let mut leftovers = server.archive.on_disk_before(horizon, count);
-        leftovers.extend(server.vouchers.stored_before(horizon, count));
-        leftovers.retain(|it| !self.thawed.contains(it) && server.archive.is_stored(*it));
+        let mut leftovers = records.archive.on_disk_before(horizon, count);
+        leftovers.extend(records.vouchers.stored_before(horizon, count));
+        leftovers.retain(|it| !self.thawed.contains(it) && records.archive.is_stored(*it));
         if let Some(&window) = leftovers.iter().find(|it| !self.put_off.contains(it)) {
             // One window that the store neither gives nor takes must not keep the disk from being relieved.
             if survive(self.put_back(window).await)? != Some(true) {
@@ -203,21 +190,20 @@ impl Mover {
 
     /// Says whether the window at the horizon has left the disk.
     async fn freeze_if_due(&mut self, window: Window) -> Result<bool, Trouble> {
-        let server = self.server.clone();
-        let first_to_remember = server
-            .worker
+        let records = self.records.clone();
+        let first_to_remember = records
             .view()
-            .deployment(server.deployment)
+            .deployment(records.deployment)
             .first_to_remember();
         let is_due = window.round < first_to_remember.round.saturating_sub(self.keep_rounds);
         // Its voucher may still have to go into the log.
-        let now = server.worker.host.now();
-        let is_in_use = server.vouching.holds_seeds_of(window, now);
+        let now = records.host.now();
+        let is_in_use = records.vouching.holds_seeds_of(window, now);
         if !is_due || is_in_use {
             return Ok(false);
         }
         // A record that nobody has must not keep all later ones on the disk.
-        if server.archive.is_lost(window) {
+        if records.archive.is_lost(window) {
             self.keeper.pass_lost(self.number_of(window)).await?;
         } else if !self.has_shard(window) {
             self.keeper.pass(self.number_of(window)).await?;
@@ -228,7 +214,7 @@ impl Mover {
             return Ok(false);
         }
         self.unfinished.remove(&window);
-        tracing::info!(path = "window-frozen", shard = %server.shard(window), "moved a window to the cold store");
+        tracing::info!(path = "window-frozen", shard = %records.shard(window), "moved a window to the cold store");
         Ok(true)
     }
 
@@ -247,12 +233,12 @@ impl Mover {
     async fn follow_horizon(&self) -> Result<Window, DiskError> {
         let number = self.keeper.horizon().unwrap_or(0);
         let horizon = self.keeper.layout.window_numbered(number);
-        if horizon == self.server.archive.horizon() {
+        if horizon == self.records.archive.horizon() {
             return Ok(horizon);
         }
         self.believe(horizon);
         // A crash in between loses our copy, and the store still has its own.
-        let host = &self.server.worker.host;
+        let host = &self.records.host;
         host.destroy_journal(&self.journal).await?;
         let (mut journal, _) = host.open_journal(&self.journal).await?;
         journal.append(codec::encode(&horizon));
@@ -262,9 +248,9 @@ impl Mover {
 
     /// Has the windows fetched that are lost or unreadable, and no longer those that the store has after all.
     fn follow_faults(&mut self) {
-        let ShardServer {
+        let Records {
             archive, vouchers, ..
-        } = &*self.server;
+        } = &*self.records;
         let window_of = |number: &u64| self.keeper.layout.window_numbered(*number);
         let lost = self.keeper.lost();
         for window in lost.difference(&self.lost).map(window_of) {
@@ -278,7 +264,7 @@ impl Mover {
         for window in self.lost.difference(&lost).map(window_of) {
             if window < archive.horizon() {
                 archive.find_cold(window);
-                vouchers.forget_needs(window..window.next(self.server.program.form.stages));
+                vouchers.forget_needs(window..window.next(self.records.program.form.stages));
             }
         }
         self.lost = lost;
@@ -295,32 +281,32 @@ impl Mover {
     }
 
     fn believe(&self, horizon: Window) {
-        let server = &self.server;
-        let before = server.archive.set_horizon(horizon);
+        let records = &self.records;
+        let before = records.archive.set_horizon(horizon);
         if horizon >= before {
-            return server.vouchers.forget_needs(before..horizon);
+            return records.vouchers.forget_needs(before..horizon);
         }
         self.keeper.layout.parts.store.count_loss();
         tracing::warn!(path = "cold-store-lost", from = %horizon, to = %before, "the cold store has lost windows, which will be fetched again");
         let mut window = horizon;
         while window < before {
             if self.has_shard(window) {
-                server.archive.require(window);
-                server.vouchers.want(window, Need::Owed);
+                records.archive.require(window);
+                records.vouchers.want(window, Need::Owed);
             }
-            window = window.next(server.program.form.stages);
+            window = window.next(records.program.form.stages);
         }
     }
 
     /// Says whether the store has all of the window now. It has not if this disk lacks some.
     async fn upload(&self, window: Window) -> Result<bool, Trouble> {
-        let server = &self.server;
-        let host = &server.worker.host;
-        if !server.archive.is_on_disk(window) {
+        let records = &self.records;
+        let host = &records.host;
+        if !records.archive.is_on_disk(window) {
             return Ok(false);
         }
         let Some(has_voucher) = host
-            .timeout(timing::STEP_TIMEOUT, server.vouchers.obtain(window))
+            .timeout(timing::STEP_TIMEOUT, records.vouchers.obtain(window))
             .await
         else {
             return Ok(false);
@@ -329,11 +315,11 @@ impl Mover {
             return Ok(false);
         };
         let mut contents = Contents::default();
-        let rewrites = server.archive.rewrites();
+        let rewrites = records.archive.rewrites();
         let mut count = 1;
         while contents.record.len() < count {
             let number = contents.record.len() as u32;
-            let Some(piece) = piece_reader::read(server, window, number).await? else {
+            let Some(piece) = piece_reader::read(records, window, number).await? else {
                 return Ok(false);
             };
             count = piece.of as usize;
@@ -342,7 +328,7 @@ impl Mover {
         count = usize::from(has_voucher);
         while contents.voucher.len() < count {
             let number = contents.voucher.len() as u32;
-            let Some(page) = server.vouchers.page(window, number).await? else {
+            let Some(page) = records.vouchers.page(window, number).await? else {
                 return Ok(false);
             };
             count = page.pages() as usize;
@@ -351,7 +337,7 @@ impl Mover {
                 .push(folder.put_piece(codec::encode(&page)).await?);
         }
         // Two copies of one record differ in who has signed them, so their pieces do not mix.
-        if rewrites != server.archive.rewrites() {
+        if rewrites != records.archive.rewrites() {
             return Ok(false);
         }
         self.keeper
@@ -361,8 +347,11 @@ impl Mover {
     }
 
     async fn evict(&self, window: Window) -> Result<(), DiskError> {
-        self.server.archive.evict(self.server.shard(window)).await?;
-        self.server.vouchers.evict(window).await
+        self.records
+            .archive
+            .evict(self.records.shard(window))
+            .await?;
+        self.records.vouchers.evict(window).await
     }
 
     /// Whoever has a window thawed pays for its bytes, and a question is dropped if its asker is in
@@ -371,9 +360,9 @@ impl Mover {
         if !self.has_shard(window) {
             return Ok(());
         }
-        let server = self.server.clone();
-        let host = &server.worker.host;
-        if server.archive.is_cold(window) {
+        let records = self.records.clone();
+        let host = &records.host;
+        if records.archive.is_cold(window) {
             if self
                 .payer(&query)
                 .is_some_and(|it| !it.debt(host.now()).is_zero())
@@ -391,10 +380,10 @@ impl Mover {
             }
         }
         match query {
-            ColdQuery::Record(query) => server.archive.ask(window, query),
-            ColdQuery::Piece(query) => server.archive.ask_for_piece(window, query),
+            ColdQuery::Record(query) => records.archive.ask(window, query),
+            ColdQuery::Piece(query) => records.archive.ask_for_piece(window, query),
             ColdQuery::VoucherPage(peer, number) => {
-                let questions = &server.voucher_transfer.questions;
+                let questions = &records.voucher_transfer.questions;
                 questions.update(|questions| questions.insert(peer, (window, number)));
             }
         }
@@ -404,7 +393,7 @@ impl Mover {
     fn payer<'a>(&'a mut self, query: &'a ColdQuery) -> Option<&'a TokenBucket> {
         match query {
             ColdQuery::Record(query) => query.payer(),
-            ColdQuery::Piece(PieceQuery::Party(account, ..)) => Some(&account.allowance),
+            ColdQuery::Piece(PieceQuery::Party(account, ..)) => Some(account.allowance()),
             ColdQuery::Piece(PieceQuery::Peer(peer, _)) | ColdQuery::VoucherPage(peer, _) => {
                 Some(self.allowances.entry(*peer).or_default())
             }
@@ -413,10 +402,10 @@ impl Mover {
 
     /// Gives the record's length.
     async fn thaw(&mut self, window: Window) -> Result<usize, Trouble> {
-        let server = self.server.clone();
+        let records = self.records.clone();
         let number = self.number_of(window);
         let contents = self.keeper.contents(number).await?;
-        let mut record = EncodedRecord::new(server.shard(window), server.worker.spool());
+        let mut record = EncodedRecord::new(records.shard(window), records.spool());
         let mut bytes = 0;
         for digest in contents.record {
             let piece = self.keeper.piece(number, digest).await?;
@@ -430,15 +419,15 @@ impl Mover {
         }
         // The voucher comes first, or a peer could be told in between that we lack it.
         if !pages.is_empty() {
-            server.vouchers.store(window, &pages).await?;
+            records.vouchers.store(window, &pages).await?;
         }
-        server.archive.store_fetched(record).await?;
-        tracing::info!(path = "window-thawed", shard = %server.shard(window), "read a window from the cold store");
+        records.archive.store_fetched(record).await?;
+        tracing::info!(path = "window-thawed", shard = %records.shard(window), "read a window from the cold store");
         self.thawed.push_back(window);
         // It stays if the store has lost it meanwhile.
         if self.thawed.len() > THAWED_MAX
             && let Some(oldest) = self.thawed.pop_front()
-            && oldest < server.archive.horizon()
+            && oldest < records.archive.horizon()
             && self.keeper.contents(self.number_of(oldest)).await.is_ok()
         {
             self.evict(oldest).await?;
@@ -448,13 +437,13 @@ impl Mover {
 }
 
 /// `None` if the store has failed. Nothing is lost by that, and it is tried again.
-fn survive<T>(outcome: Result<T, Trouble>) -> Result<Option<T>, Error> {
+fn survive<T>(outcome: Result<T, Trouble>) -> Result<Option<T>, DiskError> {
     match outcome {
         Ok(value) => Ok(Some(value)),
         Err(Trouble::Store(failure)) => {
             tracing::warn!(path = "cold-store-unreachable", "{failure}");
             Ok(None)
         }
-        Err(Trouble::Worker(error)) => Err(error),
+        Err(Trouble::Disk(error)) => Err(error),
     }
 }

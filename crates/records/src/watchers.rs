@@ -3,9 +3,9 @@
 //! A report answers many watches, and spends no byte on one that the shard has nothing for.
 
 use crate::{
-    gateway::{INTERESTS_MAX, Subscriber},
-    shard::records::archive::Attested,
-    wire::{Packed, ShardReport, SiblingMessage, Ticket, Watch},
+    archive::Attested,
+    askers::Subscriber,
+    watch::{INTERESTS_MAX, Packed, ShardReport, Ticket, Watch},
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::Party;
@@ -26,7 +26,7 @@ impl Watchers {
     /// A watch that comes again is kept once, and of a party's watches only the latest few are.
     pub fn add(&mut self, subscriber: &Subscriber, new: &[Watch]) {
         self.0.retain(|(known, _)| !known.is_gone());
-        let known = self.0.iter().position(|(it, _)| it.is_same(subscriber));
+        let known = self.0.iter().position(|(it, _)| it.is_same(&**subscriber));
         let index = known.unwrap_or_else(|| {
             self.0.push((subscriber.clone(), Arc::default()));
             self.0.len() - 1
@@ -50,7 +50,7 @@ impl Watchers {
                 let watches = watches.clone();
                 let work = move || {
                     let share = watches.iter().skip(task).step_by(tasks_a_gateway);
-                    let send = |report| subscriber.tell(SiblingMessage::Report(report));
+                    let send = |report| subscriber.report(report);
                     report(&attested, share.collect(), |_, _| {}, send);
                 };
                 host.compute(work).detach();
@@ -65,7 +65,7 @@ impl Watchers {
 
     pub fn certify(&self, head: &SignedHead) {
         for (subscriber, _) in &self.0 {
-            subscriber.tell(SiblingMessage::Certified(head.clone()));
+            subscriber.certify(head.clone());
         }
     }
 }
@@ -116,7 +116,7 @@ pub fn report_now(attested: &Attested, subscriber: &Subscriber, mut watches: Vec
     let account = |watch: &Watch| subscriber.account(deployment, watch.party);
     watches.retain(|watch| account(watch).debt().is_zero());
     let charge = |watch: &Watch, bytes| account(watch).charge(bytes);
-    let send = |report| subscriber.tell(SiblingMessage::Report(report));
+    let send = |report| subscriber.report(report);
     report(attested, watches.iter().collect(), charge, send);
 }
 
@@ -188,7 +188,7 @@ fn pack(attested: &Attested, watch: &Watch) -> Option<(Packed, usize)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shard::records::results::ResultIndex;
+    use crate::results::ResultIndex;
     use bulkhead_primitives::golden::sample;
     use bulkhead_protocol::{bidder::Interest, results::Attestation};
 

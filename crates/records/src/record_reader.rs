@@ -10,21 +10,16 @@
 //! fetched again while the peers' copies are still good.
 
 use crate::{
-    Error,
-    gateway::{Account, Room, Subscriber, TokenBucket},
-    shard::{
-        ShardServer,
-        records::{
-            archive::{Announcement, record_journal},
-            page_index::{PageIndex, PageIndexes},
-            query_queue::{Asker, Queued, WAITING_MAX},
-            record::{self, EncodedRecord, Unreadable},
-            watchers,
-        },
-    },
-    wire::Watch,
+    Records,
+    archive::{Announcement, record_journal},
+    askers::{Account, Room, Subscriber},
+    page_index::{PageIndex, PageIndexes},
+    query_queue::{Asker, Queued, WAITING_MAX},
+    record::{self, EncodedRecord, Unreadable},
+    watch::Watch,
+    watchers,
 };
-use bulkhead_host::{DiskError, Spooled};
+use bulkhead_host::{DiskError, Spooled, TokenBucket};
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{AuctionId, OperatorId, Party, Window};
 use bulkhead_protocol::{
@@ -49,15 +44,11 @@ pub type CarryReader = (OperatorId, Arc<TokenBucket>);
 
 /// A question about a stored window.
 pub enum Query {
-    Watch(Arc<Account>, Subscriber, Watch),
-    Page(Arc<Account>, PieceName),
-    Verdicts(
-        Arc<Account>,
-        Vec<SheetId>,
-        #[expect(dead_code, reason = "held until answered")] Room,
-    ),
-    MySheets(Arc<Account>, Option<SheetId>),
-    Voucher(Arc<Account>, AuctionId),
+    Watch(Arc<dyn Account>, Subscriber, Watch),
+    Page(Arc<dyn Account>, PieceName),
+    Verdicts(Arc<dyn Account>, Vec<SheetId>, Room),
+    MySheets(Arc<dyn Account>, Option<SheetId>),
+    Voucher(Arc<dyn Account>, AuctionId),
     /// For our own use, or for an operator that reads a carry and pays for it.
     Announcement(Option<CarryReader>, oneshot::Sender<Arc<Announcement>>),
     /// The agreed set: for our own use, or for an operator that lacks a stream and pays for it.
@@ -72,7 +63,7 @@ impl Query {
             | Query::Verdicts(account, ..)
             | Query::MySheets(account, _)
             | Query::Voucher(account, _)
-            | Query::Page(account, _) => Some(&account.allowance),
+            | Query::Page(account, _) => Some(account.allowance()),
             Query::Announcement(reader, _) | Query::Sheets(reader, _) => {
                 reader.as_ref().map(|(_, allowance)| &**allowance)
             }
@@ -87,7 +78,7 @@ impl Queued for Query {
             | Self::Voucher(account, _)
             | Self::Page(account, _)
             | Self::Verdicts(account, ..)
-            | Self::MySheets(account, _) => Asker::Bidder(account.party),
+            | Self::MySheets(account, _) => Asker::Bidder(account.party()),
             Self::Announcement(reader, _) | Self::Sheets(reader, _) => {
                 Asker::Operator(reader.as_ref().map(|(operator, _)| *operator))
             }
@@ -109,19 +100,19 @@ struct LoadedRecord {
     record: EncodedRecord,
     sheets: BTreeMap<SheetId, KeptSheet>,
     announcement: Arc<Announcement>,
-    /// See [`Archive::rewrites`](crate::shard::records::archive::Archive::rewrites).
+    /// See [`Archive::rewrites`](crate::archive::Archive::rewrites).
     rewrites: u64,
 }
 
 impl LoadedRecord {
     /// `None`, and the window is missing again, if its journal turns out to be damaged.
-    async fn read(server: &Arc<ShardServer>, window: Window) -> Result<Option<Arc<Self>>, Error> {
-        let host = &server.worker.host;
-        let shard = server.shard(window);
+    async fn read(records: &Arc<Records>, window: Window) -> Result<Option<Arc<Self>>, DiskError> {
+        let host = &records.host;
+        let shard = records.shard(window);
         tracing::info!(path = "record-read", %shard, "reading a stored record");
-        let archive = &server.archive;
-        let server = server.clone();
-        let spool = server.worker.spool();
+        let archive = &records.archive;
+        let records = records.clone();
+        let spool = records.spool();
         let mut record = EncodedRecord::new(shard, spool.clone());
         let name = record_journal(shard);
         let turn = archive.take_turn(window).await;
@@ -137,13 +128,13 @@ impl LoadedRecord {
         drop(turn);
         let decode = move || {
             let mut sheets = BTreeMap::new();
-            let even_parts = server.sharding(record.shard.window).even_parts();
+            let even_parts = records.sharding(record.shard.window).even_parts();
             let rest = record.read(|sheet| {
-                let genesis = server.worker.roster.genesis_of(sheet.header.shard.window);
+                let genesis = records.roster.genesis_of(sheet.header.shard.window);
                 let sheet = CheckedSheet::from_own_disk(sheet, genesis);
                 sheets.insert(sheet.id(), KeptSheet::new(sheet, even_parts, &spool));
             })?;
-            let announcement = Arc::new(Announcement::of(rest, &server));
+            let announcement = Arc::new(Announcement::of(rest, &records));
             Ok(Arc::new(Self {
                 record,
                 sheets,
@@ -154,7 +145,7 @@ impl LoadedRecord {
         let volume = match host.compute(decode).await {
             Ok(volume) => Some(volume),
             Err(Unreadable::Malformed) => None,
-            Err(Unreadable::Disk(error)) => return Err(error.into()),
+            Err(Unreadable::Disk(error)) => return Err(error),
         };
         if volume.is_none() {
             archive.lose(shard);
@@ -166,12 +157,12 @@ impl LoadedRecord {
         self.record.pieces.iter().map(Spooled::size_bytes).sum()
     }
 
-    async fn answer(&self, server: &ShardServer, query: Query) -> Result<(), DiskError> {
+    async fn answer(&self, records: &Records, query: Query) -> Result<(), DiskError> {
         match query {
             Query::Watch(_, subscriber, watch) => {
                 watchers::report_now(&self.announcement.attested(), &subscriber, vec![watch])
             }
-            Query::Page(account, name) => self.announcement.attested().send_piece(&account, name),
+            Query::Page(account, name) => self.announcement.attested().send_piece(&*account, name),
             Query::Verdicts(account, ids, _) => {
                 let (counted, late): (Vec<_>, Vec<_>) =
                     ids.into_iter().partition(|id| self.sheets.contains_key(id));
@@ -181,9 +172,8 @@ impl LoadedRecord {
                         reason: Refusal::Late,
                     });
                 }
-                let worker = &server.worker;
                 let counted = counted.into_iter().map(|id| ((), id)).collect();
-                let signer = (&*worker.roster, worker.me, &worker.key);
+                let signer = (&*records.roster, records.me, &records.key);
                 for ((), receipt) in
                     Receipt::issue(counted, self.record.shard, Basis::AgreedSet, signer)
                 {
@@ -195,7 +185,7 @@ impl LoadedRecord {
                 let own = self
                     .sheets
                     .values()
-                    .filter(|sheet| sheet.party() == account.party);
+                    .filter(|sheet| sheet.party() == account.party());
                 let (sheets, is_last) = record::page_of(own, after)?;
                 account.tell(&Reply::MySheets {
                     shard: self.record.shard,
@@ -208,7 +198,7 @@ impl LoadedRecord {
                 // It takes a read of the disk, and a pass over the shard's results.
                 account.charge(PIECE_BYTES);
                 let announcement = self.announcement.clone();
-                let excerpt = server.voucher_excerpt(announcement, account.party, auction);
+                let excerpt = records.voucher_excerpt(announcement, account.party(), auction);
                 if let Some(excerpt) = excerpt.await? {
                     account.tell(&Reply::Voucher {
                         shard: self.record.shard,
@@ -225,18 +215,18 @@ impl LoadedRecord {
 }
 
 /// Answers questions about stored windows, one window after another.
-pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
-    let queries = &server.archive.queries;
-    let host = &server.worker.host;
+pub async fn answer(records: Arc<Records>) -> Result<(), DiskError> {
+    let queries = &records.archive.queries;
+    let host = &records.host;
     let mut reader = Reader {
         cached: None,
         indexes: PageIndexes::default(),
-        server: server.clone(),
+        records: records.clone(),
     };
     let mut next_pruning = host.now() + CACHE_TIME;
     loop {
         if host.now() >= next_pruning {
-            reader.indexes.prune(server.archive.rewrites(), host.now());
+            reader.indexes.prune(records.archive.rewrites(), host.now());
             next_pruning = host.now() + CACHE_TIME;
         }
         let Some((window, query)) = host.timeout(CACHE_TIME, queries.next()).await else {
@@ -255,19 +245,19 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
 }
 
 struct Reader {
-    server: Arc<ShardServer>,
+    records: Arc<Records>,
     cached: Option<Arc<LoadedRecord>>,
     indexes: PageIndexes,
 }
 
 impl Reader {
     async fn index(&mut self, loaded: Arc<LoadedRecord>, party: Party) {
-        let host = &self.server.worker.host;
+        let host = &self.records.host;
         let record_bytes = loaded.size_bytes() as u64;
         if record_bytes <= SHORT_RECORD_BYTES {
             return;
         }
-        if loaded.rewrites != self.server.archive.rewrites() {
+        if loaded.rewrites != self.records.archive.rewrites() {
             // Its index would be of no use, and would be made again for each question.
             self.cached = None;
             return;
@@ -287,9 +277,9 @@ impl Reader {
     }
 
     /// Drops the question if its asker is in debt, or waits no more.
-    async fn answer(&mut self, window: Window, query: Query) -> Result<(), Error> {
-        let server = &self.server;
-        let host = &server.worker.host;
+    async fn answer(&mut self, window: Window, query: Query) -> Result<(), DiskError> {
+        let records = &self.records;
+        let host = &records.host;
         let payer = query.payer();
         let is_dropped = match &query {
             // An operator has waited for its debt before it asked.
@@ -297,33 +287,33 @@ impl Reader {
             Query::Sheets(_, answer) => answer.is_closed(),
             _ => payer.is_some_and(|payer| !payer.debt(host.now()).is_zero()),
         };
-        if is_dropped || !server.archive.is_on_disk(window) {
+        if is_dropped || !records.archive.is_on_disk(window) {
             return Ok(());
         }
         let has_read = self.has_read(window);
-        let rewrites = server.archive.rewrites();
+        let rewrites = records.archive.rewrites();
         let mut indexless_party = None;
         if let Query::Watch(account, ..) | Query::Page(account, _) = &query {
-            let recalling = self.indexes.recall(host, window, account.party, rewrites);
+            let recalling = self.indexes.recall(host, window, account.party(), rewrites);
             account.charge(recalling.await?);
             let index = self
                 .indexes
-                .get(window, account.party, rewrites, host.now());
+                .get(window, account.party(), rewrites, host.now());
             match (index, &query) {
                 (Some(index), Query::Page(_, name)) if !has_read => {
                     if index.longest_reading_bytes(name) > SHORT_RECORD_BYTES {
                         self.cached = None;
                     }
-                    return Ok(index.send_piece(server, account, name.clone()).await?);
+                    return index.send_piece(records, &**account, name.clone()).await;
                 }
                 (Some(_), _) => {}
-                (None, _) => indexless_party = Some(account.party),
+                (None, _) => indexless_party = Some(account.party()),
             }
         }
         if !has_read {
             // Two records are never in memory at once.
             self.cached = None;
-            self.cached = LoadedRecord::read(server, window).await?;
+            self.cached = LoadedRecord::read(records, window).await?;
             if let (Some(payer), Some(loaded)) = (payer, &self.cached) {
                 payer.charge(loaded.size_bytes(), host.now());
             }
@@ -331,7 +321,7 @@ impl Reader {
         let Some(loaded) = self.cached.clone() else {
             return Ok(());
         };
-        loaded.answer(server, query).await?;
+        loaded.answer(records, query).await?;
         if let Some(party) = indexless_party {
             self.index(loaded, party).await;
         }

@@ -15,24 +15,18 @@
 //! *lost*: nothing waits for it any more, and parties that ask are told so.
 
 use crate::{
-    Error,
-    gateway::{Account, Subscriber},
-    latest::Latest,
-    shard::{
-        ShardServer,
-        records::{
-            cold::ColdQuery,
-            piece_reader::PieceQuery,
-            query_queue::QueryQueue,
-            record::EncodedRecord,
-            record_reader::{CarryReader, Query},
-            results::{ResultIndex, Results},
-            watchers::{self, Watchers},
-        },
-    },
-    wire::Watch,
+    Records,
+    askers::{Account, Subscriber},
+    cold::ColdQuery,
+    piece_reader::PieceQuery,
+    query_queue::QueryQueue,
+    record::EncodedRecord,
+    record_reader::{CarryReader, Query},
+    results::{ResultIndex, Results},
+    watch::Watch,
+    watchers::{self, Watchers},
 };
-use bulkhead_host::{DiskError, Host};
+use bulkhead_host::{DiskError, Host, Latest};
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{DeploymentId, Shard, Window};
 use bulkhead_protocol::{
@@ -81,7 +75,7 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    pub fn of(record: Record, server: &ShardServer) -> Self {
+    pub fn of(record: Record, records: &Records) -> Self {
         let results = Arc::new(Results::new(
             record.results,
             record.carry,
@@ -89,7 +83,7 @@ impl Announcement {
         ));
         Self {
             result_index: Arc::new(ResultIndex::new(
-                server,
+                records,
                 record.publication.cleared.shard.window,
                 results,
             )),
@@ -113,7 +107,7 @@ pub struct Attested {
 }
 
 impl Attested {
-    pub fn send_piece(&self, account: &Account, name: PieceName) {
+    pub fn send_piece(&self, account: &dyn Account, name: PieceName) {
         self.result_index
             .send_piece(&self.attestation, account, name);
     }
@@ -180,7 +174,11 @@ impl ArchiveState {
 }
 
 impl Archive {
-    pub async fn open(host: &Host, deployment: DeploymentId, index: u16) -> Result<Self, Error> {
+    pub async fn open(
+        host: &Host,
+        deployment: DeploymentId,
+        index: u16,
+    ) -> Result<Self, DiskError> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
         let mut state = ArchiveState {
             early: BTreeMap::new(),
@@ -483,10 +481,10 @@ impl Archive {
     }
 
     /// Dropped unless we have the window's results and a signed head.
-    pub fn send_piece(&self, account: Arc<Account>, name: PieceName) {
+    pub fn send_piece(&self, account: Arc<dyn Account>, name: PieceName) {
         let window = name.shard.window;
         match self.state.read(|state| state.attested(window)) {
-            Some(attested) => attested.send_piece(&account, name),
+            Some(attested) => attested.send_piece(&*account, name),
             None => self.ask(window, Query::Page(account, name)),
         }
     }
@@ -531,18 +529,18 @@ impl Archive {
     }
 
     /// Stores the record of a window that is not live.
-    pub async fn store_fetched(&self, record: EncodedRecord) -> Result<(), Error> {
+    pub async fn store_fetched(&self, record: EncodedRecord) -> Result<(), DiskError> {
         let _alone = self.storing_fetched.lock().await;
         let (unfinished, _) = self
             .host
             .open_journal(&intake_journal(record.shard))
             .await?;
         self.store(record).await?;
-        Ok(unfinished.destroy().await?)
+        unfinished.destroy().await
     }
 
     /// The window's intake journal must exist until this returns.
-    pub async fn store(&self, record: EncodedRecord) -> Result<(), Error> {
+    pub async fn store(&self, record: EncodedRecord) -> Result<(), DiskError> {
         let shard = record.shard;
         let name = record_journal(shard);
         let _turn = self.take_turn(shard.window).await;

@@ -8,14 +8,10 @@
 mod shelf;
 
 use crate::{
-    gateway::Account,
-    shard::{
-        ShardServer,
-        records::{
-            piece_reader,
-            results::{self, Results, piece_range},
-        },
-    },
+    Records,
+    askers::Account,
+    piece_reader,
+    results::{self, Results, piece_range},
 };
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{AuctionId, Instant, Outcome, Party, Window, codec, merkle};
@@ -143,7 +139,7 @@ pub struct PageIndex {
     /// By place, those that have been asked for.
     long_pages: BTreeMap<u32, LongPage>,
     record_bytes: u64,
-    /// See [`Archive::rewrites`](crate::shard::records::archive::Archive::rewrites).
+    /// See [`Archive::rewrites`](crate::archive::Archive::rewrites).
     rewrites: u64,
 }
 
@@ -201,19 +197,19 @@ impl PageIndex {
     /// what is sent if that is more.
     pub async fn send_piece(
         &mut self,
-        server: &ShardServer,
-        account: &Account,
+        records: &Records,
+        account: &dyn Account,
         name: PieceName,
     ) -> Result<(), DiskError> {
         let mut cursor = Cursor {
-            server,
+            records,
             window: name.shard.window,
             rewrites: self.rewrites,
             latest: None,
             read_bytes: 0,
             failure: None,
         };
-        let piece = self.piece(&mut cursor, account.party, &name).await;
+        let piece = self.piece(&mut cursor, account.party(), &name).await;
         if let Some(error) = cursor.failure {
             return Err(error);
         }
@@ -345,7 +341,7 @@ trait Stretches {
 
 /// Reads rising stretches of a stored record, and no piece twice.
 struct Cursor<'a> {
-    server: &'a ShardServer,
+    records: &'a Records,
     window: Window,
     rewrites: u64,
     latest: Option<Piece>,
@@ -373,7 +369,7 @@ impl Cursor<'_> {
     async fn piece(&mut self, number: u32) -> Option<Bytes> {
         if self.latest.as_ref().is_none_or(|it| it.number != number) {
             self.read_bytes += PIECE_BYTES;
-            match piece_reader::read(self.server, self.window, number).await {
+            match piece_reader::read(self.records, self.window, number).await {
                 Ok(piece) => self.latest = piece,
                 Err(error) => {
                     self.failure = Some(error);
@@ -381,7 +377,7 @@ impl Cursor<'_> {
                 }
             }
         }
-        if self.server.archive.rewrites() != self.rewrites {
+        if self.records.archive.rewrites() != self.rewrites {
             return None;
         }
         Some(self.latest.as_ref()?.bytes.clone())

@@ -6,15 +6,10 @@
 //!
 //! Peers are refused nothing, since they need the record to store it.
 
-use crate::{
-    gateway::Subscriber,
-    latest::Latest,
-    shard::{ShardServer, records::watchers::Watchers},
-    view::FeedState,
-    wire::{Note, Watch},
-};
-use bulkhead_primitives::{OperatorId, SeedEpoch, Window, codec};
-use bulkhead_protocol::timing;
+use crate::{RecordMessage, Records, askers::Subscriber, watch::Watch, watchers::Watchers};
+use bulkhead_host::Latest;
+use bulkhead_primitives::{OperatorId, SeedEpoch, Window};
+use bulkhead_protocol::{timing, view::FeedState};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -71,20 +66,20 @@ impl State {
     }
 }
 
-impl ShardServer {
-    pub(in crate::shard) fn is_withheld(&self, window: Window) -> bool {
-        let view = self.worker.view();
+impl Records {
+    pub fn is_withheld(&self, window: Window) -> bool {
+        let view = self.view();
         self.withholding.0.read(|it| it.withholds(&view, window))
     }
 
     /// Waits until an agreed window is not withheld.
-    pub(in crate::shard) async fn until_released(&self, window: Window) {
+    pub async fn until_released(&self, window: Window) {
         self.withholding.0.until(|it| it.next > window).await;
     }
 
     /// Takes some of a gateway's watches.
     pub fn subscribe(&self, window: Window, subscriber: &Subscriber, watches: Vec<Watch>) {
-        let view = self.worker.view();
+        let view = self.view();
         let is_withheld = self.withholding.0.update(|state| {
             let is_withheld = state.withholds(&view, window);
             if is_withheld {
@@ -99,8 +94,8 @@ impl ShardServer {
     }
 
     /// The operator's control node has synced the window's seeds, or its worker would not have had them.
-    pub(in crate::shard) fn note_computed(&self, operator: OperatorId, window: Window) {
-        let view = self.worker.view();
+    pub fn note_computed(&self, operator: OperatorId, window: Window) {
+        let view = self.view();
         let deployment = view.deployment(self.deployment);
         let epoch = deployment.epoch_of(window.round);
         if window.round < deployment.first_future_round()
@@ -111,7 +106,7 @@ impl ShardServer {
         }
     }
 
-    pub(in crate::shard) fn note_keeper(&self, operator: OperatorId, window: Window) {
+    pub fn note_keeper(&self, operator: OperatorId, window: Window) {
         self.withholding.0.update(|state| {
             if window == state.next {
                 state.keepers.insert(operator);
@@ -119,14 +114,14 @@ impl ShardServer {
         });
     }
 
-    pub(in crate::shard) fn keeps_voucher(&self, window: Window) -> bool {
+    pub fn keeps_voucher(&self, window: Window) -> bool {
         self.vouchers.has(window) || window < self.archive.horizon()
     }
 
     fn may_release(&self, view: &FeedState, state: &State) -> bool {
         !state.withholds(view, state.next)
             || !self.is_in(view, state.next)
-            || state.keepers.len() >= self.worker.roster.committee().quorum()
+            || state.keepers.len() >= self.roster.committee().quorum()
     }
 
     /// Never ends.
@@ -134,45 +129,45 @@ impl ShardServer {
         tracing::info!(path = "results-withheld", shard = %self.shard(window), "an operator may lack the seeds, so results wait until a quorum has stored them");
         loop {
             if self.keeps_voucher(window) {
-                self.note_keeper(self.worker.me, window);
+                self.note_keeper(self.me, window);
             }
-            let question = Note::WhoKeepsVoucher(window);
-            self.counterparts.broadcast(codec::encode(&question));
-            self.worker.host.sleep(timing::RETRY).await;
+            self.server
+                .broadcast(RecordMessage::WhoKeepsVoucher(window));
+            self.host.sleep(timing::RETRY).await;
         }
     }
 
     async fn until_releasable(&self) {
-        let mut view = self.worker.view();
+        let mut view = self.view();
         loop {
             view = tokio::select! {
                 biased;
                 () = self.withholding.0.until(|it| self.may_release(&view, it)) => return,
-                later = self.worker.view_after(&view) => later,
+                later = self.view.after(&view) => later,
             };
         }
     }
 }
 
 /// Releases window after window.
-pub async fn release(server: Arc<ShardServer>) {
-    let state = &server.withholding.0;
+pub async fn release(records: Arc<Records>) {
+    let state = &records.withholding.0;
     loop {
         let window = state.read(|it| it.next);
         let is_agreed =
             |view: &Arc<FeedState>| window < view.deployment(window.deployment).first_open();
-        server.worker.view.until(is_agreed).await;
+        records.view.until(is_agreed).await;
         tokio::select! {
             biased;
-            () = server.until_releasable() => {}
-            () = server.archive.lost(window) => {}
-            () = server.ask_for_keepers(window) => {}
+            () = records.until_releasable() => {}
+            () = records.archive.lost(window) => {}
+            () = records.ask_for_keepers(window) => {}
         }
         let watchers = state.update(|state| {
-            state.next = window.next(server.program.form.stages);
+            state.next = window.next(records.program.form.stages);
             state.keepers.clear();
             state.watchers.remove(&window).unwrap_or_default()
         });
-        server.archive.subscribe_all(window, watchers);
+        records.archive.subscribe_all(window, watchers);
     }
 }

@@ -1,11 +1,11 @@
-//! All that the control node has told this worker, at one moment.
+//! All that a control node has told its worker, at one moment.
 
-use bulkhead_mpc_core::Seeds;
-use bulkhead_primitives::{DeploymentId, OperatorId, SeedEpoch, Window};
-use bulkhead_protocol::{
+use crate::{
     erasure::ErasedEpochs,
     ledger::{Deployment, Ledger},
 };
+use bulkhead_mpc_core::Seeds;
+use bulkhead_primitives::{DeploymentId, OperatorId, SeedEpoch, Window};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Never changed once it is shared, so a task may hold one for as long as it likes. Clones are

@@ -4,18 +4,12 @@
 //! So a record takes a time in proportion to its length, whatever else this worker is asked.
 
 use crate::{
-    Error,
-    gateway::{Account, TokenBucket},
-    shard::{
-        ShardServer,
-        records::{
-            archive::record_journal,
-            query_queue::{Asker, Queued, WAITING_MAX},
-        },
-    },
-    wire::Note,
+    RecordMessage, Records,
+    archive::record_journal,
+    askers::Account,
+    query_queue::{Asker, Queued, WAITING_MAX},
 };
-use bulkhead_host::DiskError;
+use bulkhead_host::{DiskError, TokenBucket};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     bidder::Reply,
@@ -30,14 +24,14 @@ const OPENING_BYTES: usize = 32 << 10;
 /// Who wants a piece of a stored window's record, and its number.
 pub enum PieceQuery {
     /// With the span of its bytes that is wanted.
-    Party(Arc<Account>, u32, Range<u32>),
+    Party(Arc<dyn Account>, u32, Range<u32>),
     Peer(OperatorId, u32),
 }
 
 impl Queued for PieceQuery {
     fn asker(&self) -> Asker {
         match self {
-            Self::Party(account, ..) => Asker::Bidder(account.party),
+            Self::Party(account, ..) => Asker::Bidder(account.party()),
             Self::Peer(peer, _) => Asker::Operator(Some(*peer)),
         }
     }
@@ -48,42 +42,42 @@ impl Queued for PieceQuery {
 }
 
 /// A question is dropped if its asker is in debt.
-pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
-    let host = &server.worker.host;
-    let operators = server.worker.roster.committee().operators();
+pub async fn answer(records: Arc<Records>) -> Result<(), DiskError> {
+    let host = &records.host;
+    let operators = records.roster.committee().operators();
     let allowances: Vec<_> = operators.map(|_| TokenBucket::default()).collect();
     loop {
-        let (window, query) = server.archive.piece_queries.next().await;
+        let (window, query) = records.archive.piece_queries.next().await;
         let (allowance, number) = match &query {
-            PieceQuery::Party(account, number, _) => (&account.allowance, *number),
+            PieceQuery::Party(account, number, _) => (account.allowance(), *number),
             PieceQuery::Peer(peer, number) => (&allowances[peer.index()], *number),
         };
-        if allowance.debt(host.now()).is_zero() && server.archive.is_on_disk(window) {
+        if allowance.debt(host.now()).is_zero() && records.archive.is_on_disk(window) {
             allowance.charge(OPENING_BYTES, host.now());
             if number == FIRST_PROBE {
                 // The asker will wait long for us, so we offer no record that we cannot open.
-                let Some(first) = read(&server, window, 0).await? else {
+                let Some(first) = read(&records, window, 0).await? else {
                     continue;
                 };
                 allowance.charge(first.bytes.len(), host.now());
             }
             let piece = if number >= FIRST_PROBE {
                 Some(Piece {
-                    shard: server.shard(window),
+                    shard: records.shard(window),
                     number,
                     of: 0,
                     bytes: Bytes::new(),
                 })
             } else {
-                read(&server, window, number).await?
+                read(&records, window, number).await?
             };
             match (piece, &query) {
                 (Some(piece), PieceQuery::Party(account, _, span)) => {
-                    send_span(account, piece, span.clone())
+                    send_span(&**account, piece, span.clone())
                 }
                 (Some(piece), PieceQuery::Peer(peer, _)) => {
                     allowance.charge(piece.bytes.len(), host.now());
-                    server.tell(*peer, &Note::Piece(piece));
+                    records.tell(*peer, RecordMessage::Piece(piece));
                 }
                 (None, _) => {}
             }
@@ -93,7 +87,7 @@ pub async fn answer(server: Arc<ShardServer>) -> Result<(), Error> {
 }
 
 /// The party pays for the whole piece, since that has been read.
-fn send_span(account: &Account, mut piece: Piece, span: Range<u32>) {
+fn send_span(account: &dyn Account, mut piece: Piece, span: Range<u32>) {
     let end = piece.bytes.len().min(span.end as usize);
     let start = end.min(span.start as usize);
     account.charge(piece.bytes.len() - (end - start));
@@ -103,14 +97,14 @@ fn send_span(account: &Account, mut piece: Piece, span: Range<u32>) {
 
 /// If the journal turns out to be damaged, the window is missing again.
 pub async fn read(
-    server: &ShardServer,
+    records: &Records,
     window: Window,
     number: u32,
 ) -> Result<Option<Piece>, DiskError> {
-    let host = &server.worker.host;
-    let shard = server.shard(window);
+    let host = &records.host;
+    let shard = records.shard(window);
     let name = record_journal(shard);
-    let _turn = server.archive.take_turn(window).await;
+    let _turn = records.archive.take_turn(window).await;
     match host.read_finished_record(&name, PIECE_BYTES, number).await {
         Ok(None) => return Ok(None),
         Ok(Some((bytes, of))) => {
@@ -121,13 +115,13 @@ pub async fn read(
                 bytes,
             };
             // Good checksums do not show that this is a record, and every asker would refuse it.
-            if number > 0 || piece.opens_record_of(shard, &server.worker.roster) {
+            if number > 0 || piece.opens_record_of(shard, &records.roster) {
                 return Ok(Some(piece));
             }
         }
         Err(error) if error.is_damage => {}
         Err(error) => return Err(error),
     }
-    server.archive.lose(shard);
+    records.archive.lose(shard);
     Ok(None)
 }

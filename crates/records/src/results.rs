@@ -1,9 +1,6 @@
 //! A shard's results, arranged for handing each bidder its own.
 
-use crate::{
-    gateway::Account,
-    shard::{ShardServer, records::watchers::Drafting},
-};
+use crate::{Records, askers::Account, watchers::Drafting};
 use bulkhead_engine::Engine;
 use bulkhead_primitives::{
     AuctionId, Committee, Digest, OperatorId, Outcome, Party, Shard, Window, codec, merkle,
@@ -41,20 +38,20 @@ pub struct ResultIndex {
 }
 
 impl ResultIndex {
-    pub fn new(server: &ShardServer, window: Window, results: Arc<Results>) -> Self {
+    pub fn new(records: &Records, window: Window, results: Arc<Results>) -> Self {
         let mut audience = Audience::default();
-        match &server.clearing.engine {
-            Ok(engine) => audience.add_publicly_named(&results, engine),
+        match &records.engine {
+            Some(engine) => audience.add_publicly_named(&results, engine),
             // We cannot read whom an outcome names, and a party must not miss its own.
-            Err(_) => audience.is_everybody = true,
+            None => audience.is_everybody = true,
         }
         Self {
-            audience: audience.with(&results, &server.program.form),
+            audience: audience.with(&results, &records.program.form),
             cutter: Cutter::new(&results.auctions),
             results,
-            me: server.worker.me,
-            committee: server.worker.roster.committee(),
-            shards: server.sharding(window).count(),
+            me: records.me,
+            committee: records.roster.committee(),
+            shards: records.sharding(window).count(),
             served: Mutex::default(),
             drafting: Drafting::default(),
         }
@@ -112,8 +109,8 @@ impl ResultIndex {
         Some((extract, cut_bytes))
     }
 
-    pub fn send_piece(&self, attestation: &Attestation, account: &Account, name: PieceName) {
-        if let Some(bytes) = self.results.piece(attestation, account.party, &name) {
+    pub fn send_piece(&self, attestation: &Attestation, account: &dyn Account, name: PieceName) {
+        if let Some(bytes) = self.results.piece(attestation, account.party(), &name) {
             account.tell(&Reply::Page { name, bytes });
         }
     }

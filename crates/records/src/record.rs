@@ -1,7 +1,7 @@
 //! A [`Record`] that is written and read piece by piece, since its sheets may not fit in memory
 //! together.
 
-use crate::shard::records::results::Results;
+use crate::results::Results;
 use bulkhead_host::{DiskError, Host, Journal, Spool, Spooled};
 use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_primitives::{Shard, Signed, codec};

@@ -1,0 +1,41 @@
+//! Keeping one shard's published windows, and answering for them: results, records and vouchers.
+//!
+//! [`Records`] owns all of that state, and the tasks that read, scrub, fetch and vouch. It knows nothing of
+//! taking bids or of clearing. A worker gives it a host, a view of the ledger, and a [`Server`] through which it
+//! reaches its counterparts. Everything that it fetches proves itself, so any one peer will do.
+//!
+//! | job | modules |
+//! | --- | --- |
+//! | what is stored, and where | [`archive`], [`record`], [`voucher_store`], `cold`, `scrub` |
+//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `page_index`, `withholding` |
+//! | making vouchers | `vouching` |
+//! | fetching what is missing | [`state_sync`], `voucher_transfer`, [`handover`], `losses` |
+
+pub mod archive;
+pub mod askers;
+mod cold;
+pub mod cold_holdings;
+pub mod cold_layout;
+pub mod handover;
+pub mod holdings;
+mod losses;
+mod message;
+mod page_index;
+pub mod piece_reader;
+mod query_queue;
+pub mod record;
+pub mod record_reader;
+pub mod results;
+mod scrub;
+mod shard;
+pub mod state_sync;
+pub mod voucher_store;
+mod voucher_transfer;
+mod vouching;
+pub mod watch;
+mod watchers;
+mod withholding;
+
+pub use message::RecordMessage;
+pub use shard::{Records, Server, Setting};
+pub use vouching::VouchingMessage;

@@ -1,0 +1,65 @@
+//! What a shard's counterparts tell each other about its records.
+
+use crate::{Records, VouchingMessage, piece_reader::PieceQuery};
+use bulkhead_primitives::{OperatorId, Window};
+use bulkhead_protocol::{
+    record::{FIRST_PROBE, Piece},
+    voucher::VoucherPage,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is encoded or taken apart at once"
+)]
+pub enum RecordMessage {
+    WantPiece(Window, u32),
+    Piece(Piece),
+    Vouching(Window, VouchingMessage),
+    WantVoucherPage(Window, u32),
+    /// `None` if the sender lacks the voucher, or that page.
+    VoucherPage(Window, Option<VoucherPage>),
+    /// Answered only by those who have synced the window's voucher.
+    WhoKeepsVoucher(Window),
+    KeepsVoucher(Window),
+    /// Answers a probe for a record from before a refounding.
+    MayBeCold(Window),
+}
+
+impl Records {
+    /// Whether it brings bytes that we have asked this peer for. Those cost the peer nothing.
+    pub fn wants(&self, from: OperatorId, message: &RecordMessage) -> bool {
+        matches!(message, RecordMessage::Piece(piece) if self.downloads.wants(from, piece))
+    }
+
+    /// It never waits, and keeps a bounded amount for each peer.
+    pub fn hear(&self, from: OperatorId, message: RecordMessage) {
+        match message {
+            RecordMessage::WantPiece(window, number) => {
+                if number == FIRST_PROBE {
+                    self.claim_if_cold(from, window);
+                }
+                let query = PieceQuery::Peer(from, number);
+                self.archive.ask_for_piece(window, query);
+            }
+            RecordMessage::Piece(piece) => self.downloads.deliver(from, piece),
+            RecordMessage::MayBeCold(window) => self.hear_claim(from, window),
+            RecordMessage::Vouching(window, message) => self.take_vouching(from, window, message),
+            RecordMessage::WantVoucherPage(window, number) => {
+                let questions = &self.voucher_transfer.questions;
+                questions.update(|questions| questions.insert(from, (window, number)));
+            }
+            RecordMessage::VoucherPage(window, page) => {
+                let answers = &self.voucher_transfer.answers;
+                answers.update(|answers| answers.insert(from, (window, page)));
+            }
+            RecordMessage::WhoKeepsVoucher(window) => {
+                if self.keeps_voucher(window) {
+                    self.tell(from, RecordMessage::KeepsVoucher(window));
+                }
+            }
+            RecordMessage::KeepsVoucher(window) => self.note_keeper(from, window),
+        }
+    }
+}

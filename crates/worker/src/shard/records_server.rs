@@ -1,0 +1,88 @@
+//! What a shard's records need from the worker.
+
+use super::{OutputKeys, reach::Reach, window::Mailbox};
+use crate::{wire::Note, worker::Worker};
+use bulkhead_engine::Engine;
+use bulkhead_host::{DiskError, Latest, Mesh};
+use bulkhead_mpc_core::{Seeds, output_keys::HeldOutputKeys};
+use bulkhead_primitives::{DeploymentId, Instant, OperatorId, Party, Window, codec};
+use bulkhead_protocol::{feed::Report, ledger::Entry, motion::Program};
+use bulkhead_records::{RecordMessage, Records, Server, Setting};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub struct RecordsServer {
+    pub worker: Arc<Worker>,
+    pub counterparts: Mesh,
+    pub live: Arc<Latest<BTreeMap<Window, Arc<Mailbox>>>>,
+    pub reach: Arc<Reach>,
+}
+
+impl RecordsServer {
+    pub async fn open(
+        self,
+        deployment: DeploymentId,
+        index: u16,
+        program: &Program,
+        engine: &Result<Engine, String>,
+    ) -> Result<Arc<Records>, DiskError> {
+        let worker = &self.worker;
+        let setting = Setting {
+            host: worker.host.clone(),
+            roster: worker.roster.clone(),
+            me: worker.me,
+            key: worker.key.clone(),
+            view: worker.view.clone(),
+            spools: worker.budgets.spools.clone(),
+            retention: worker.config.retention.clone(),
+            deployment,
+            index,
+            program: program.clone(),
+            engine: engine.clone().ok(),
+        };
+        Records::open(setting, Box::new(self)).await
+    }
+}
+
+impl Server for RecordsServer {
+    fn tell(&self, peer: OperatorId, message: RecordMessage) -> usize {
+        let frame = codec::encode(&Note::Records(message));
+        let bytes = frame.len();
+        self.counterparts.send(peer, frame);
+        bytes
+    }
+
+    fn broadcast(&self, message: RecordMessage) {
+        self.counterparts
+            .broadcast(codec::encode(&Note::Records(message)));
+    }
+
+    fn submit(&self, entry: Entry) {
+        self.worker.report(&Report::Submit(entry));
+    }
+
+    fn is_live(&self, window: Window) -> bool {
+        self.live.read(|live| live.contains_key(&window))
+    }
+
+    fn has_heard_quorum_since(&self, since: Instant) -> bool {
+        let committee = self.worker.roster.committee();
+        self.reach.has_heard_quorum_since(committee, since)
+    }
+
+    fn output_keys(
+        &self,
+        window: Window,
+        seeds: &Arc<Seeds>,
+    ) -> Box<dyn Fn(Party) -> HeldOutputKeys + Send> {
+        let keys = OutputKeys::shared(&self.worker, window.deployment, seeds);
+        Box::new(keys.in_window(window, &self.worker.view()))
+    }
+
+    fn count_adoption(&self) {
+        self.worker.counters.lock().shards_adopted += 1;
+    }
+
+    fn fail(&self, error: DiskError) {
+        self.worker.failures.send(error.into()).ok();
+    }
+}
