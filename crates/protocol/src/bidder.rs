@@ -16,10 +16,10 @@ use crate::{
     input_schema::InputSchema,
     ledger::{Deployment, FormerKey, OPEN_ROUNDS},
     limits::Quota,
+    load::{LoadId, LoadsPart, NewsPart, NewsQuestion},
     log,
     motion::{Program, Schedule, Successor},
     page::{PieceName, listing_page_length},
-    posting::Posted,
     receipt::Receipt,
     record::Piece,
     registry::{DirectoryReply, DirectoryRequest},
@@ -131,11 +131,19 @@ pub enum Request {
     Appeal(Box<Appeal>),
     /// The same for what `Calendar` or `PadKeys` has not brought.
     FactsAppeal(FactsAppeal),
-    /// What became of the party's postings for a round, from the reference after this one. It is
-    /// answered once the round's postings are listed.
-    Postings {
+    /// The party's live loads. It is answered once the round `at_least` is listed.
+    Loads {
+        at_least: u64,
+        /// Only those that the listing of a later round than this has made.
+        seen: u64,
+        /// Only those with a higher id.
+        after: LoadId,
+    },
+    /// Some of the party's news.
+    News(NewsQuestion),
+    /// How many auctions a round had once its loads were added. It is answered when they are.
+    Listed {
         round: u64,
-        after: Option<u64>,
     },
     /// What the party needs to prove one auction's result. It is answered once the shard has its
     /// [voucher](crate::voucher).
@@ -354,11 +362,20 @@ pub enum Reply {
     Ruling(Shard, Ruling),
     /// To `FactsAppeal`.
     FactsRuling(Box<FactsRuling>),
-    Postings {
+    Loads {
+        seen: u64,
+        after: LoadId,
+        part: LoadsPart,
+    },
+    News {
+        /// The [name](NewsQuestion::name) of what was asked for.
+        question: Digest,
+        part: NewsPart,
+    },
+    Listed {
         round: u64,
-        after: Option<u64>,
         /// `None` if the operator has forgotten the round.
-        page: Option<PostedPage>,
+        auctions: Option<u32>,
     },
     /// Comes unasked, after the welcome if it is another worker, and whenever it changes: the address
     /// of the worker that takes the party's sheets. It is advice, since any gateway relays.
@@ -393,16 +410,6 @@ pub enum Reply {
     Lost(Shard),
     /// To [`Request::protocol`]: that of the gateway's ledger.
     Protocol(crate::release::ProtocolVersion),
-}
-
-/// All honest operators give the same page, however far each has got in the log.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PostedPage {
-    /// How many auctions the round had once the posted ones were added.
-    pub listed: u32,
-    /// In order of reference. Only a [full](crate::posting::REPLY_POSTINGS_MAX) page can have
-    /// another after it.
-    pub postings: Vec<Posted>,
 }
 
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.

@@ -283,8 +283,8 @@ pub fn header(shard: Shard, party: Party, version: u64) -> Header {
         salt: [0; 16],
         bids,
         clear: Bytes::new(),
-        postings: Vec::new(),
-        terms: Vec::new(),
+        loads: Vec::new(),
+        carried_rows: None,
         carried: None,
     }
 }

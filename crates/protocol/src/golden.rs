@@ -13,10 +13,10 @@ use crate::{
     genesis::{FORMAT, Genesis, NewEpoch},
     incarnation::NewIncarnation,
     ledger::{Entry, Snapshot},
+    load::{LoadsPage, LoadsVote},
     log,
     motion::{Approval, Motion},
     party_seal::PartySeal,
-    posting::{PostingsPage, PostingsVote, Resolved},
     receipt::Promise,
     record::{Carry, Record},
     registry,
@@ -55,7 +55,6 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Snapshot>("snapshot of the ledger");
     vectors.encodings::<ExtractedResult>("result in an extract");
     vectors.encodings::<Record>("record of a shard");
-    vectors.encodings::<Vec<Resolved>>("resolved postings");
     vectors.encodings::<VoucherPage>("page of a voucher");
     vectors.encodings::<RosterRequest>("request about the roster");
     vectors.encodings::<RosterReply>("reply about the roster");
@@ -76,7 +75,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<PartySeal>();
     vectors.statement::<crate::party_seal::LaterKeySeal>();
     vectors.statement::<Continuation>();
-    vectors.statement::<PostingsVote>();
+    vectors.statement::<LoadsVote>();
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
     vectors.statement::<Checkpoint>();
@@ -124,7 +123,7 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("calendar", sample::<bidder::Calendar>().digest());
     let held = sample::<bulkhead_mpc_core::HeldPadKeys>();
     vectors.value("hashes of pad keys", &held.hashes(&GENESIS));
-    vectors.digest("page of postings", sample::<PostingsPage>().digest());
+    vectors.digest("page of loads", sample::<LoadsPage>().digest());
     vectors.digest("carry", sample::<Carry>().digest());
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());

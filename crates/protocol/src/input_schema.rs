@@ -1,6 +1,6 @@
 //! The shape of a program's inputs: all that it takes to check a sheet without knowing the program.
 
-use crate::sheet::Bid;
+use crate::{load::TERMS_BYTES_MAX, sheet::Bid};
 use bulkhead_primitives::Party;
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +105,41 @@ impl InputSchema {
         // A party is named as a parameter only by its own signature.
         let is_signer = |word: &usize| parameters.get(*word) == Some(&party.to_word());
         is_signer(&poster.word) && self.party_words.iter().all(is_signer)
+    }
+
+    /// Whether a party may send this input with a load of its own.
+    pub fn takes_as_terms(&self, party: Party, input: u8) -> bool {
+        let input = self.inputs.get(usize::from(input));
+        input.is_some_and(|input| input.stage == 0 && input.may_come_from_poster(party))
+    }
+
+    /// How many bytes of plaintext the terms with these checked inputs have, and how many of ciphertext.
+    pub fn sizes_of_terms(&self, inputs: &[u8]) -> (usize, usize) {
+        let specs = || inputs.iter().map(|input| &self.inputs[usize::from(*input)]);
+        (
+            specs().map(|it| it.plaintext_bytes).sum(),
+            specs().map(|it| it.ciphertext_bytes).sum(),
+        )
+    }
+
+    /// The inputs that can come with a load.
+    pub fn terms(&self) -> impl Iterator<Item = &InputSpec> {
+        let poster = self.poster.as_ref().and_then(|poster| match poster.role {
+            SenderRole::Role(role) => Some(Party { number: 0, role }),
+            SenderRole::Only(party) => Some(party),
+            SenderRole::Parameter(_) => None,
+        });
+        let numbered = (0..=u8::MAX).zip(&self.inputs);
+        numbered
+            .filter_map(move |(index, input)| self.takes_as_terms(poster?, index).then_some(input))
+    }
+
+    /// The most that the terms of one load take, with their inputs' numbers.
+    pub fn terms_bytes_max(&self) -> usize {
+        let values = self
+            .terms()
+            .map(|it| it.plaintext_bytes + it.ciphertext_bytes);
+        values.sum::<usize>().min(TERMS_BYTES_MAX) + self.terms().count()
     }
 
     /// How many bytes of its sheet's plaintext a checked bid has, and how many of the ciphertext.

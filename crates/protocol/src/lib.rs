@@ -3,7 +3,7 @@
 //! In the order of a bid's life:
 //!
 //! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists
-//!   auctions. A party may ask for an auction itself, by a [`posting`].
+//!   auctions. A party may post auctions of its own, as a [`load`].
 //! - A registrar admits an [`account`], whose owner keeps it up to date in the [`registry`].
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five. An operator
 //!   gives one only on a [`sighting`] from three, which shows that the sheet came in time.
@@ -40,12 +40,12 @@ pub mod input_schema;
 pub mod later_key;
 pub mod ledger;
 pub mod limits;
+pub mod load;
 pub mod log;
 pub mod motion;
 pub mod operator;
 pub mod page;
 pub mod party_seal;
-pub mod posting;
 pub mod receipt;
 pub mod record;
 pub mod registry;
@@ -61,7 +61,6 @@ pub mod sighting;
 pub mod snapshot;
 pub mod standing;
 pub mod stock;
-pub mod terms;
 pub mod timing;
 pub mod versions;
 pub mod view;

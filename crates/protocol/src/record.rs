@@ -11,7 +11,7 @@
 use crate::{
     bidder::REPLY_LIST_BYTES_MAX,
     ledger::Ledger,
-    posting::Posting,
+    load::LoadRow,
     results::{AuctionResult, Publication, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
@@ -94,7 +94,7 @@ pub fn list_bytes_max(encoded_bytes: usize) -> usize {
     const {
         assert!(size_of::<u64>() <= GROWTH_MAX);
         assert!(size_of::<(Party, Vec<u8>)>() <= 3 * GROWTH_MAX);
-        assert!(size_of::<Posting>() <= 3 * GROWTH_MAX);
+        assert!(size_of::<LoadRow>() <= 3 * GROWTH_MAX);
         // A result with its empty entry of the carry. The sum below covers the few whose numbers are short.
         assert!(size_of::<AuctionResult>() + size_of::<Bytes>() <= 10 * GROWTH_MAX);
     }

@@ -1,15 +1,14 @@
-//! A bid sheet: some of one party's bids and postings in one window, encrypted and signed.
+//! A bid sheet: some of one party's bids and loads in one window, encrypted and signed.
 //!
 //! The same bytes go to every operator, and each turns them into its own shares. So a bidder cannot
 //! deal inconsistent shares, any one copy is the whole bid, and there is nothing left to withhold
 //! after the close.
 
 use crate::{
+    input_schema::InputSchema,
     later_key::{self, LATER_KEYS_SINCE},
-    ledger::{Ledger, WindowState},
-    motion::Program,
-    posting::Posting,
-    terms::Terms,
+    ledger::{Deployment, Ledger, WindowState},
+    load::{CarriedRows, LoadRow, Terms},
 };
 use bulkhead_primitives::{
     AuctionId, Digest, Party, PublicKey, Roster, SecretKey, SeedEpoch, Shard, Signature,
@@ -18,7 +17,7 @@ use bulkhead_primitives::{
 use bytes::Bytes;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
-use std::{ops::Deref, sync::Arc};
+use std::{borrow::Cow, ops::Deref, sync::Arc};
 
 /// The most that one sheet may weigh.
 pub const SHEET_BYTES_MAX: u64 = 1 << 20;
@@ -38,11 +37,10 @@ pub struct Header {
     /// The plaintext part of each bid that is not a withdrawal, one after another. A
     /// [later key](crate::later_key) follows those.
     pub clear: Bytes,
-    /// Auctions for the next round. Strictly rising in reference, then version.
-    pub postings: Vec<Posting>,
-    /// Bids in the auctions that the party posted for this round. Strictly rising. Their values
-    /// follow those of `bids`.
-    pub terms: Vec<Terms>,
+    /// Strictly rising in reference, then version. The values of their terms follow those of `bids`.
+    pub loads: Vec<LoadRow>,
+    /// `None` unless the sheet was signed in format 12, with postings or their terms.
+    pub carried_rows: Option<Box<CarriedRows>>,
     /// `None` unless the sheet was signed in format 11, in a round that was open at the refounding.
     pub carried: Option<Box<Carried>>,
 }
@@ -61,7 +59,7 @@ pub struct Carried {
 impl Header {
     pub fn digest(&self, genesis: &Digest) -> Digest {
         // Format 11 had no postings or terms, so a signature of that time must not cover any.
-        let could_be_carried = self.postings.is_empty() && self.terms.is_empty();
+        let could_be_carried = self.loads.is_empty() && self.carried_rows.is_none();
         match &self.carried {
             Some(carried) if could_be_carried => {
                 let shard = self.shard.window.shard(carried.shard);
@@ -69,74 +67,94 @@ impl Header {
                 let content = (self.salt, &self.bids, &self.clear);
                 Digest::of("sheet header", &(carried.genesis, address, content))
             }
-            _ => Digest::of("sheet header 12", &(genesis, self)),
+            _ if self.loads.is_empty() => {
+                let address = (self.program, self.epoch, self.shard, self.party);
+                let content = (self.salt, &self.bids, &self.clear);
+                let none = CarriedRows::default();
+                let rows = self.carried_rows.as_deref().unwrap_or(&none);
+                let header = (address, content, rows, &self.carried);
+                Digest::of("sheet header 12", &(genesis, header))
+            }
+            _ => Digest::of("sheet header 13", &(genesis, self)),
         }
     }
 
-    fn check_postings(&self, program: &Program) -> Result<(), Refusal> {
-        if self.postings.is_empty() {
-            return Ok(());
-        }
-        let is_first_stage = self.shard.window.stage == 0;
-        let name = |posting: &Posting| (posting.reference, posting.version);
-        let in_order = self
-            .postings
-            .is_sorted_by(|earlier, later| name(earlier) < name(later));
-        if !is_first_stage || !in_order {
-            return Err(Refusal::Malformed);
-        }
-        let schema = &program.form;
-        let mut posted = self.postings.iter().flat_map(|it| &it.parameters);
-        if !schema.may_post(self.party)
-            || !posted.all(|parameters| schema.allows_posting(self.party, parameters))
-        {
-            return Err(Refusal::MayNotPost);
-        }
-        Ok(())
+    /// Its rows of loads, in whichever format they were signed.
+    pub fn load_rows(&self) -> Cow<'_, [LoadRow]> {
+        let Some(carried) = &self.carried_rows else {
+            return Cow::Borrowed(&self.loads);
+        };
+        let round = self.shard.window.round;
+        carried.postings.iter().map(|it| it.row(round)).collect()
     }
 
-    /// Gives the lengths of their plaintext and their ciphertext.
-    fn check_terms(&self, program: &Program) -> Result<(usize, usize), Refusal> {
-        if !self.terms.is_sorted_by(|earlier, later| earlier < later) {
+    pub fn carried_terms(&self) -> &[Terms] {
+        self.carried_rows.as_ref().map_or(&[], |rows| &rows.terms)
+    }
+
+    /// Gives the lengths of their terms' plaintext and ciphertext.
+    fn check_loads(&self, form: &InputSchema) -> Result<(usize, usize), Refusal> {
+        let rows = self.load_rows();
+        let is_before = |one: &LoadRow, next: &LoadRow| {
+            (&one.reference, one.version) < (&next.reference, next.version)
+        };
+        if !rows.is_sorted_by(is_before) {
             return Err(Refusal::Malformed);
         }
         let mut plaintext_bytes = 0;
         let mut ciphertext_bytes = 0;
-        for terms in &self.terms {
-            let Some(input) = program.form.inputs.get(usize::from(terms.input)) else {
-                return Err(Refusal::MayNotPost);
-            };
-            // The compiler's labels assume that an input comes only from its declared senders.
-            let is_sender =
-                program.form.may_post(self.party) && input.may_come_from_poster(self.party);
-            if !is_sender || input.stage != self.shard.window.stage {
-                return Err(Refusal::MayNotPost);
-            }
-            plaintext_bytes += input.plaintext_bytes;
-            ciphertext_bytes += input.ciphertext_bytes;
+        for row in rows.iter() {
+            let sizes = row.check(self.party, self.shard.window, form)?;
+            plaintext_bytes += sizes.0;
+            ciphertext_bytes += sizes.1;
         }
         Ok((plaintext_bytes, ciphertext_bytes))
     }
 
-    /// Whether every row is a withdrawal. Such a sheet has [a quota of its own](crate::limits::Quota).
-    pub fn only_withdraws(&self) -> bool {
-        self.terms.is_empty()
-            && self.bids.iter().all(|bid| bid.withdrawn)
-            && self.postings.iter().all(|it| it.parameters.is_none())
+    /// Gives the lengths of their terms' plaintext and ciphertext.
+    fn check_carried_rows(&self, deployment: &Deployment) -> Result<(usize, usize), Refusal> {
+        let Some(carried) = &self.carried_rows else {
+            return Ok((0, 0));
+        };
+        let window = self.shard.window;
+        // The digest of a header with an empty list is that of one with none.
+        let is_empty = **carried == CarriedRows::default();
+        let is_of_its_time = deployment.takes_carried_rows(window.round) && window.stage == 0;
+        let in_order = carried.terms.is_sorted_by(|one, next| one < next);
+        if is_empty || !self.loads.is_empty() || !is_of_its_time || !in_order {
+            return Err(Refusal::Malformed);
+        }
+        let form = &deployment.program.form;
+        let inputs = Vec::from_iter(carried.terms.iter().map(|terms| terms.input));
+        // The compiler's labels assume that an input comes only from its declared senders.
+        let may_give = |input: &u8| form.takes_as_terms(self.party, *input);
+        if !form.may_post(self.party) || !inputs.iter().all(may_give) {
+            return Err(Refusal::MayNotPost);
+        }
+        Ok(form.sizes_of_terms(&inputs))
     }
 
-    /// Of the rows that a later one may have to replace. A transfer is none, since it can win nothing.
+    /// Whether every row is a withdrawal or a cancellation. Such a sheet has
+    /// [a quota of its own](crate::limits::Quota).
+    pub fn only_withdraws(&self) -> bool {
+        self.carried_terms().is_empty()
+            && self.bids.iter().all(|bid| bid.withdrawn)
+            && self.load_rows().iter().all(|row| row.offer.is_none())
+    }
+
+    /// Of the rows that a later one may have to replace.
     pub fn highest_version(&self) -> u64 {
         let bids = self.bids.iter().map(|it| it.version);
-        let replaceable = self.postings.iter().filter(|it| !it.is_transfer());
-        let postings = replaceable.map(|it| it.version);
-        let terms = self.terms.iter().map(|it| it.posting.version);
-        bids.chain(postings).chain(terms).max().unwrap_or(0)
+        let rows = self.load_rows();
+        // Format 12 had a withdrawal that no row could replace.
+        let loads = rows.iter().map(|it| it.version).filter(|it| *it < u64::MAX);
+        bids.chain(loads).max().unwrap_or(0)
     }
 
     /// How many rows have a value or a withdrawal.
     pub fn bids_and_terms(&self) -> usize {
-        self.bids.len() + self.terms.len()
+        let terms: usize = self.loads.iter().map(|row| row.inputs().len()).sum();
+        self.bids.len() + self.carried_terms().len() + terms
     }
 }
 
@@ -224,7 +242,7 @@ pub enum Refusal {
         "the program does not let the party post auctions, or none with these parameters or inputs"
     )]
     MayNotPost,
-    #[error("the sheet would take the party past its quota of {0} postings in the round")]
+    #[error("the sheet would take the party past its quota of {0} postings in the window")]
     OverPostingQuota(u64),
     #[error("the party's sheets go to another shard")]
     WrongShard,
@@ -286,9 +304,9 @@ impl Sheet {
     pub fn weight_bytes(&self) -> u64 {
         let bids_bytes = size_of::<Bid>() * self.header.bids.len();
         let values_bytes = self.header.clear.len() + self.sealed.len();
-        let postings_bytes: usize = self.header.postings.iter().map(Posting::weight_bytes).sum();
-        let terms_bytes = size_of::<Terms>() * self.header.terms.len();
-        (FIXED_BYTES + bids_bytes + values_bytes + postings_bytes + terms_bytes) as u64
+        let loads_bytes: usize = self.header.loads.iter().map(LoadRow::weight_bytes).sum();
+        let carried_bytes = (self.header.carried_rows.as_ref()).map_or(0, |it| it.weight_bytes());
+        (FIXED_BYTES + bids_bytes + values_bytes + loads_bytes + carried_bytes) as u64
     }
 
     /// Checks everything but the signature, which is cheaper to check in company.
@@ -387,15 +405,17 @@ impl Sheet {
         }
         let slot_id = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
         let in_order = bids.is_sorted_by(|earlier, later| slot_id(earlier) < slot_id(later));
-        let is_empty = self.header.bids_and_terms() == 0 && self.header.postings.is_empty();
+        let is_empty = self.header.bids_and_terms() == 0 && self.header.load_rows().is_empty();
         if is_empty || !in_order || self.weight_bytes() > SHEET_BYTES_MAX {
             return Err(Refusal::Malformed);
         }
-        self.header.check_postings(program)?;
+        let of_loads = self.header.check_loads(&program.form)?;
+        let of_carried = self.header.check_carried_rows(deployment)?;
 
         let auctions = deployment.auctions(window.round);
-        let (mut plaintext_bytes, mut ciphertext_bytes) = self.header.check_terms(program)?;
-        if !self.header.terms.is_empty() && quota.slots == 0 {
+        let mut plaintext_bytes = of_loads.0 + of_carried.0;
+        let mut ciphertext_bytes = of_loads.1 + of_carried.1;
+        if self.header.bids_and_terms() > bids.len() && quota.slots == 0 {
             return Err(Refusal::BeyondSlots(0));
         }
         for &Bid {

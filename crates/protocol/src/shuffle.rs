@@ -8,9 +8,9 @@
 //! have them from other operators.
 
 use crate::{
+    load::CarriedTerms,
     shards::Routing,
     sheet::{Bid, CheckedSheet},
-    terms::ListedPostings,
 };
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ impl Fragment {
         number: u32,
         sheet: &CheckedSheet,
         routing: &Routing,
-        listed: &ListedPostings,
+        carried: &CarriedTerms,
     ) -> Option<BTreeMap<u16, Self>> {
         let empty = || Self {
             sheet: number,
@@ -63,7 +63,7 @@ impl Fragment {
         let mut fragments = BTreeMap::new();
         let mut plaintext_start = 0;
         let mut offset = 0;
-        for row in listed.rows(&sheet.header, routing.form()) {
+        for row in carried.rows(&sheet.header, routing.form()) {
             if let Some(bid) = row.bid {
                 let plaintext = &sheet.header.clear[plaintext_start..][..row.plaintext_bytes];
                 let ciphertext = &sheet.sealed[offset..][..row.ciphertext_bytes];

@@ -7,8 +7,8 @@ mod refounding;
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
 use super::{
-    Admission, LISTED_TOO_FAR_AHEAD, Members, Registrar, Rejection, UNUSABLE_NETWORK,
-    postings::Postings, require, require_now, state_keys::StateKeys,
+    Admission, LISTED_TOO_FAR_AHEAD, Members, Registrar, Rejection, UNUSABLE_NETWORK, loads::Loads,
+    require, require_now, state_keys::StateKeys,
 };
 use crate::{
     circuits::{Circuits, CircuitsSerial},
@@ -64,7 +64,7 @@ pub struct Deployment {
     pub(super) listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     /// For each round, the first auction of each group, by the group's key.
     groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
-    pub(super) postings: Postings,
+    pub(super) loads: Loads,
     pub(super) state_keys: Arc<StateKeys>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     pub(super) party_seals: BTreeMap<Shard, Arc<BTreeMap<Party, Arc<PartySeals>>>>,
@@ -118,7 +118,7 @@ impl Deployment {
             moves: Moves::default(),
             listings: BTreeMap::new(),
             groups: BTreeMap::new(),
-            postings: Postings::default(),
+            loads: Loads::default(),
             state_keys: Arc::default(),
             seals: BTreeMap::new(),
             party_seals: BTreeMap::new(),
@@ -156,7 +156,7 @@ impl Deployment {
             && horizon.contains(&self.first_future_round)
             && self.admissions.iter().all(|(_, it)| it.has_a_quota())
             && self.state_keys.is_possible()
-            && self.are_postings_possible()
+            && self.are_loads_possible()
     }
 
     pub fn stand(&self, window: Window) -> WindowState {
@@ -404,7 +404,7 @@ impl Deployment {
             auctions <= self.auctions_max(round),
             "the round would have more auctions than the capacity",
         )?;
-        if !self.has_postings_for(round) {
+        if !self.has_loads_for(round) {
             let promised = self.postings_quota(round - 1);
             require_now(
                 auctions.saturating_add(promised) <= self.auctions_max(round),
@@ -563,8 +563,8 @@ impl Deployment {
         {
             return Err(Rejection::OutOfTurn);
         }
-        // The first seal ends the round's listing, and a saved posting must be in it.
-        if !self.has_postings_for(shard.window.round) {
+        // The first seal ends the round's listing, and the loads that are due must be in it.
+        if !self.has_loads_for(shard.window.round) {
             return Err(Rejection::OutOfTurn);
         }
         if self.awaits_ended_shards(shard.window.round) {
@@ -647,6 +647,6 @@ impl Deployment {
             .split_off(&self.first_remembered.shard(0));
         self.listings = self.listings.split_off(&self.first_remembered.round);
         self.groups = self.groups.split_off(&self.first_remembered.round);
-        self.postings.forget_before(self.first_remembered.round);
+        self.loads.forget_before(self.first_remembered.round);
     }
 }

@@ -23,8 +23,8 @@ pub(super) enum Kind {
     Seat,
     Continuation,
     PartySeal,
-    PostingsVote,
-    PostingsPage,
+    LoadsVote,
+    LoadsPage,
     Voucher,
     Checkpoint,
     MirrorDrop,
@@ -51,9 +51,9 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         // One signature, and a list of ids that its length pays for.
         Some(Kind::PartySeal | Kind::LaterKeySeal) => 4,
         // One signature, and a list of digests to decode and hash.
-        Some(Kind::PostingsVote) => 4,
+        Some(Kind::LoadsVote) => 4,
         // One hash. Only an honest page is decoded, and a round's are listed once.
-        Some(Kind::PostingsPage) => 1,
+        Some(Kind::LoadsPage) => 1,
         // Its five signatures.
         Some(Kind::Voucher) => 5,
         // One signature, but an operator may restart at will, and each restart goes to every

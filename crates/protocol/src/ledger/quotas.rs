@@ -218,7 +218,7 @@ impl Deployment {
         let postings = total(|it| it.postings);
 
         let mut auctions = listed;
-        if !self.has_postings_for(round) {
+        if !self.has_loads_for(round) {
             // The round gets those of the round before, and stands for later ones, which get its own.
             auctions = listed.saturating_add(postings.max(self.postings_quota(round - 1)));
         }

@@ -11,8 +11,8 @@
 use super::{Deployment, Ledger, OPEN_ROUNDS, Rejection, members::Census, require, require_now};
 use crate::{
     limits::{QUOTAS_MAX, Quota},
+    load::STATE_KEYS_A_POSTING,
     motion::Change,
-    posting::STATE_KEYS_A_POSTING,
     release::ProtocolVersion,
 };
 use bulkhead_primitives::{
@@ -139,21 +139,13 @@ impl Deployment {
         self.capacity.auctions.saturating_sub(promised)
     }
 
-    /// The room for postings that were sent under a quota which has ended since.
-    pub(super) fn state_keys_for_former_quotas(&self, protocol: ProtocolVersion) -> u64 {
-        if protocol < SURPLUS_USED_SINCE {
-            return self.state_keys_spare();
-        }
-        u64::MAX
-    }
-
     /// The most that the rounds can bring which have opened, and whose postings are not listed.
     fn state_keys_under_way(&self) -> u64 {
         if self.program.form.state_key.is_none() {
             return 0;
         }
         let opened = self.first_in_backlog().round..self.first_future_round();
-        let unlisted = opened.filter(|round| !self.has_postings_for(round + 1));
+        let unlisted = opened.filter(|round| !self.has_loads_for(round + 1));
         let posters = unlisted.flat_map(|round| self.posters(round));
         let postings = posters.map(|((_, quota), count)| quota.postings.saturating_mul(count));
         postings
@@ -200,31 +192,15 @@ impl Deployment {
         }
     }
 
-    /// Registers the key of a posting that was sent in this round. Returns false if it is new, and
-    /// the party may add no more. `spare` is what is left of [`Self::state_keys_for_former_quotas`].
-    pub(super) fn register_posted_key(
-        &mut self,
-        key: &[u64],
-        party: Party,
-        round: u64,
-        spare: &mut u64,
-    ) -> bool {
+    /// Registers the key of a load that runs in the round after this one. Returns false if it is new,
+    /// and the party may add no more.
+    pub(super) fn register_posted_key(&mut self, key: &[u64], party: Party, round: u64) -> bool {
         if self.state_keys.listed.contains(key) {
             return true;
         }
-        let left_in = |round| {
-            let quota = self.admission(party).and_then(|it| it.quota(round));
-            self.state_keys_left(party, quota)
-        };
-        if left_in(round) == 0 {
+        let quota = self.admission(party).and_then(|it| it.quota(round));
+        if self.state_keys_left(party, quota) == 0 {
             return false;
-        }
-        // It has since been revoked or given less, so its room may have gone to others.
-        if left_in(self.first_future_round()) == 0 {
-            if *spare == 0 {
-                return false;
-            }
-            *spare -= 1;
         }
         let register = Arc::make_mut(&mut self.state_keys);
         *register.posted.entry(party).or_default() += 1;

@@ -126,12 +126,12 @@ impl Deployment {
         // A posted auction must not run without its poster's terms, which were in a void round.
         self.groups.retain(|of, _| *of < round);
         for (of, listing) in self.listings.split_off(&round) {
-            let posted = self.posted_auctions(of);
+            let loads = self.loads_of(of).cloned().unwrap_or_default();
             let listed = (0..).zip(listing.iter());
-            let stays = listed.filter(|(auction, _)| !posted.contains(auction));
+            let stays = listed.filter(|(auction, _)| loads.run_of(*auction).is_none());
             self.list(of, &Vec::from_iter(stays.map(|(_, words)| words.clone())));
         }
-        self.void_postings_from(round);
+        self.lose_loads_from(round);
 
         // Nothing closes until the administrators say so, since bidders must have time to bid again.
         self.schedule = Schedule::BY_HAND;
