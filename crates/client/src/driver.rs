@@ -7,7 +7,7 @@ use crate::{
     Error,
     bidding::{
         Bidding, Call, CallId, Context, Effect, Identity, Input, Job, JobId, OrdersBySheet,
-        Outcome, Rejection, SentTerms, Status, Work,
+        Outcome, Rejection, Status, Work,
     },
     facts_appeal::{paced_as_appeal, until_appeal_may_help},
     journal::JournalHandle,
@@ -58,14 +58,8 @@ impl Ticket {
     }
 }
 
-/// An [`Outcome`], with a ticket for each sheet.
-pub(crate) struct Returned {
-    pub tickets: Vec<Ticket>,
-    pub sent_terms: Option<Arc<SentTerms>>,
-}
-
 struct Caller {
-    returned: oneshot::Sender<Result<Returned, Error>>,
+    returned: oneshot::Sender<Result<Vec<Ticket>, Error>>,
     may_sign: Arc<Notify>,
 }
 
@@ -105,7 +99,7 @@ impl DriverHandle {
         self.last_call.load(Relaxed)
     }
 
-    pub async fn call(&self, call: Call) -> Result<Returned, Error> {
+    pub async fn call(&self, call: Call) -> Result<Vec<Ticket>, Error> {
         self.shards
             .until_known(call.window().round, &self.rpc)
             .await;
@@ -461,10 +455,7 @@ impl Driver {
             return;
         };
         let returned = match result {
-            Ok(outcome) => Ok(Returned {
-                tickets: self.tickets(outcome.orders_by_sheet, outcome.is_repeat),
-                sent_terms: outcome.sent_terms,
-            }),
+            Ok(outcome) => Ok(self.tickets(outcome.orders_by_sheet, outcome.is_repeat)),
             Err(Rejection::Orders(complaints)) => Err(Error::Orders(complaints)),
             Err(Rejection::NameTaken) => Err(Error::NameTaken),
         };

@@ -17,6 +17,7 @@ use bulkhead_protocol::{
     input_schema::SenderRole,
     ledger::OPEN_ROUNDS,
     limits::Quota,
+    load::LoadId,
     page::listing_page_length,
     timing,
 };
@@ -50,6 +51,8 @@ pub(crate) struct Known {
     /// So many auctions it has at least.
     count: u32,
     auctions: Listing,
+    /// Of those of them that are runs.
+    loads: BTreeMap<AuctionId, LoadId>,
     /// By the hash of an interest and a filter: every such auction below this number is here.
     searched: BTreeMap<Digest, AuctionId>,
 }
@@ -76,14 +79,14 @@ impl Client {
     /// How many auctions are listed so far, once the round takes bids.
     pub(crate) async fn count_auctions(&self, round: u64) -> u32 {
         let listed = self.ask_everyone(round, Vec::new(), Wait::ForQuorum).await;
-        // Those who answered first may be behind those who told us of the round's postings.
+        // Those who answered first may be behind those who told us of the round's loads.
         listed.max(self.listed_at_opening(round))
     }
 
-    /// How many auctions a round had when its postings were added, once [that is known](Self::await_postings).
-    /// Every process of the party learns the same number. It is 0 under a rule without postings.
+    /// How many auctions a round had when its loads were added, once [that is known](Self::await_listing).
+    /// Every process of the party learns the same number. It is 0 under a rule without loads.
     pub fn listed_at_opening(&self, round: u64) -> u32 {
-        let counts = self.0.listed_with_postings.lock();
+        let counts = self.0.listed_with_loads.lock();
         counts.get(&round).copied().unwrap_or(0)
     }
 
@@ -138,7 +141,7 @@ impl Client {
             let page = self.select(selection).await;
             // Only a full page can have another after it.
             from = match page.last() {
-                Some((last, _)) if page.len() >= length => last + 1,
+                Some(last) if page.len() >= length => last.auction + 1,
                 _ => listed,
             };
             if let Some(known) = self.0.listings.lock().get_mut(&round) {
@@ -149,7 +152,7 @@ impl Client {
     }
 
     /// Those of these auctions that are listed now. It asks only for what it does not know. It waits
-    /// only for postings that are being listed, and a little for an auction that some operator has.
+    /// only for loads that are being listed, and a little for an auction that some operator has.
     pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Listing {
         if let Some((_, found)) = self.recall(round, auctions)
             && auctions.iter().all(|auction| found.contains_key(auction))
@@ -159,7 +162,7 @@ impl Client {
         let wait = Wait::WhileDisputed(auctions);
         let mut count = self.ask_everyone(round, Vec::new(), wait).await;
         if auctions.iter().any(|auction| *auction >= count) {
-            count = count.max(self.count_with_due_postings(round).await);
+            count = count.max(self.count_with_due_loads(round).await);
         }
         let listed: Vec<_> = auctions
             .iter()
@@ -170,24 +173,19 @@ impl Client {
         listing
     }
 
-    /// Waits for the round's postings if the window that took them has closed. A long listing takes
+    /// Waits for the round's loads if the round before has closed. A long listing takes
     /// many blocks, and until the last every operator denies all of it.
     ///
     /// Gives a count that the operators will reach. It is 0 for a round that is over, since they may
     /// have forgotten that.
-    async fn count_with_due_postings(&self, round: u64) -> u32 {
+    async fn count_with_due_loads(&self, round: u64) -> u32 {
         if round == 0 || self.program().form.poster.is_none() {
             return 0;
         }
-        let open = match self.known_calendar() {
-            Some(calendar) => calendar.open,
-            None => self.calendar().await.open,
-        };
-        let has_posting_ended = (open.round, open.stage) > (round - 1, 0);
-        if !has_posting_ended || open.round > round {
+        if self.current_calendar().await.open.round != round {
             return 0;
         }
-        self.await_postings(round).await;
+        self.await_listing(round).await;
         self.listed_at_opening(round)
     }
 
@@ -199,6 +197,13 @@ impl Client {
             .get(&round)
             .map(|known| known.auctions.clone())
             .unwrap_or_default()
+    }
+
+    /// The lasting id of the load that an auction is a run of, if the auction has been fetched. Ids rise
+    /// with the auctions' numbers.
+    pub fn load_of(&self, round: u64, auction: AuctionId) -> Option<LoadId> {
+        let listings = self.0.listings.lock();
+        listings.get(&round)?.loads.get(&auction).copied()
     }
 
     /// A round's epoch, and those of these auctions that are listed. Asks only for what it does not
@@ -219,7 +224,7 @@ impl Client {
                 continue;
             };
             if let Some(denied) = missing.iter().find(|it| !found.contains_key(it))
-                && *denied < self.count_with_due_postings(round).await
+                && *denied < self.count_with_due_loads(round).await
             {
                 continue;
             }
@@ -323,6 +328,7 @@ impl Client {
             strict_quota: agreed.strict_quota,
             count: 0,
             auctions: Listing::new(),
+            loads: BTreeMap::new(),
             searched: BTreeMap::new(),
         };
         let mut listings = self.0.listings.lock();
@@ -502,8 +508,9 @@ enum Wait<'a> {
 
 impl Known {
     fn keep(&mut self, auctions: Vec<Listed>) {
-        for (auction, parameters) in auctions {
-            self.auctions.insert(auction, parameters.into());
+        for listed in auctions {
+            self.auctions.insert(listed.auction, listed.parameters.into());
+            self.loads.extend(listed.load.map(|id| (listed.auction, id)));
         }
     }
 }
@@ -528,7 +535,7 @@ impl Agreed {
         auction < self.listed
             && self
                 .auctions
-                .binary_search_by_key(&auction, |listed| listed.0)
+                .binary_search_by_key(&auction, |listed| listed.auction)
                 .is_ok()
     }
 }
@@ -549,7 +556,7 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
             continue;
         };
         // An operator that names an auction twice must not count twice.
-        if auctions.is_sorted_by(|earlier, later| earlier.0 < later.0) {
+        if auctions.is_sorted_by(|earlier, later| earlier.auction < later.auction) {
             settings.push((*epoch, *strict_quota));
             claims.extend(auctions);
         }

@@ -9,7 +9,6 @@ use crate::{
         BidDraft, Call, Content, LIGHT_ORDERS, NameMark, Naming, Patience, Submission, Value,
         WindowKeys,
     },
-    driver::Returned,
     sheet::Subject,
 };
 use bulkhead_engine::Participant;
@@ -177,7 +176,7 @@ impl Client {
         }
         let client = self.for_request();
         let content = client.draft_orders(window, orders).await?;
-        Ok(client.sign_and_send(window, naming, content).await?.tickets)
+        client.sign_and_send(window, naming, content).await
     }
 
     /// As [`Self::submit`], for bids that no person has asked for one by one. Any folder of the party
@@ -194,7 +193,7 @@ impl Client {
             ..self.submission(window, None, content)
         };
         let call = Call::Submit(Arc::new(submission));
-        Ok(self.0.driver.call(call).await?.tickets)
+        self.0.driver.call(call).await
     }
 
     /// Whether one of the party's sheets comes of [`Self::submit_standing`].
@@ -230,7 +229,7 @@ impl Client {
             return self.submit(window, orders).await;
         }
         let content = self.draft_orders(window, orders).await?;
-        Ok(self.sign_and_send(window, None, content).await?.tickets)
+        self.sign_and_send(window, None, content).await
     }
 
     async fn draft_orders(&self, window: Window, orders: Vec<Order>) -> Result<Content, Error> {
@@ -263,7 +262,6 @@ impl Client {
         }
         self.unless_key_replaced(self.check_key_signs_in(window.round))
             .await??;
-        // Terms go into a sheet of another round than their call names.
         self.sharding(window.round).await;
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();
         let reserving = async {
@@ -287,16 +285,16 @@ impl Client {
         window: Window,
         naming: Option<Naming>,
         content: Content,
-    ) -> Result<Returned, Error> {
+    ) -> Result<Vec<Ticket>, Error> {
         let submission = self.submission(window, naming, content);
-        let mut returned = self
+        let mut tickets = self
             .0
             .driver
             .call(Call::Submit(Arc::new(submission)))
             .await?;
-        self.look_for_rivals(window.round, &mut returned.tickets)
+        self.look_for_rivals(window.round, &mut tickets)
             .await?;
-        Ok(returned)
+        Ok(tickets)
     }
 
     pub(crate) fn submission(

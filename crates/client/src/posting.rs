@@ -1,425 +1,381 @@
-//! Posting auctions, and learning what became of them: rules D1, D6 and D7 of `docs/protocol/inputs.md`.
+//! Posting loads and cancelling them: rule D1 of `docs/protocol/inputs.md`.
 //!
-//! A posting is a row of a sheet. So it is synced, sent, saved and recovered as a bid is.
+//! Each is a row of a sheet, with the load's terms. So it is synced, sent, saved and recovered as a bid is.
 
 use crate::{
-    Client, Error, Fate, RequestName, Ticket,
-    bidding::{
-        Call, Content, Input, NameMark, Naming, PostDraft, Submission, Value, running_window,
-    },
-    driver::Returned,
+    Client, Error, Fate, Progress, RequestName, Ticket,
+    bidding::{Content, Naming, PostDraft, Value},
     orders::{all_or_complaints, check_given_versions},
-    quorum_rpc::{Answers, repeated},
     sheet::Subject,
 };
 use bulkhead_engine::Participant;
-use bulkhead_primitives::{SecretKey, Window};
+use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{
-    bidder::{PostedPage, Reply, Request},
-    posting::{Posted, Posting, REPLY_POSTINGS_MAX},
-    sheet::{Refusal, Sheet},
-    timing,
+    bidder::Calendar,
+    ledger::NEWS_ROUNDS,
+    load::{LoadRow, Offer, Reference, Span, TERMS_BYTES_MAX},
+    sheet::Refusal,
 };
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, time::Duration};
 
-/// Why a posting is in [`Error::Orders`] although nothing is wrong with it.
-pub const CONTESTED: &str =
-    "another process of this party has taken higher versions, so nothing was posted: post it again";
+/// Each run costs the operators in full, so by default an unsold load waits about so long.
+const DEFAULT_INTERVAL: Duration = Duration::from_secs(60);
 
-/// An auction of the party's own, a change to one, or its withdrawal.
+/// A load of the party's own, in place of any that has its reference, or the cancellation of that one.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Post {
-    /// The party's own name for the auction in this round. A change names it again.
-    pub reference: u64,
+    /// The party's own name for the load.
+    pub reference: Reference,
     /// `None` takes a version above any that this party can have used, which is always safe. A
-    /// caller that gives versions answers for them: the same post again is a resend, and another
-    /// under the same version is equivocation, after which the auction is not listed. After a lost
-    /// disk it must give new ones, since inputs that are signed twice do not count. It may be
+    /// caller that gives versions answers for them: the same post again is a resend, and if two
+    /// folders give one version in one window, neither makes a load. It may be
     /// [`versions::RANGE`](bulkhead_protocol::versions::RANGE) at most.
     pub version: Option<u64>,
-    /// All the words of the auction's parameters, with the party's own. `None` withdraws.
-    pub parameters: Option<Vec<u64>>,
-    /// The party's own bids in the auction, such as its secret terms, by the input's index. They
-    /// are for this version alone, so a change must give them again.
+    /// `None` cancels.
+    pub load: Option<NewLoad>,
+}
+
+/// What a [`Post`] asks for. With neither a last round nor an expiry, it has one run.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct NewLoad {
+    /// All the words of the auction's parameters, with the party's own.
+    pub parameters: Vec<u64>,
+    /// The party's own bids in each run, such as its secret terms, by the input's index.
     pub inputs: BTreeMap<u8, Json>,
+    /// By default, the next round that can list it.
+    pub first_round: Option<u64>,
+    /// So many rounds after an unsold run it runs again. By default that is a minute, and the very next
+    /// round if rounds are closed by hand.
+    pub every: Option<u32>,
+    /// It runs in no later round.
+    pub last_round: Option<u64>,
+    /// It runs in no round that is due to close after this.
+    pub expires: Option<Time>,
 }
 
 impl Post {
-    /// No row can replace one with this version.
-    pub const TRANSFER_VERSION: u64 = Posting::TRANSFER_VERSION;
+    /// A load with one run, in the next round, and no terms.
+    pub fn new(reference: impl Into<Reference>, parameters: Vec<u64>) -> Self {
+        let load = NewLoad {
+            parameters,
+            ..NewLoad::default()
+        };
+        Self::of(reference, load)
+    }
 
-    /// Why no other post is signed under a reference that has a [transfer](Self::transfer).
-    pub const TRANSFERRED: &str = "this reference is a load under a later version of the rule";
-
-    /// Withdraws a reference whatever else is signed under it in this round, before or after: rule D9.
-    pub fn transfer(reference: u64) -> Self {
+    /// Posts this load.
+    pub fn of(reference: impl Into<Reference>, load: NewLoad) -> Self {
         Self {
-            version: Some(Self::TRANSFER_VERSION),
-            ..Self::withdrawal(reference)
+            load: Some(load),
+            ..Self::cancel(reference)
         }
     }
 
-    /// Posts an auction, or replaces the one with this reference.
-    pub fn new(reference: u64, parameters: Vec<u64>) -> Self {
+    /// Cancels the load with this reference. A run that is open may still award it.
+    pub fn cancel(reference: impl Into<Reference>) -> Self {
         Self {
-            parameters: Some(parameters),
-            ..Self::withdrawal(reference)
-        }
-    }
-
-    /// Withdraws the auction with this reference.
-    pub fn withdrawal(reference: u64) -> Self {
-        Self {
-            reference,
+            reference: reference.into(),
             version: None,
-            parameters: None,
-            inputs: BTreeMap::new(),
+            load: None,
         }
     }
+}
+
+/// What holds for all the posts of one request.
+#[derive(Clone, Copy, Default)]
+pub struct PostOptions {
+    /// The [round](crate::LoadUpdate::round) up to which the caller has read the party's news, and
+    /// still wants these loads. The ledger refuses one whose reference may have ended since.
+    pub seen: u64,
+    /// If this folder has signed a request of this name in the last few rounds, or another has in the
+    /// open window, nothing is signed and the tickets are that one's.
+    pub name: Option<RequestName>,
+}
+
+/// Posts that are on their way.
+pub struct Posted {
+    /// That of their sheets. The listing of the next round applies them.
+    pub window: Window,
+    /// One for each sheet.
+    pub tickets: Vec<Ticket>,
+}
+
+/// One of the party's rows, as a sheet has it.
+#[derive(Clone)]
+pub struct PendingRow {
+    /// That of its sheet.
+    pub window: Window,
+    /// What was signed.
+    pub row: LoadRow,
+    /// Its terms as JSON, by their index. A value is `None` if another folder has signed it.
+    pub inputs: BTreeMap<u8, Option<String>>,
+    /// How far its sheet has come.
+    pub progress: Progress,
 }
 
 impl Client {
-    /// Signs the posts in as few sheets as it can. `window` is the first stage of a round, and the
-    /// auctions run in the round after it. If any post is bad, none is sent.
-    ///
-    /// If posts have inputs, this first waits until their round is open and they are saved. So a
-    /// posting that is saved has its inputs saved too. To cancel the call posts nothing.
-    pub async fn post(&self, window: Window, posts: Vec<Post>) -> Result<Vec<Ticket>, Error> {
-        self.post_named(window, None, posts).await
+    /// Signs the posts in as few sheets as it can, for the first window that is open. If any post is
+    /// bad, none is sent.
+    pub async fn post(&self, posts: Vec<Post>, options: PostOptions) -> Result<Posted, Error> {
+        self.post_after(None, posts, options).await
     }
 
-    /// As [`Self::post`], but if this folder has signed the postings of a request of this name in the
-    /// window's round, nothing is signed and the tickets are that one's. If it has sent only that
-    /// one's terms, it goes on from there, with that one's values.
-    pub async fn post_named(
+    /// As [`Self::post`], but this waits for each post's fate, and gives the window in which it is
+    /// saved. What comes too late for one window is signed again for the next, within this call only.
+    pub async fn post_and_save(
         &self,
-        window: Window,
-        name: Option<RequestName>,
         posts: Vec<Post>,
-    ) -> Result<Vec<Ticket>, Error> {
-        self.post_marked(window, name, None, posts).await
-    }
-
-    /// As [`Self::post`], for loads. Any folder of the party [can tell](Self::is_of_loads) their sheets from those
-    /// that are posted by hand, and nobody else can.
-    pub async fn post_loads(&self, window: Window, posts: Vec<Post>) -> Result<Vec<Ticket>, Error> {
-        let mark = mark_of_loads(&self.0.key);
-        self.post_marked(window, None, Some(mark), posts).await
-    }
-
-    /// Whether one of the party's sheets comes of [`Self::post_loads`].
-    pub fn is_of_loads(&self, sheet: &Sheet) -> bool {
-        let mut keys = self.0.former_keys.iter().chain([&self.0.key]);
-        keys.any(|key| mark_of_loads(key).is_on(sheet.header.salt))
-    }
-
-    async fn post_marked(
-        &self,
-        window: Window,
-        name: Option<RequestName>,
-        mark: Option<NameMark>,
-        posts: Vec<Post>,
-    ) -> Result<Vec<Ticket>, Error> {
-        let given = |post: &Post| {
-            post.version
-                .filter(|_| *post != Post::transfer(post.reference))
-        };
-        check_given_versions(posts.iter().map(given))?;
-        let naming = naming_of(window, name, &posts);
-        if let Some(tickets) = self.repeat(window.round, naming).await? {
-            return Ok(tickets);
-        }
-        let client = self.for_request();
-        let drafts = self.draft_posts(window, posts)?;
-        let (epoch, _) = self.listing(window.round, &[]).await;
-        // Operators take it that a party with a sheet in a round has that round's pad keys.
-        let chooses = drafts.iter().any(|post| post.version.is_none());
-        self.window_keys(window, epoch, chooses).await?;
-
-        let content = if drafts.iter().all(|post| post.terms.is_empty()) {
-            Content::Postings(epoch, drafts)
-        } else {
-            self.terms_of(window, drafts).await?
-        };
-        let Returned {
-            tickets,
-            sent_terms,
-        } = if mark.is_some() {
-            let submission = Submission {
-                mark,
-                ..client.submission(window, naming, content)
+        mut options: PostOptions,
+    ) -> Result<Vec<Result<Window, Fate>>, Error> {
+        const LATE: Fate = Fate::Refused(Refusal::Late);
+        let mut outcomes = vec![Err(LATE); posts.len()];
+        let mut closed = None;
+        loop {
+            let late = Vec::from_iter((0..posts.len()).filter(|it| outcomes[*it] == Err(LATE)));
+            if late.is_empty() {
+                return Ok(outcomes);
+            }
+            let again = late.iter().map(|index| posts[*index].clone()).collect();
+            let Posted { window, tickets } = match self.post_after(closed, again, options).await {
+                // Their rounds are over by now.
+                Err(Error::Orders(_)) if closed.is_some() => return Ok(outcomes),
+                posted => posted?,
             };
-            self.0
-                .driver
-                .call(Call::Submit(Arc::new(submission)))
-                .await?
-        } else {
-            client.sign_and_send(window, naming, content).await?
-        };
-        let Some(sent) = sent_terms else {
-            return Ok(tickets);
-        };
-        let is_repeat = tickets.iter().any(|ticket| ticket.is_repeat);
-        if let Err(error) = await_saved_terms(tickets).await {
-            self.0.driver.tell(Input::Abandon(sent));
-            return Err(error);
+            for ticket in tickets {
+                let carried = ticket.orders.clone();
+                let outcome = match ticket.verdict().await?.fate {
+                    Fate::Saved => Ok(window),
+                    fate => Err(fate),
+                };
+                for index in carried {
+                    outcomes[late[index]] = outcome;
+                }
+            }
+            closed = Some(window);
+            // A repeat of the whole request comes the same way, and so finds each attempt.
+            options.name = options.name.map(|name| name.after(window));
         }
-        let signing = client.sign_and_send(window, naming, Content::AfterTerms(epoch, sent));
-        let mut tickets = signing.await?.tickets;
-        for ticket in &mut tickets {
-            ticket.is_repeat |= is_repeat;
-        }
-        Ok(tickets)
     }
 
-    /// Whether this folder has sent the terms of this very request, so that [`Self::post_named`] goes
-    /// on with that one's values and versions.
-    pub async fn has_begun(
+    async fn post_after(
         &self,
-        window: Window,
-        name: Option<RequestName>,
+        closed: Option<Window>,
+        posts: Vec<Post>,
+        options: PostOptions,
+    ) -> Result<Posted, Error> {
+        check_given_versions(posts.iter().map(|post| post.version))?;
+        let client = self.for_request();
+        let calendar = self.current_calendar();
+        let mut calendar = self.unless_key_replaced(calendar).await?;
+        // A row in a later window replaces one in an earlier, so only the first that is open takes any.
+        while Some(calendar.open) <= closed || calendar.open.round < options.seen {
+            let next = self.calendar_after(&calendar);
+            calendar = self.unless_key_replaced(next).await?;
+        }
+        let window = calendar.open;
+        if let Some(name) = options.name
+            && let Some(first) = self.earlier_post(window, name, &posts).await?
+        {
+            return Ok(first);
+        }
+
+        let naming = options.name.map(|name| naming_of(window, name, &posts));
+        let drafts = posts.into_iter();
+        let drafts = drafts.map(|post| self.draft_post(&calendar, post, options.seen));
+        let drafts = all_or_complaints(drafts)?;
+        let (epoch, _) = self.listing(window.round, &[]).await;
+        let chooses = drafts.iter().any(|post| post.version.is_none());
+        let keys = self.window_keys(window, epoch, chooses).await?;
+        let content = Content::Loads(keys, drafts);
+        let tickets = client.sign_and_send(window, naming, content).await?;
+        Ok(Posted { window, tickets })
+    }
+
+    /// The request that had this name on this folder, if this is a repeat.
+    async fn earlier_post(
+        &self,
+        open: Window,
+        name: RequestName,
         posts: &[Post],
-    ) -> bool {
-        let Some(naming) = naming_of(window, name, posts) else {
-            return false;
+    ) -> Result<Option<Posted>, Error> {
+        for round in open.round.saturating_sub(NEWS_ROUNDS)..=open.round {
+            let naming = naming_of(Window { round, ..open }, name, posts);
+            let Some(tickets) = self.repeat(round, Some(naming)).await? else {
+                continue;
+            };
+            let sheets = self.sheets(round).await?;
+            let is_ours = |it: &&Progress| tickets.iter().any(|ticket| ticket.sheet == it.sheet.id);
+            let window = sheets.iter().find(is_ours).map_or(open, |it| it.sheet.window());
+            return Ok(Some(Posted { window, tickets }));
+        }
+        Ok(None)
+    }
+
+    fn draft_post(&self, calendar: &Calendar, post: Post, seen: u64) -> Result<PostDraft, String> {
+        let form = &self.program().form;
+        if !form.may_post(self.party()) {
+            return Err("the rule does not let this party post loads".into());
+        }
+        let mut draft = PostDraft {
+            reference: post.reference,
+            version: post.version,
+            offer: None,
+            terms: Vec::new(),
         };
-        let begun = self.0.driver.look(move |bidding| {
-            bidding
-                .names(window.round)?
-                .begun(window.round, naming)
-                .cloned()
+        let Some(load) = post.load else {
+            check_not_retired(calendar, calendar.open.round)?;
+            return Ok(draft);
+        };
+        if !form.allows_posting(self.party(), &load.parameters) {
+            return Err("the parameters do not fit their types, or name another party".into());
+        }
+        let span = self.span_of(&load, calendar)?;
+        for (&input, value) in &load.inputs {
+            let terms = self.prepare_terms(span, &load.parameters, input, value)?;
+            draft.terms.push(terms);
+        }
+        let inputs = Vec::from_iter(load.inputs.into_keys());
+        let (plaintext_bytes, ciphertext_bytes) = form.sizes_of_terms(&inputs);
+        if plaintext_bytes + ciphertext_bytes > TERMS_BYTES_MAX {
+            return Err(format!(
+                "a load's terms may take {TERMS_BYTES_MAX} bytes, so give these once its auction is listed"
+            ));
+        }
+        draft.offer = Some(Offer {
+            parameters: load.parameters,
+            span,
+            seen,
+            inputs,
         });
-        matches!(begun.await, Ok(Some(_)))
+        Ok(draft)
     }
 
-    /// What operators hold against terms for this round that are not yet saved, such as a full
-    /// quota. It says why [`Self::post`] is still waiting.
-    pub async fn objection_to_terms(&self, round: u64) -> Option<Refusal> {
-        let sheets = self.sheets(round).await.ok()?;
-        let pending = sheets.iter().filter(|it| it.fate.is_none());
-        let mut with_terms = pending.filter(|it| !it.sheet.sheet.header.terms.is_empty());
-        with_terms.find_map(|it| it.objection)
-    }
-
-    /// This waits for the round in which the auctions run to open.
-    async fn terms_of(&self, window: Window, posts: Vec<PostDraft>) -> Result<Content, Error> {
-        let running = running_window(window);
-        // Seeds may be renewed between the two rounds.
-        let (epoch, _) = self.listing(running.round, &[]).await;
-        Ok(Content::Terms {
-            keys: self.window_keys(running, epoch, false).await?,
-            strict_quota: self.strict_quota(running.round),
-            posts,
+    fn span_of(&self, load: &NewLoad, calendar: &Calendar) -> Result<Span, String> {
+        let next_round = calendar.open.round + 1;
+        let first_round = load.first_round.unwrap_or(next_round);
+        let without_end = load.expires.map(|_| u64::MAX);
+        let last_round = load.last_round.or(without_end).unwrap_or(first_round);
+        if last_round < next_round {
+            return Err(format!(
+                "it is too late for round {last_round}: a load that is posted now can run from round {next_round} on"
+            ));
+        }
+        if last_round < first_round {
+            return Err("its last round comes before its first".into());
+        }
+        let first_round = first_round.max(next_round);
+        check_not_retired(calendar, first_round)?;
+        let close = calendar.close_of(self.first_window(first_round), self.program());
+        if close != Time::NEVER && load.expires.is_some_and(|expires| expires < close) {
+            return Err(format!(
+                "it expires before round {first_round}, its first, is due to close"
+            ));
+        }
+        let round_length = calendar.schedule.period * self.program().form.stages.into();
+        let by_default = match round_length.as_micros() {
+            0 => 1,
+            micros => DEFAULT_INTERVAL.as_micros().div_ceil(micros) as u32,
+        };
+        if load.every == Some(0) {
+            return Err("a load can run once in a round at most".into());
+        }
+        Ok(Span {
+            first_round,
+            every: load.every.unwrap_or(by_default),
+            last_round,
+            expires: load.expires,
         })
     }
 
-    /// Fails if any post is bad.
-    fn draft_posts(&self, window: Window, posts: Vec<Post>) -> Result<Vec<PostDraft>, Error> {
-        let draft = |post: Post| {
-            self.check_post(window, &post)?;
-            Ok(PostDraft {
-                terms: self.prepare_terms(running_window(window), &post)?,
-                reference: post.reference,
-                version: post.version,
-                parameters: post.parameters,
-            })
-        };
-        all_or_complaints(posts.into_iter().map(draft))
-    }
-
-    /// Runs the sender's program on each of a post's inputs. Its auction runs in `window`.
-    fn prepare_terms(&self, window: Window, post: &Post) -> Result<BTreeMap<u8, Value>, String> {
-        let engine = self.engine();
-        let mut all = BTreeMap::new();
-        for (&input, value) in &post.inputs {
-            let Some(parameters) = &post.parameters else {
-                return Err("a withdrawal has no inputs".into());
-            };
-            let Some(declared) = engine.interface().inputs.get(usize::from(input)) else {
-                return Err("the program has no such input".into());
-            };
-            let name = &declared.name;
-            if declared.of_group {
-                return Err(format!(
-                    "`{name}` belongs to the group, so give it in the group's first auction, once that is listed"
-                ));
-            }
-            if engine.needs_auction_number(input.into()) {
-                return Err(format!(
-                    "`{name}` depends on the auction's number, so give it once that is listed"
-                ));
-            }
-            let participant = Participant {
-                window,
-                // Nothing reads it.
-                auction: 0,
-                parameters,
-                party: self.party(),
-            };
-            if !engine.may_give(&participant, input.into(), 0) {
-                return Err(format!(
-                    "`{name}` is not an input of this party's in the first stage"
-                ));
-            }
-            let nonce = self.0.host.rng().random();
-            let prepared = engine
-                .prepare(&participant, input.into(), 0, value, &nonce)
-                .map_err(|error| format!("in `{name}`: {error}"))?;
-            let json = value.to_string();
-            all.insert(input, Value { json, prepared });
-        }
-        Ok(all)
-    }
-
-    fn check_post(&self, window: Window, post: &Post) -> Result<(), String> {
-        let schema = &self.program().form;
-        if !schema.may_post(self.party()) {
-            return Err("the program does not let this party post auctions".into());
-        }
-        if window.stage != 0 {
-            return Err("auctions are posted in the first stage of a round".into());
-        }
-        if let Some(calendar) = self.known_calendar()
-            && let Some(last) = calendar.retired_before(window.round.saturating_add(1))
-        {
-            return Err(format!("the rule is retired, and round {last} is its last"));
-        }
-        if let Some(parameters) = &post.parameters
-            && !schema.allows_posting(self.party(), parameters)
-        {
-            return Err("the parameters do not fit their types, or name another party".into());
-        }
-        Ok(())
-    }
-
-    /// What became of this party's postings for a round, which it sent in the round before. They
-    /// are in order of reference. This waits until they are listed, and works for a round of any age.
-    /// The first round that a refounding has voided has only its withdrawals.
-    ///
-    /// `None` if the rule is retired before the round. Also if the round is old, and the administrators
-    /// have listed auctions in it that cannot be told from the party's own.
-    pub async fn postings(&self, round: u64) -> Option<Vec<Posted>> {
-        let listed = self.postings_in_ledger(round).await;
-        let is_whole = listed.is_some() && !self.reopened_without_postings(round);
-        if is_whole || self.known_calendar()?.retired_before(round).is_some() {
-            return listed;
-        }
-        Box::pin(self.postings_in_records(round)).await
-    }
-
-    async fn postings_in_ledger(&self, round: u64) -> Option<Vec<Posted>> {
-        let mut postings: Vec<Posted> = Vec::new();
-        loop {
-            let after = postings.last().map(|posted| posted.reference);
-            let page = self.posted_page(round, after).await?;
-            let is_last = page.postings.len() < REPLY_POSTINGS_MAX;
-            postings.extend(page.postings);
-            if is_last {
-                return Some(postings);
-            }
-        }
-    }
-
-    /// Waits until the auctions that parties have posted for a round are in its listing. From then
-    /// on, [`Self::auctions`] gives all of them.
-    pub async fn await_postings(&self, round: u64) {
-        if !self.0.listed_with_postings.lock().contains_key(&round) {
-            self.posted_page(round, Some(u64::MAX)).await;
-        }
-    }
-
-    async fn posted_page(&self, round: u64, after: Option<u64>) -> Option<PostedPage> {
-        if round == 0 || self.program().form.poster.is_none() {
-            return Some(PostedPage::default());
-        }
-        // The calendar comes unasked, so nobody is asked for most of a round. A gateway then keeps
-        // the question until it has the answer.
-        let sent_in = Window {
+    pub(crate) fn first_window(&self, round: u64) -> Window {
+        Window {
             deployment: self.welcome().deployment,
-            round: round - 1,
+            round,
             stage: 0,
-        };
-        let mut calendar = match self.known_calendar() {
-            Some(calendar) => calendar,
-            None => self.calendar().await,
-        };
-        while calendar.open <= sent_in && calendar.retired_before(round).is_none() {
-            calendar = self.calendar_after(&calendar).await;
         }
-        if calendar.retired_before(round).is_some() {
-            return None;
-        }
-        self.give_way_before(sent_in.next(self.program().form.stages))
-            .await;
+    }
 
-        let is_answer = move |reply: &Reply| match reply {
-            Reply::Postings {
-                round: of,
-                after: from,
-                ..
-            } => *of == round && *from == after,
-            _ => false,
+    /// Runs the sender's program on one of a load's inputs.
+    fn prepare_terms(
+        &self,
+        span: Span,
+        parameters: &[u64],
+        input: u8,
+        value: &Json,
+    ) -> Result<Value, String> {
+        let engine = self.engine();
+        let Some(declared) = engine.interface().inputs.get(usize::from(input)) else {
+            return Err("the program has no such input".into());
         };
-        // Fewer could all be cheaters, who would then tell us that another's auction is ours.
-        let one_honest = self.committee().one_honest();
-        let judge = |answers: &Answers<Reply>| {
-            let pages = answers.values().filter_map(|reply| match &**reply {
-                Reply::Postings { page, .. } => Some(page),
-                _ => None,
-            });
-            repeated(pages, one_honest).cloned()
+        let name = &declared.name;
+        if declared.of_group {
+            return Err(format!(
+                "`{name}` belongs to the group, so give it in the group's first auction, once that is listed"
+            ));
+        }
+        if engine.needs_auction_number(input.into()) {
+            return Err(format!(
+                "`{name}` depends on the auction's number, so give it once that is listed"
+            ));
+        }
+        let participant = Participant {
+            window: self.first_window(span.first_round),
+            // Nothing reads it.
+            auction: 0,
+            parameters,
+            party: self.party(),
         };
-        let inquiry = self
-            .0
-            .rpc
-            .ask_all(&Request::Postings { round, after }, is_answer);
-        let inquiry = inquiry.pausing(timing::RESEND_MIN..=timing::RESEND_MAX / 2);
-        let page = inquiry.until(judge).await?;
-        let mut counts = self.0.listed_with_postings.lock();
-        counts.insert(round, page.listed);
-        Some(page)
+        if !engine.may_give(&participant, input.into(), 0) {
+            return Err(format!(
+                "`{name}` is not an input of this party's in the first stage"
+            ));
+        }
+        let nonce = self.0.host.rng().random();
+        let prepared = engine
+            .prepare(&participant, input.into(), 0, value, &nonce)
+            .map_err(|error| format!("in `{name}`: {error}"))?;
+        let json = value.to_string();
+        Ok(Value { json, prepared })
+    }
+
+    /// The party's rows that the listings up to that of round `seen` have not applied, in the order in
+    /// which they replace each other. They are those that this folder has, so this waits for no operator.
+    pub async fn pending_rows(&self, seen: u64) -> Result<Vec<PendingRow>, Error> {
+        let open = self.known_calendar().map(|calendar| calendar.open.round);
+        let last = open.max(self.last_signed_round()).unwrap_or(seen);
+        let mut pending = Vec::new();
+        for round in seen.max(last.saturating_sub(NEWS_ROUNDS))..=last {
+            for progress in self.sheets(round).await? {
+                let header = &progress.sheet.sheet.header;
+                let mut values = progress.sheet.values.iter().skip(header.bids.len());
+                for row in header.load_rows().iter() {
+                    let inputs = row.inputs().iter().copied();
+                    pending.push(PendingRow {
+                        window: header.shard.window,
+                        row: row.clone(),
+                        inputs: inputs.zip(values.by_ref().cloned()).collect(),
+                        progress: progress.clone(),
+                    });
+                }
+            }
+        }
+        pending.sort_by_key(|it| (it.window, it.row.version));
+        Ok(pending)
     }
 }
 
-/// That of a request without rows, which signs no sheet of its own.
-fn mark_of_loads(key: &SecretKey) -> NameMark {
-    let window = Window {
-        deployment: 0,
-        round: 0,
-        stage: 0,
-    };
-    NameMark::new(
-        Naming::new(RequestName::new("loads"), window, subjects_of(&[])),
-        key,
-    )
-}
-
-fn naming_of(window: Window, name: Option<RequestName>, posts: &[Post]) -> Option<Naming> {
-    name.map(|name| Naming::new(name, window, subjects_of(posts)))
-}
-
-/// Each post's reference, and whether it withdraws.
-pub(crate) fn subjects_of(posts: &[Post]) -> impl Iterator<Item = (Subject, bool)> {
-    posts
-        .iter()
-        .map(|post| (Subject::Posting(post.reference), post.parameters.is_none()))
-}
-
-/// Fails, naming the posts, unless all of their terms are saved.
-async fn await_saved_terms(tickets: Vec<Ticket>) -> Result<(), Error> {
-    for ticket in tickets {
-        let posts = ticket.orders.clone();
-        let reason = match ticket.verdict().await?.fate {
-            Fate::Saved => continue,
-            Fate::Refused(refusal) => format!("its inputs were refused: {refusal}"),
-            // The other may have terms under this very version, which would void ours.
-            Fate::Contested => CONTESTED.into(),
-            Fate::Forgotten => "its round is over".into(),
-        };
-        let complaints = posts.into_iter().map(|post| (post, reason.clone()));
-        return Err(Error::Orders(complaints.collect()));
+fn check_not_retired(calendar: &Calendar, round: u64) -> Result<(), String> {
+    match calendar.retired_before(round) {
+        Some(last) => Err(format!("the rule is retired, and round {last} is its last")),
+        None => Ok(()),
     }
-    Ok(())
+}
+
+/// It is the same in every window of a round.
+fn naming_of(window: Window, name: RequestName, posts: &[Post]) -> Naming {
+    let subjects = posts.iter();
+    let subjects = subjects.map(|post| (Subject::load(&post.reference), post.load.is_none()));
+    Naming::new(name, Window { stage: 0, ..window }, subjects)
 }

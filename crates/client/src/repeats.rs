@@ -1,12 +1,11 @@
 //! The tickets of a named request, for one who repeats it: rule V7 of `docs/protocol/inputs.md`.
 
 use crate::{
-    Client, Error, Fate, Order, Origin, Post, Ticket, Verdict,
+    Client, Error, Fate, Order, Origin, Ticket, Verdict,
     bidding::{
         Input, JournalRecord, NameMark, NamedRequest, Naming, RequestName, is_outranked_unawares,
     },
-    orders, posting,
-    sheet::Subject,
+    orders,
 };
 use bulkhead_primitives::Window;
 use std::{collections::BTreeMap, sync::Arc};
@@ -36,27 +35,7 @@ impl Client {
         name: RequestName,
         orders: &[Order],
     ) -> Result<bool, Error> {
-        self.recognize(window, name, orders::subjects_of(orders).collect())
-            .await
-    }
-
-    /// As [`Self::recognize_orders`].
-    pub async fn recognize_posts(
-        &self,
-        window: Window,
-        name: RequestName,
-        posts: &[Post],
-    ) -> Result<bool, Error> {
-        self.recognize(window, name, posting::subjects_of(posts).collect())
-            .await
-    }
-
-    async fn recognize(
-        &self,
-        window: Window,
-        name: RequestName,
-        subjects: Vec<(Subject, bool)>,
-    ) -> Result<bool, Error> {
+        let subjects = Vec::from_iter(orders::subjects_of(orders));
         self.catch_up(window.round).await?;
         let sheets = self.sheets(window.round).await?;
         let naming = Naming::new(name, window, subjects.iter().copied());

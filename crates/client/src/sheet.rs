@@ -1,7 +1,8 @@
 //! A sheet as its bidder knows it, and what can become of it.
 
-use bulkhead_primitives::{AuctionId, Time, Window};
+use bulkhead_primitives::{AuctionId, Digest, Time, Window};
 use bulkhead_protocol::{
+    load::Reference,
     sheet::{Refusal, Sheet, SheetId},
     versions::VersionRange,
 };
@@ -34,11 +35,9 @@ impl SheetWithValues {
             let slot = Subject::Slot(bid.auction, bid.input, bid.slot);
             (slot, bid.version)
         });
-        let postings = header.postings.iter();
-        let postings = postings.map(|it| (Subject::Posting(it.reference), it.version));
-        let terms = header.terms.iter().map(|terms| terms.posting);
-        let terms = terms.map(|it| (Subject::Terms(it.reference), it.version));
-        bids.chain(postings).chain(terms)
+        let rows = header.load_rows();
+        let loads = rows.iter().map(|it| (Subject::load(&it.reference), it.version));
+        bids.chain(Vec::from_iter(loads))
     }
 }
 
@@ -47,10 +46,14 @@ impl SheetWithValues {
 pub(crate) enum Subject {
     /// An auction, an input, and one of the party's slots for that input.
     Slot(AuctionId, u8, u8),
-    /// By its reference.
-    Posting(u64),
-    /// Those of the posting with this reference, which is sent in the round before.
-    Terms(u64),
+    /// By the hash of its reference.
+    Load(Digest),
+}
+
+impl Subject {
+    pub fn load(reference: &Reference) -> Self {
+        Self::Load(Digest::of("reference", reference))
+    }
 }
 
 /// Who chose the versions in a sheet.

@@ -11,7 +11,7 @@
 use crate::{Client, Error, Fate, SheetWithValues, bidding::JournalRecord, roster::KnownOperators};
 use bulkhead_host::{Condition, DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, Lineage, OperatorId, PublicKey};
-use bulkhead_protocol::{genesis::Genesis, posting::Posting};
+use bulkhead_protocol::genesis::Genesis;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -208,32 +208,6 @@ impl Client {
     /// The rounds that have [void sheets](Self::void_sheets), and perhaps some others.
     pub async fn void_rounds(&self) -> Result<BTreeSet<u64>, Error> {
         Ok(self.0.journal_names.void_rounds().await?)
-    }
-
-    /// The postings that stood in those sheets, or were on their way. They go by the cluster that was given up,
-    /// and by reference.
-    pub async fn void_postings(
-        &self,
-        sent_in: u64,
-    ) -> Result<BTreeMap<(Digest, u64), Posting>, Error> {
-        let mut sheets = BTreeMap::new();
-        for (cluster, record) in self.0.journal_names.read_void(sent_in).await? {
-            match record {
-                JournalRecord::Sheet(own) => _ = sheets.insert(own.id, (cluster, own)),
-                JournalRecord::Fate(id, Fate::Refused(_)) => _ = sheets.remove(&id),
-                _ => {}
-            }
-        }
-        let mut all = Vec::new();
-        for (cluster, own) in sheets.into_values() {
-            let postings = own.sheet.header.postings.iter();
-            all.extend(postings.map(|it| ((cluster, it.reference), it.clone())));
-        }
-        all.sort_by_key(|(_, posting)| posting.version);
-        let mut latest = BTreeMap::new();
-        latest.extend(all);
-        latest.retain(|_, posting: &mut Posting| posting.parameters.is_some());
-        Ok(latest)
     }
 }
 

@@ -131,10 +131,10 @@ impl LedgerJudge {
                 }
             }
             // The same holds for these.
-            Entry::PostingsVote(vote) => {
+            Entry::LoadsVote(vote) => {
                 let shard = vote.statement.shard;
                 let deployment = self.ledger.deployment(shard.window.deployment);
-                let most = deployment.map_or(0, |it| it.postings_pages_max(shard));
+                let most = deployment.map_or(0, |it| it.report_pages_max(shard));
                 if vote.statement.pages.len() as u64 > most {
                     Effect::Void
                 } else {
@@ -146,7 +146,7 @@ impl LedgerJudge {
             | Entry::Epoch(_)
             | Entry::Seal(_)
             | Entry::MoveClose(_)
-            | Entry::PostingsPage(_)
+            | Entry::LoadsPage(_)
             | Entry::Checkpoint(_)
             | Entry::Voucher(_) => Effect::Joint,
             // Each operator has one for each revocation and open shard, and the ledger bounds its length.
@@ -201,7 +201,7 @@ impl Judge for LedgerJudge {
 
     fn bulk(&self, bytes: &[u8]) -> Option<Bulk> {
         match codec::decode(bytes) {
-            Ok(Entry::PostingsPage(_)) => Some(Bulk::Awaited),
+            Ok(Entry::LoadsPage(_)) => Some(Bulk::Awaited),
             Ok(
                 Entry::PartySeal(_)
                 | Entry::LaterKeySeal(_)
@@ -251,7 +251,7 @@ mod tests {
         incarnation::{NewIncarnation, Scope},
         input_schema::{Poster, SenderRole},
         motion::{Bidder, Change, Schedule},
-        posting::PostingsVote,
+        load::LoadsVote,
         roster::KeyChange,
         stock::Continuation,
     };
@@ -325,7 +325,7 @@ mod tests {
     }
 
     #[test]
-    fn party_seals_and_pages_of_postings_are_bulk_and_a_seal_is_not() {
+    fn party_seals_and_pages_of_loads_are_bulk_and_a_seal_is_not() {
         let judge = judge();
         let list = bulkhead_protocol::party_seal::PartySeal {
             shard: Window::first(0).shard(0),
@@ -336,7 +336,7 @@ mod tests {
         let list = Entry::PartySeal(sign(&judge.ledger, CHEATER, list));
         assert_eq!(judge.bulk(&codec::encode(&list)), Some(Bulk::Background));
         assert_eq!(judge.bulk(&codec::encode(&seal(&judge))), None);
-        let page = Entry::PostingsPage(bulkhead_primitives::golden::sample());
+        let page = Entry::LoadsPage(bulkhead_primitives::golden::sample());
         assert_eq!(judge.bulk(&codec::encode(&page)), Some(Bulk::Awaited));
     }
 
@@ -393,7 +393,7 @@ mod tests {
     }
 
     #[test]
-    fn a_vote_on_postings_is_free_only_as_long_as_an_honest_one_can_be() {
+    fn a_vote_on_loads_is_free_only_as_long_as_an_honest_one_can_be() {
         let mut ledger = ledger(1);
         let mut program = Box::new(ledger.deployments()[0].program.clone());
         program.name = "postable".into();
@@ -426,8 +426,8 @@ mod tests {
         let judge = LedgerJudge::new(ledger, CheckedEntries::default());
         let effect = |pages| {
             let pages = vec![Digest::ZERO; pages];
-            let vote = sign(&judge.ledger, CHEATER, PostingsVote { shard, pages });
-            judge.effect(&codec::encode(&Entry::PostingsVote(vote)))
+            let vote = sign(&judge.ledger, CHEATER, LoadsVote { shard, pages });
+            judge.effect(&codec::encode(&Entry::LoadsVote(vote)))
         };
         assert_eq!(
             [0, 1, 2].map(effect),

@@ -9,7 +9,7 @@ use bulkhead_protocol::{
     ledger::{BACKLOG_ROUNDS, OPEN_ROUNDS},
     limits::Capacity,
     motion::Program,
-    posting::encoded_bytes_max,
+    load::row_bytes_max,
 };
 use std::collections::BTreeSet;
 
@@ -117,7 +117,7 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
     // Each bid and each posting may be withdrawn beside the quota.
     let withdrawal_bytes = row_bytes(BID_HEADER_BYTES, 0, 0);
     let held_bytes = LIVE_ROUNDS * QUOTAS_HELD * (held_bytes.max().unwrap_or(0) + withdrawal_bytes);
-    let sent_posting_bytes = encoded_bytes_max(form.parameters) + encoded_bytes_max(0);
+    let sent_posting_bytes = row_bytes_max(form.parameters, form.terms_bytes_max());
     let posting_bytes = match form.poster {
         Some(_) => LIVE_ROUNDS * QUOTAS_HELD * COPIES * skew * sent_posting_bytes,
         None => 0,

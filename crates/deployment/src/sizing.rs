@@ -10,7 +10,7 @@ use bulkhead_protocol::{
     limits::{Capacity, QUOTAS_MAX, Quota, WITHDRAWAL_SHEETS_MAX},
     motion::Program,
     party_seal::PARTY_SEAL_SHEETS_MAX,
-    posting::STATE_KEYS_A_POSTING,
+    load::STATE_KEYS_A_POSTING,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -27,23 +27,6 @@ impl Intake {
         self.outages.set_granting(granting);
     }
 
-    /// A posting's terms may go to a shard that only the next round has. This tells when each such shard
-    /// last had a quorum that was able to take them. We are in touch no longer than that allows.
-    pub fn set_new_shards_able(&mut self, moment: Option<Instant>) {
-        self.outages.set_new_shards_able(moment);
-    }
-
-    /// While an earlier window's close depends on this shard, it sends heartbeats as in its own rush.
-    pub fn set_watched(&mut self, is_watched: bool) {
-        self.outages.set_watched(is_watched);
-    }
-
-    /// For how long we have known of no quorum that is able to take a bid. `None` if we have yet to know of one.
-    pub fn quorum_unable_for(&mut self, ledger: &Ledger) -> Option<Duration> {
-        let (outages, situation) = self.outages_in(ledger);
-        outages.quorum_unable_for(situation)
-    }
-
     /// The earlier windows that this shard waits for have been cleared. Until then it takes bids up
     /// to its close like any other, but its rush has not begun, and it seals only after t + 1
     /// peers.

@@ -41,7 +41,9 @@ pub struct Summary {
     pub round: u64,
     /// Each shard that clears some of its bids, and how many.
     pub bids: Box<[(u16, u16)]>,
+    /// Its rows that post loads.
     pub postings: u32,
+    pub cancellations: u32,
     pub only_withdraws: bool,
     pub weight_bytes: u32,
     /// What it takes in a record.
@@ -54,6 +56,8 @@ const _: () = assert!(SHEET_BYTES_MAX / size_of::<Bid>() as u64 <= 1 << 16);
 impl Summary {
     /// For a sheet that has been checked. `shards` is how many clear auctions.
     pub fn of(sheet: &Sheet, shards: u16) -> Self {
+        let rows = sheet.header.load_rows();
+        let postings = rows.iter().filter(|row| row.offer.is_some()).count();
         Self {
             party: sheet.header.party,
             later_key: sheet.header.later_key().copied().map(Box::new),
@@ -61,7 +65,8 @@ impl Summary {
             round: sheet.header.shard.window.round,
             deployment: sheet.header.shard.window.deployment,
             bids: bids_by_shard(&sheet.header, shards),
-            postings: sheet.header.postings.len() as u32,
+            postings: postings as u32,
+            cancellations: (rows.len() - postings) as u32,
             only_withdraws: sheet.header.only_withdraws(),
             weight_bytes: sheet.weight_bytes() as u32,
             encoded_bytes: bulkhead_primitives::codec::encoded_bytes(sheet) as u32,
@@ -71,9 +76,10 @@ impl Summary {
 
 fn bids_by_shard(header: &Header, shards: u16) -> Box<[(u16, u16)]> {
     let mut bids: Vec<(u16, u16)> = Vec::with_capacity(1);
-    // Nobody knows yet which shard will clear a posting's terms, so they take room in each.
-    if !header.terms.is_empty() {
-        bids.extend((0..shards).map(|clearing| (clearing, header.terms.len() as u16)));
+    // Nobody knows yet which shard will clear those, so they take room in each.
+    let terms = header.carried_terms().len() as u16;
+    if terms > 0 {
+        bids.extend((0..shards).map(|clearing| (clearing, terms)));
     }
     for run in header.bids.chunk_by(|a, b| a.auction == b.auction) {
         let clearing = ClearingShard::of(run[0].auction, shards).index();

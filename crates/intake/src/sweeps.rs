@@ -28,8 +28,6 @@ pub(crate) struct Sweeps {
 struct Placed {
     /// By input, since a request carries only one.
     bids: Highest<u8, Slot>,
-    /// By reference.
-    postings: Highest<(), u64>,
 }
 
 /// An auction, and one of the party's slots there.
@@ -48,16 +46,6 @@ fn bids_of(header: &Header) -> impl Iterator<Item = ((u8, Slot), Row)> {
             is_withdrawal: bid.withdrawn,
         };
         ((bid.input, (bid.auction, bid.slot)), row)
-    })
-}
-
-fn postings_of(header: &Header) -> impl Iterator<Item = (((), u64), Row)> {
-    header.postings.iter().map(|posting| {
-        let row = Row {
-            version: posting.version,
-            is_withdrawal: posting.parameters.is_none(),
-        };
-        (((), posting.reference), row)
     })
 }
 
@@ -132,9 +120,8 @@ impl Intake {
             return false;
         };
         let header = &whole.header;
-        let rows = header.bids.len() + header.postings.len();
+        let rows = header.bids.len() + header.loads.len();
         placed.bids.is_swept_by(bids_of(header), rows)
-            || placed.postings.is_swept_by(postings_of(header), rows)
     }
 
     /// By the sheets that count against its quota. Each is read once.
@@ -146,7 +133,6 @@ impl Intake {
             {
                 let sheet = self.store.at(index).read().ok()?;
                 placed.bids.add(bids_of(&sheet.header));
-                placed.postings.add(postings_of(&sheet.header));
                 self.sweeps.read.insert(index);
             }
         }

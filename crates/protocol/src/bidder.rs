@@ -241,8 +241,14 @@ pub enum Packing {
     Excerpts,
 }
 
-/// An auction's number, and its parameters.
-pub type Listed = (AuctionId, Vec<u64>);
+/// One auction of a round.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Listed {
+    pub auction: AuctionId,
+    pub parameters: Vec<u64>,
+    /// `None` if the administrators have listed it.
+    pub load: Option<LoadId>,
+}
 
 /// The first [page](Self::length) of the auctions of interest in a range of a
 /// round's listing.

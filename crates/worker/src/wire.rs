@@ -30,11 +30,6 @@ pub const CARRY_LIMITS: Limits = Limits {
     frame_bytes: 4 << 20,
     queue_bytes: 1 << 10,
 };
-pub const NEW_SHARD_LIMITS: Limits = Limits {
-    kind: LinkKind::Archive,
-    frame_bytes: 1 << 8,
-    queue_bytes: 1 << 10,
-};
 pub const MPC_LIMITS: Limits = Limits {
     kind: LinkKind::Mpc,
     frame_bytes: bulkhead_mpc_net::FRAME_BYTES_MAX + 64,
@@ -91,9 +86,6 @@ pub enum Greeting {
     },
     /// From a sibling that serves a shard, and keeps its mirror here.
     Mirror(MirrorName),
-    /// From another operator's worker for a shard that the round before lacks. Each frame after it is the
-    /// [`Duration`] for which that worker has known of no quorum that is able to take a sheet.
-    NewShard(Shard),
 }
 
 impl Greeting {
@@ -117,7 +109,6 @@ impl Greeting {
             | Self::Mpc { .. }
             | Self::Sibling
             | Self::Mirror(_)
-            | Self::NewShard(_)
             | Self::Bequest { .. } => roster.link_mark(),
             _ => &[],
         }
@@ -127,7 +118,6 @@ impl Greeting {
     pub fn fits(self, kind: LinkKind) -> bool {
         match self {
             Self::Counterpart { .. } => matches!(kind, LinkKind::Counterpart | LinkKind::Archive),
-            Self::NewShard(_) => kind == LinkKind::Archive,
             Self::Mpc { .. } => kind == LinkKind::Mpc,
             Self::Sibling
             | Self::Bequest { .. }
@@ -157,8 +147,6 @@ pub enum Note {
         nonce: u64,
         page: GrantPage,
     },
-    /// Passes on the sender's siblings' [`SiblingMessage::NewShardUnableFor`], by the shards' indices.
-    NewShardsUnableFor(Window, Vec<(u16, Duration)>),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean
@@ -210,8 +198,6 @@ pub enum SiblingMessage {
     Certified(SignedHead),
     /// From the shard that takes some parties' sheets, to one that may have outputs for them.
     OutputKeys(PassedKeys),
-    /// From a shard that the round before lacks: for how long it has known of no quorum that is able to take a sheet.
-    NewShardUnableFor(Shard, Duration),
     /// For this shard, from one that took some of its parties' sheets before the number of shards changed.
     Leases(Shard, bulkhead_intake::Leases),
 }

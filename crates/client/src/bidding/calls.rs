@@ -299,34 +299,15 @@ fn plan(submission: &Arc<Submission>) -> Vec<Need> {
         calls.push(Call::Range(window));
     }
     // What an earlier process signed counts against a strict quota too.
-    let limits_bids = |quota: Option<Quota>| quota.is_some_and(|it| it.bids != u64::MAX);
     let is_limited = match submission.content {
-        Content::Bids(..) => limits_bids(strict_quota),
-        _ => strict_quota.is_some_and(|it| it.postings != u64::MAX),
+        Content::Bids(..) => strict_quota.is_some_and(|it| it.bids != u64::MAX),
+        Content::Loads(..) => strict_quota.is_some_and(|it| it.postings != u64::MAX),
     };
     if submission.naming.is_some() {
         // Only those sheets can show that it is a repeat, which must not undo a later amendment.
         calls.push(Call::Recover(window, Patience::Endless));
     } else if needs_range || is_limited {
         calls.push(Call::Recover(window, Patience::Short));
-    }
-    if let Content::Terms {
-        keys,
-        strict_quota,
-        posts,
-    } = &submission.content
-    {
-        // If the caller gives the version, an earlier process may have saved these very terms and lost its
-        // disk. A second sheet would void them, and the auction would run without any.
-        if posts
-            .iter()
-            .any(|post| post.version.is_some() && !post.terms.is_empty())
-        {
-            calls.push(Call::Recover(keys.window, Patience::Endless));
-        }
-        if needs_range || limits_bids(*strict_quota) {
-            calls.push(Call::Recover(keys.window, Patience::Short));
-        }
     }
     let needs = calls.into_iter().map(Need::Call);
     needs.chain([Need::Signing(submission.clone())]).collect()

@@ -1,7 +1,7 @@
 //! What every part of the machine may know of the world, and may ask of it.
 
 use super::{
-    names::{OrdersBySheet, SentTerms},
+    names::OrdersBySheet,
     records::JournalRecord,
 };
 use crate::{known_shards::KnownShards, observer::Event, sheet::SheetWithValues};
@@ -49,7 +49,6 @@ impl Identity {
             .in_window(window)
     }
 
-    /// For terms this may be another shard than the one that takes their sheet.
     pub fn scope_of(&self, range: VersionRange) -> Scope {
         Scope::Shard {
             deployment: self.deployment,
@@ -109,8 +108,6 @@ pub(crate) type CallId = u64;
 pub(crate) struct Outcome {
     pub orders_by_sheet: OrdersBySheet,
     pub is_repeat: bool,
-    /// If the sheets have terms, the postings that wait for them.
-    pub sent_terms: Option<Arc<SentTerms>>,
 }
 
 /// Why a call has sent nothing.

@@ -4,7 +4,7 @@ use super::{
     calls::{Call, Calls, Parts},
     context::{CallId, Context, Durable, Effect, Job, JobId},
     fates::{Fates, Milestone, Status},
-    names::{NamedRequest, Names, SentTerms},
+    names::{NamedRequest, Names},
     outgoing::Outgoing,
     ranges::Ranges,
     records::JournalRecord,
@@ -35,8 +35,6 @@ pub(crate) enum Input {
     Call(CallId, Call),
     /// The caller waits no more. What has not been signed by now never is.
     Cancel(CallId),
-    /// The terms of a named request will not be saved, so its name is free again.
-    Abandon(Arc<SentTerms>),
     /// Another folder has signed this request in this round, in sheets that we have taken back.
     Adopt(u64, Arc<NamedRequest>),
     /// The next sync must make every sheet durable, even those that are held.
@@ -111,7 +109,6 @@ impl Bidding {
         match input {
             Input::Call(id, call) => self.calls.add(id, call),
             Input::Cancel(id) => self.calls.cancel(id),
-            Input::Abandon(sent) => self.register.names.abandon(&sent),
             Input::Adopt(round, request) => {
                 self.register.names.remember(round, &request);
                 context.append(round, JournalRecord::Named(request));
@@ -307,8 +304,6 @@ impl Bidding {
             // An attempt that is under way may be older than these sheets.
             self.reservations.begin_anew();
         }
-        // A posting must be known before its withdrawal, or both would count against the quota.
-        sheets.sort_by_cached_key(|sheet| sheet.versions().map(|(_, version)| version).min());
         // Some may have been signed by this very process, while it was asking.
         sheets.retain(|sheet| self.register.remember(sheet));
         if sheets.is_empty() {

@@ -43,13 +43,12 @@ pub(crate) use context::{CallId, Context, Effect, Identity, Job, JobId, Outcome,
 pub(crate) use fates::Status;
 pub(crate) use machine::{Bidding, Input};
 pub use names::RequestName;
-pub(crate) use names::{NameMark, NamedRequest, Naming, OrdersBySheet, SentTerms};
+pub(crate) use names::{NameMark, NamedRequest, Naming, OrdersBySheet};
 pub(crate) use precedence::is_outranked_unawares;
 pub(crate) use records::{JournalRecord, drop_torn_requests};
-pub(crate) use register::running_window;
 pub(crate) use signing::{
     bids::BidDraft,
-    postings::PostDraft,
+    loads::PostDraft,
     signer::{Value, WindowKeys},
 };
 pub(crate) use submission::{Content, LIGHT_ORDERS, Submission};

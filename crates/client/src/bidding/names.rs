@@ -7,17 +7,16 @@
 //! A folder can be lost, so the sheets' salt also has a [`NameMark`]. By that, any other folder of the party knows
 //! them once it has taken them back.
 
-use crate::sheet::{Origin, SheetWithValues, Subject};
+use crate::sheet::{SheetWithValues, Subject};
 use bulkhead_primitives::{Digest, SecretKey, Window};
-use bulkhead_protocol::{posting::Posting, sheet::SheetId};
+use bulkhead_protocol::sheet::SheetId;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The indexes of a request's orders or posts, by the sheet that carries them.
 pub(crate) type OrdersBySheet = BTreeMap<SheetId, Vec<usize>>;
 
-/// A caller's own name for one request of one round. Postings count as requests of the round in which
-/// they are sent.
+/// A caller's own name for one request of one round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestName(Digest);
 
@@ -25,6 +24,11 @@ impl RequestName {
     /// Any bytes will do, of any length. Only their hash is kept.
     pub fn new(name: impl AsRef<[u8]>) -> Self {
         Self(Digest::of("name of a request", name.as_ref()))
+    }
+
+    /// That of the same request, when it is signed again because it came too late for this window.
+    pub(crate) fn after(self, window: Window) -> Self {
+        Self(Digest::of("name of a late request", &(self.0, window)))
     }
 }
 
@@ -107,33 +111,10 @@ pub(crate) struct NamedRequest {
     pub orders_by_sheet: OrdersBySheet,
 }
 
-/// Postings that have their versions. Whoever signs them makes the very same sheets.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Versioned {
-    /// That in which they are sent.
-    pub window: Window,
-    /// One for each post.
-    pub postings: Vec<Posting>,
-    pub origin: Origin,
-    /// A folder may be a backup, whose original has signed them already. With another salt, it would put
-    /// the same versions into another sheet, which is equivocation.
-    pub salt: [u8; 16],
-}
-
-/// Postings that may be signed once their terms are saved.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SentTerms {
-    pub versioned: Versioned,
-    /// By the sheet that carries their terms.
-    pub posts_by_sheet: OrdersBySheet,
-}
-
 /// The named requests of the rounds that matter.
 #[derive(Default, Clone)]
 pub(crate) struct Names {
     signed: BTreeMap<u64, BTreeMap<RequestName, Arc<NamedRequest>>>,
-    /// Those of which the terms have been sent.
-    begun: BTreeMap<u64, BTreeMap<Naming, Arc<SentTerms>>>,
 }
 
 impl Names {
@@ -146,24 +127,7 @@ impl Names {
         self.signed.get(&round)?.get(&name)
     }
 
-    pub fn begin(&mut self, naming: Naming, sent: &Arc<SentTerms>) {
-        let begun = self.begun.entry(sent.versioned.window.round).or_default();
-        begun.insert(naming, sent.clone());
-    }
-
-    pub fn begun(&self, round: u64, naming: Naming) -> Option<&Arc<SentTerms>> {
-        self.begun.get(&round)?.get(&naming)
-    }
-
-    /// Frees the name of a request whose terms will not be saved.
-    pub fn abandon(&mut self, sent: &Arc<SentTerms>) {
-        if let Some(begun) = self.begun.get_mut(&sent.versioned.window.round) {
-            begun.retain(|_, other| !Arc::ptr_eq(other, sent));
-        }
-    }
-
     pub fn forget_before(&mut self, round: u64) {
         self.signed = self.signed.split_off(&round);
-        self.begun = self.begun.split_off(&round);
     }
 }

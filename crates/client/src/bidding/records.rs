@@ -1,6 +1,6 @@
 //! The records in the journal of one round.
 
-use super::names::{NamedRequest, Naming, SentTerms};
+use super::names::NamedRequest;
 use crate::sheet::{Fate, SheetWithValues};
 use bulkhead_protocol::{
     receipt::Receipt,
@@ -25,8 +25,6 @@ pub(crate) enum JournalRecord {
     Rivalry(SheetId, Rivalry),
     /// Comes before the request's fresh sheets, and is synced with them.
     Named(Arc<NamedRequest>),
-    /// Comes before the terms of a named request, and is synced with them.
-    Begun(Naming, Arc<SentTerms>),
 }
 
 /// Whether the workers show that another process has reserved above a sheet's range.
@@ -56,7 +54,6 @@ pub(crate) fn drop_torn_requests(records: &mut Vec<JournalRecord>) {
             }
             is_whole
         }
-        JournalRecord::Begun(_, sent) => sent.posts_by_sheet.keys().all(|id| kept.contains(id)),
         JournalRecord::Sheet(sheet) => !unsent.contains(&sheet.id),
         _ => true,
     });

@@ -154,13 +154,8 @@ impl Recovery {
 pub(super) fn passed_floor(sheets: &[Arc<SheetWithValues>], ranges: &Ranges) -> Option<u64> {
     let mut passed = None;
     for sheet in sheets {
-        for (subject, version) in sheet.versions() {
-            // This is the round whose range would have given the version.
-            let round = match subject {
-                Subject::Terms(_) => sheet.window().round.saturating_sub(1),
-                Subject::Slot(..) | Subject::Posting(_) => sheet.window().round,
-            };
-            let floor = ranges.floor(round);
+        let floor = ranges.floor(sheet.window().round);
+        for (_, version) in sheet.versions() {
             if version.saturating_sub(floor) > versions::RANGE {
                 passed = passed.max(Some(floor));
             }

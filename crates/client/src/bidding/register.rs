@@ -1,16 +1,15 @@
 //! All that this party is known to have signed in the rounds that matter.
 
 use super::{
-    names::{Names, Versioned},
+    names::Names,
     records::JournalRecord,
 };
 use crate::sheet::{Origin, SheetWithValues};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
     draws::Rows,
-    posting::Posting,
+    load::{LoadRow, Reference},
     sheet::{Header, SheetId},
-    terms::Terms,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +18,7 @@ use std::{
 
 /// An auction, an input, and one of the party's slots for that input.
 type SlotId = (AuctionId, u8, u8);
-/// A sheet, and an index among its bids or among its terms.
+/// A sheet, and an index among its bids.
 type InSheet = (Arc<SheetWithValues>, usize);
 
 #[derive(Default, Clone)]
@@ -39,21 +38,15 @@ pub(super) struct Signed {
     /// What counts against a strict quota.
     pub spent: Rows,
     bids: BTreeMap<SlotId, Vec<InSheet>>,
-    /// By reference.
-    postings: BTreeMap<u64, Vec<(Posting, SheetId)>>,
-    /// By the reference of their posting.
-    terms: BTreeMap<u64, Vec<InSheet>>,
-    /// By reference, the highest version that has been given to a post which waits for its terms.
-    promised: BTreeMap<u64, u64>,
+    loads: BTreeMap<Reference, Vec<SignedRow>>,
 }
 
-/// The first window of the round in which the auctions that are posted in this one run.
-pub(crate) fn running_window(posted_in: Window) -> Window {
-    Window {
-        round: posted_in.round.saturating_add(1),
-        stage: 0,
-        ..posted_in
-    }
+#[derive(Clone)]
+pub(super) struct SignedRow {
+    pub row: LoadRow,
+    /// Of its terms, as [`SheetWithValues::values`] has them.
+    pub values: Vec<Option<String>>,
+    pub sheet: SheetId,
 }
 
 impl Register {
@@ -68,10 +61,6 @@ impl Register {
                 self.remember(sheet);
             }
             JournalRecord::Named(request) => self.names.remember(round, request),
-            JournalRecord::Begun(naming, sent) => {
-                self.promise(&sent.versioned);
-                self.names.begin(*naming, sent);
-            }
             _ => {}
         }
     }
@@ -86,44 +75,22 @@ impl Register {
             signed.taken_back.push(sheet.clone());
         }
         let header = &sheet.sheet.header;
-        signed.spent = signed.spent.saturating_add(signed.rows_of(header));
+        signed.spent = signed.spent.saturating_add(rows_of(header));
         for (index, bid) in header.bids.iter().enumerate() {
             let slot = signed.bids.entry((bid.auction, bid.input, bid.slot));
             let versions = slot.or_insert_with(|| Vec::with_capacity(1));
             versions.push((sheet.clone(), index));
         }
-        for posting in &header.postings {
-            let versions = signed.postings.entry(posting.reference).or_default();
-            versions.push((posting.clone(), sheet.id));
-        }
-        for (index, terms) in header.terms.iter().enumerate() {
-            let versions = signed.terms.entry(terms.posting.reference).or_default();
-            versions.push((sheet.clone(), index));
+        let mut values = sheet.values.iter().skip(header.bids.len());
+        for row in header.load_rows().iter() {
+            let versions = signed.loads.entry(row.reference.clone()).or_default();
+            versions.push(SignedRow {
+                row: row.clone(),
+                values: values.by_ref().take(row.inputs().len()).cloned().collect(),
+                sheet: sheet.id,
+            });
         }
         true
-    }
-
-    /// Other posts go on while these wait for their terms, and must take higher versions.
-    pub fn promise(&mut self, versioned: &Versioned) {
-        let promised = &mut self.windows.entry(versioned.window).or_default().promised;
-        for posting in &versioned.postings {
-            let highest = promised.entry(posting.reference).or_default();
-            *highest = posting.version.max(*highest);
-        }
-    }
-
-    /// The highest version that a reference has had in the window, or 0.
-    pub fn highest_posting_version(&self, window: Window, reference: u64) -> u64 {
-        let signed = self.of(window);
-        let mut highest = signed.promised.get(&reference).copied().unwrap_or(0);
-        for (posting, _) in signed.postings(reference) {
-            highest = highest.max(posting.version);
-        }
-        // An earlier process may have died between terms and their posting.
-        for (terms, ..) in self.of(running_window(window)).terms(reference) {
-            highest = highest.max(terms.posting.version);
-        }
-        highest
     }
 
     pub fn forget_before(&mut self, window: Window) {
@@ -139,30 +106,17 @@ impl Signed {
     }
 
     /// Each version under one reference.
-    pub fn postings(&self, reference: u64) -> &[(Posting, SheetId)] {
-        self.postings.get(&reference).map_or(&[], Vec::as_slice)
+    pub fn load_rows(&self, reference: &Reference) -> &[SignedRow] {
+        self.loads.get(reference).map_or(&[], Vec::as_slice)
     }
+}
 
-    /// Those for any version of one posting, each with its sheet and its value.
-    pub fn terms(&self, reference: u64) -> impl Iterator<Item = (Terms, SheetId, Option<&str>)> {
-        let signed = self.terms.get(&reference).into_iter().flatten();
-        signed.map(|(sheet, index)| {
-            let header = &sheet.sheet.header;
-            let value = sheet.values[header.bids.len() + index].as_deref();
-            (header.terms[*index], sheet.id, value)
-        })
-    }
-
-    /// What a new sheet adds to the counts by which a party can overdraw. A withdrawal adds nothing,
-    /// unless it is the first row to name its reference.
-    pub fn rows_of(&self, header: &Header) -> Rows {
-        let bids = header.bids.iter().filter(|bid| !bid.withdrawn).count();
-        let postings = header.postings.iter().filter(|posting| {
-            posting.parameters.is_some() || !self.postings.contains_key(&posting.reference)
-        });
-        Rows {
-            bids: (bids + header.terms.len()) as u64,
-            postings: postings.count() as u64,
-        }
+/// What a sheet adds to the counts by which a party can overdraw. Withdrawals and cancellations add nothing.
+pub(super) fn rows_of(header: &Header) -> Rows {
+    let bids = header.bids.iter().filter(|bid| !bid.withdrawn).count();
+    let rows = header.load_rows();
+    Rows {
+        bids: (bids + header.carried_terms().len()) as u64,
+        postings: rows.iter().filter(|row| row.offer.is_some()).count() as u64,
     }
 }

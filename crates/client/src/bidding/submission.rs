@@ -1,23 +1,22 @@
-//! One request to sign, from its drafts to sheets that are on their way: rules R1, V7, D7 and Q1 of
+//! One request to sign, from its drafts to sheets that are on their way: rules R1, V7 and Q1 of
 //! `docs/protocol/inputs.md`.
 
 use super::{
     context::{CallId, Context, Outcome, Rejection},
-    names::{NameMark, NamedRequest, Names, Naming, OrdersBySheet, SentTerms, Versioned},
+    names::{NameMark, NamedRequest, Names, Naming, OrdersBySheet},
     outgoing::Outgoing,
     ranges::Ranges,
-    records::{JournalRecord, Rivalry},
-    register::{Register, Signed},
+    records::JournalRecord,
+    register::{Register, Signed, rows_of},
     signing::{
         bids::{self, BidDraft},
-        postings::{self, PostDraft},
+        loads::{self, PostDraft},
         signer::{Signer, Signing, WindowKeys},
-        terms,
     },
     spending::Expense,
 };
 use crate::sheet::{Origin, Subject};
-use bulkhead_primitives::{SeedEpoch, Window};
+use bulkhead_primitives::Window;
 use bulkhead_protocol::{limits::Quota, versions};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -25,7 +24,6 @@ use std::{collections::BTreeSet, sync::Arc};
 pub(crate) const LIGHT_ORDERS: usize = 256;
 
 pub(crate) struct Submission {
-    /// That of the bids or the postings.
     pub window: Window,
     /// That of the window's round.
     pub strict_quota: Option<Quota>,
@@ -39,16 +37,7 @@ pub(crate) struct Submission {
 
 pub(crate) enum Content {
     Bids(WindowKeys, Vec<BidDraft>),
-    /// None of them has terms.
-    Postings(SeedEpoch, Vec<PostDraft>),
-    /// Only the terms are signed, for the round in which the auctions run.
-    Terms {
-        keys: WindowKeys,
-        strict_quota: Option<Quota>,
-        posts: Vec<PostDraft>,
-    },
-    /// Postings whose terms are saved.
-    AfterTerms(SeedEpoch, Arc<SentTerms>),
+    Loads(WindowKeys, Vec<PostDraft>),
 }
 
 /// Why nothing has been sent.
@@ -71,15 +60,15 @@ impl Submission {
             Content::Bids(_, drafts) => drafts
                 .iter()
                 .any(|it| it.needs_version || it.bid.version > versions::RANGE),
-            Content::Postings(_, posts) | Content::Terms { posts, .. } => {
-                posts.iter().any(|post| post.version.is_none())
-            }
-            Content::AfterTerms(..) => false,
+            Content::Loads(_, posts) => posts.iter().any(|post| post.version.is_none()),
         }
     }
 
     pub fn is_heavy(&self) -> bool {
-        matches!(&self.content, Content::Bids(_, drafts) if drafts.len() > LIGHT_ORDERS)
+        match &self.content {
+            Content::Bids(_, drafts) => drafts.len() > LIGHT_ORDERS,
+            Content::Loads(_, posts) => posts.len() > LIGHT_ORDERS,
+        }
     }
 
     /// That of the first request of its name, if this is a repeat.
@@ -99,11 +88,7 @@ impl Submission {
             return Ok(Some(Outcome {
                 orders_by_sheet: first.orders_by_sheet.clone(),
                 is_repeat: true,
-                sent_terms: None,
             }));
-        }
-        if matches!(self.content, Content::AfterTerms(..)) {
-            return Ok(None);
         }
         let me = context.me.clone();
         let mut keys = [&me.key].into_iter().chain(me.former_secrets.iter().rev());
@@ -114,23 +99,15 @@ impl Submission {
                 fresh: Vec::new(),
                 orders_by_sheet: orders_by_sheet.clone(),
             };
-            if let Some(record) = self.keep_name(&signing, None, &mut register.names) {
+            if let Some(record) = self.keep_name(&signing, &mut register.names) {
                 context.append(self.window.round, record);
             }
             return Ok(Some(Outcome {
                 orders_by_sheet,
                 is_repeat: true,
-                sent_terms: None,
             }));
         }
-        // A caller may give up while it waits for its terms. If each of its repeats signed them again, one
-        // outage could use up the quota.
-        let begun = names.begun(self.window.round, naming);
-        Ok(begun.map(|sent| Outcome {
-            orders_by_sheet: sent.posts_by_sheet.clone(),
-            is_repeat: true,
-            sent_terms: Some(sent.clone()),
-        }))
+        Ok(None)
     }
 
     /// The sheets in which another folder has signed this request, if the operators have shown them all.
@@ -144,11 +121,10 @@ impl Submission {
                     bids.map(|it| Subject::Slot(it.auction, it.input, it.slot)),
                 )
             }
-            Content::Postings(_, posts) | Content::Terms { posts, .. } => mark.find(
+            Content::Loads(_, posts) => mark.find(
                 sheets,
-                posts.iter().map(|it| Subject::Posting(it.reference)),
+                posts.iter().map(|it| Subject::load(&it.reference)),
             ),
-            Content::AfterTerms(..) => None,
         }
     }
 
@@ -162,14 +138,9 @@ impl Submission {
         outgoing: &mut Outgoing,
         context: &mut Context,
     ) -> Result<Outcome, Obstacle> {
-        let (signing, awaiting_terms) = self.sign(unread, register, ranges, context)?;
-        let (window, strict_quota) = match &self.content {
-            Content::Terms {
-                keys, strict_quota, ..
-            } => (keys.window, *strict_quota),
-            _ => (self.window, self.strict_quota),
-        };
-        if let Some(quota) = strict_quota {
+        let signing = self.sign(unread, register, ranges, context)?;
+        let window = self.window;
+        if let Some(quota) = self.strict_quota {
             let expense = expense_of(&signing, quota, register.of(window))?;
             // Sheets that are hidden from us may have used the rest, and the party would overdraw.
             if !ranges.drawn(window).take(&expense) {
@@ -178,15 +149,7 @@ impl Submission {
             }
         }
 
-        let sent_terms = awaiting_terms.map(|versioned| {
-            register.promise(&versioned);
-            let posts_by_sheet = signing.orders_by_sheet.clone();
-            Arc::new(SentTerms {
-                versioned,
-                posts_by_sheet,
-            })
-        });
-        if let Some(record) = self.keep_name(&signing, sent_terms.as_ref(), &mut register.names) {
+        if let Some(record) = self.keep_name(&signing, &mut register.names) {
             context.append(window.round, record);
         }
         for sheet in signing.fresh {
@@ -194,13 +157,7 @@ impl Submission {
             if let Some(first_call) = self.first_call {
                 ranges.note_signed(&sheet, first_call);
             }
-            // An earlier process chose these versions, and had them checked with their terms. Since then the
-            // grants may show our own range, which is no rival's.
-            let is_resumed = sheet
-                .origin
-                .range()
-                .is_some_and(|range| range.mark != ranges.mark());
-            outgoing.push(sheet, is_resumed.then_some(Rivalry::Unknown));
+            outgoing.push(sheet, None);
         }
         // None of a named request's sheets may leave before all are durable, or a repeat would sign it again.
         if self.naming.is_some() {
@@ -209,26 +166,22 @@ impl Submission {
         Ok(Outcome {
             orders_by_sheet: signing.orders_by_sheet,
             is_repeat: false,
-            sent_terms,
         })
     }
 
-    /// Also gives the postings that must wait, if the sheets have terms.
     fn sign(
         &self,
         unread: &BTreeSet<Window>,
         register: &Register,
         ranges: &Ranges,
         context: &mut Context,
-    ) -> Result<(Signing, Option<Versioned>), Rejection> {
+    ) -> Result<Signing, Rejection> {
         let window = self.window;
         let range = ranges.ours(context.me.shard(window));
-        let chosen_in = |window| {
-            if unread.contains(&window) {
-                Origin::ChosenUnread(range)
-            } else {
-                Origin::Chosen(range)
-            }
+        let chosen = if unread.contains(&window) {
+            Origin::ChosenUnread(range)
+        } else {
+            Origin::Chosen(range)
         };
         let mut signer = Signer {
             me: &context.me,
@@ -238,47 +191,16 @@ impl Submission {
             mark: self.mark,
             signing: Signing::default(),
         };
-        let mut awaiting_terms = None;
         match &self.content {
-            Content::Bids(keys, drafts) => {
-                bids::sign(&mut signer, keys, drafts, chosen_in(window))?
-            }
-            Content::Postings(epoch, posts) => {
-                let versioned =
-                    postings::give_versions(&mut signer, window, posts, chosen_in(window))?;
-                postings::sign(&mut signer, *epoch, &versioned);
-            }
-            Content::Terms { keys, posts, .. } => {
-                let versioned =
-                    postings::give_versions(&mut signer, window, posts, chosen_in(window))?;
-                let origin = match versioned.origin {
-                    Origin::Given => Origin::Given,
-                    _ => chosen_in(keys.window),
-                };
-                terms::sign(&mut signer, keys, posts, &versioned, origin)?;
-                awaiting_terms = Some(versioned);
-            }
-            Content::AfterTerms(epoch, sent) => {
-                postings::sign(&mut signer, *epoch, &sent.versioned)
-            }
+            Content::Bids(keys, drafts) => bids::sign(&mut signer, keys, drafts, chosen)?,
+            Content::Loads(keys, posts) => loads::sign(&mut signer, keys, posts, chosen)?,
         }
-        Ok((signer.signing, awaiting_terms))
+        Ok(signer.signing)
     }
 
     /// Gives the record that must come before the sheets in their journal.
-    fn keep_name(
-        &self,
-        signing: &Signing,
-        sent_terms: Option<&Arc<SentTerms>>,
-        names: &mut Names,
-    ) -> Option<JournalRecord> {
+    fn keep_name(&self, signing: &Signing, names: &mut Names) -> Option<JournalRecord> {
         let naming = self.naming?;
-        if let Some(sent) = sent_terms {
-            names.begin(naming, sent);
-            // A later process relies on these terms' check for rivals, and earlier sheets had theirs too soon.
-            let is_checked = !signing.fresh.is_empty();
-            return is_checked.then(|| JournalRecord::Begun(naming, sent.clone()));
-        }
         let request = Arc::new(NamedRequest {
             naming,
             fresh: signing.fresh.iter().map(|sheet| sheet.id).collect(),
@@ -293,7 +215,7 @@ impl Submission {
 fn expense_of(signing: &Signing, quota: Quota, signed: &Signed) -> Result<Expense, Rejection> {
     let mut expense = Expense::nothing(quota, signed.spent);
     for fresh in &signing.fresh {
-        if let Err(refusal) = expense.add(signed.rows_of(&fresh.sheet.header)) {
+        if let Err(refusal) = expense.add(rows_of(&fresh.sheet.header)) {
             let orders = signing.orders_by_sheet.get(&fresh.id).into_iter().flatten();
             return Err(Rejection::of(orders.copied(), &refusal.to_string()));
         }

@@ -25,14 +25,12 @@ impl Outages {
         {
             return false;
         }
-        let new_shards_unable_for = self.new_shards_able.map(|it| self.now.since(it));
-        new_shards_unable_for.is_none_or(|it| it < span)
-            && self
+        self
                 .quorum_unable_for(situation)
                 .is_some_and(|it| it < span)
     }
 
-    /// Of our own shard, by the heartbeats alone.
+    /// By the heartbeats alone.
     pub fn quorum_unable_for(&self, situation: Situation) -> Option<Duration> {
         let own = self
             .last_able(situation)

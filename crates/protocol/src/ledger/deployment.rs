@@ -3,6 +3,7 @@
 mod circuits;
 mod cut_rounds;
 mod refounding;
+mod retirement;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
@@ -78,7 +79,7 @@ pub struct Deployment {
     first_future_round: u64,
     /// For each operator, the first round that was not open when it last replaced a node's folder.
     replaced_before: BTreeMap<OperatorId, u64>,
-    retired: bool,
+    last_round: Option<u64>,
     pub(super) successor: Option<Successor>,
     refounded: Option<refounding::Refounded>,
 }
@@ -129,7 +130,7 @@ impl Deployment {
             first_open: Window::first(id),
             first_future_round: OPEN_ROUNDS,
             replaced_before: BTreeMap::new(),
-            retired: false,
+            last_round: None,
             successor: None,
             refounded: None,
         }
@@ -209,20 +210,6 @@ impl Deployment {
     pub(super) fn note_replacement(&mut self, operator: OperatorId) {
         self.replaced_before
             .insert(operator, self.first_future_round);
-    }
-
-    /// Once the deployment is retired, the last round that takes bids. No later one will ever open.
-    pub fn last_round(&self) -> Option<u64> {
-        if self.retired {
-            Some(self.first_future_round - 1)
-        } else {
-            None
-        }
-    }
-
-    /// Whether it is retired, and all its windows are agreed.
-    pub fn has_ended(&self) -> bool {
-        self.retired && self.first_open.round >= self.first_future_round
     }
 
     /// Every window that is agreed or open, in order.
@@ -480,10 +467,6 @@ impl Deployment {
         }
     }
 
-    pub(super) fn retire(&mut self) {
-        self.retired = true;
-    }
-
     /// A shard with a seal in the log takes no more bids, so the calendar must not give its window
     /// more time.
     pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
@@ -593,8 +576,8 @@ impl Deployment {
         }
         self.moves
             .drop_spent(&self.schedule, self.first_open, self.program.form.stages);
-        let horizon = self.first_open.round + OPEN_ROUNDS;
-        if horizon > self.first_future_round && !self.retired {
+        let horizon = self.horizon();
+        if horizon > self.first_future_round {
             // New seeds apply only to rounds that open now. Bidders have used the open rounds'
             // pads.
             if epoch != self.epoch_of(self.first_future_round) {

@@ -10,6 +10,7 @@ mod room;
 mod tests;
 
 use super::{Deployment, Rejection, WindowState, require};
+use crate::bidder::Listed;
 use crate::load::{
     CarriedTerms, Chain, LiveLoad, LoadId, LoadsPage, LoadsVote, RoundLoads, RoundReport,
 };
@@ -103,6 +104,15 @@ impl Deployment {
         Some(self.loads_of(round)?.run_of(auction)?.id)
     }
 
+    /// An auction as bidders are shown it.
+    pub fn listed(&self, round: u64, auction: AuctionId) -> Option<Listed> {
+        Some(Listed {
+            auction,
+            parameters: self.auctions(round).get(auction as usize)?.clone(),
+            load: self.load_in(round, auction),
+        })
+    }
+
     /// By rising id, as the latest listing has left them.
     pub fn live_loads(&self, party: Party) -> &[LiveLoad] {
         self.loads.live.get(&party).map_or(&[], Vec::as_slice)
@@ -122,10 +132,10 @@ impl Deployment {
         round < self.loads.carried_before
     }
 
-    /// What turns the carried terms of a window into bids. `None` while that is not known, and once
-    /// it is forgotten.
+    /// What turns the carried terms of a window into bids. `None` before its round's loads are
+    /// listed, and once it is forgotten.
     pub fn carried_terms(&self, window: Window) -> Option<CarriedTerms> {
-        if !self.takes_carried_rows(window.round) {
+        if self.program.form.poster.is_none() {
             return Some(CarriedTerms::default());
         }
         // To take a forgotten round for one without postings would drop bids that peers have.

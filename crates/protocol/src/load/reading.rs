@@ -4,7 +4,7 @@
 //! that are equal.
 
 use super::{LiveLoad, LoadId, News, Run};
-use bulkhead_primitives::{Digest, codec};
+use bulkhead_primitives::{Digest, Shard, codec};
 use serde::{Deserialize, Serialize};
 
 /// An answer ends with the item that brings it to this size.
@@ -61,6 +61,9 @@ fn length_within<T: Serialize>(items: &[T], left_bytes: &mut usize) -> usize {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewsQuestion {
+    /// The party's intake shard in the first of the rounds. It has the same index in the others, and its
+    /// records have the news.
+    pub shard: Shard,
     /// Rounds in which the party has news, and [`Self::ROUNDS_MAX`] at most.
     pub rounds: Vec<u64>,
     /// How many of the first round's ends and wins it has already.
@@ -68,7 +71,7 @@ pub struct NewsQuestion {
 }
 
 impl NewsQuestion {
-    pub const ROUNDS_MAX: usize = 64;
+    pub const ROUNDS_MAX: usize = 256;
 
     /// Stands for it in a reply.
     pub fn name(&self) -> Digest {
@@ -85,6 +88,9 @@ pub struct NewsPart {
 }
 
 impl NewsPart {
+    /// No more is read once the news that has been read takes so much.
+    pub const BYTES: usize = PART_BYTES;
+
     /// The answer to a question that skips so many, from the whole news of its rounds.
     pub fn of<'a>(all: impl IntoIterator<Item = &'a News>, skip: u32) -> Self {
         let mut part = Self::default();

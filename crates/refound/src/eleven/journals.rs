@@ -93,8 +93,8 @@ impl Sheet {
             salt: self.salt,
             bids: self.bids,
             clear: self.clear,
-            postings: Vec::new(),
-            terms: Vec::new(),
+            loads: Vec::new(),
+            carried_rows: None,
             carried: Some(Box::new(Carried {
                 genesis,
                 shard: self.shard.index,

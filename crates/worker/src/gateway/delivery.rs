@@ -146,8 +146,7 @@ impl Gateway {
             SiblingMessage::Certified(head) => watches.lock().certify(head),
             SiblingMessage::Subscribe(..)
             | SiblingMessage::OutputKeys(_)
-            | SiblingMessage::Leases(..)
-            | SiblingMessage::NewShardUnableFor(..) => return,
+            | SiblingMessage::Leases(..) => return,
         };
         self.send_replies(replies, claim);
     }

@@ -3,10 +3,9 @@
 use super::Account;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
-    bidder::{Listed, PostedPage, Reply},
+    bidder::{Listed, Reply},
     ledger::{Deployment, WindowState},
     page::listing_page_length,
-    posting::REPLY_POSTINGS_MAX,
     release::ProtocolVersion,
 };
 
@@ -34,11 +33,7 @@ pub fn by_number(
         return None;
     }
     let listing = deployment.auctions(round);
-    let auctions = look_up(
-        listing,
-        &wanted,
-        listing_page_length(&deployment.program.form),
-    );
+    let auctions = look_up(deployment, round, &wanted);
     let epoch = deployment.epoch_of(round);
     let mut strict_quota = deployment.strict_quota(asker.party, round);
     if protocol >= TELLS_OF_SHEETS
@@ -57,33 +52,12 @@ pub fn by_number(
     })
 }
 
-/// What became of the asker's postings for a round. `None` until they are listed.
-pub fn posted(
-    deployment: &Deployment,
-    round: u64,
-    after: Option<u64>,
-    asker: &Account,
-) -> Option<Reply> {
-    if !deployment.has_postings_for(round) {
-        return None;
-    }
-    let page = deployment.posted(round).map(|posted| {
-        let own = posted.of_party(asker.party);
-        let start = own.partition_point(|(_, posted)| Some(posted.reference) <= after);
-        let page = own[start..].iter().take(REPLY_POSTINGS_MAX);
-        PostedPage {
-            listed: posted.listed,
-            postings: page.map(|(_, posted)| *posted).collect(),
-        }
-    });
-    Some(Reply::Postings { round, after, page })
-}
-
 /// Costs nothing for the size of the round.
-fn look_up(listing: &[Vec<u64>], wanted: &[AuctionId], page_length: usize) -> Vec<Listed> {
+fn look_up(deployment: &Deployment, round: u64, wanted: &[AuctionId]) -> Vec<Listed> {
     if !wanted.is_sorted_by(|earlier, later| earlier < later) {
         return Vec::new();
     }
-    let find = |auction: &AuctionId| Some((*auction, listing.get(*auction as usize)?.clone()));
-    wanted.iter().filter_map(find).take(page_length).collect()
+    let found = wanted.iter().filter_map(|it| deployment.listed(round, *it));
+    let page_length = listing_page_length(&deployment.program.form);
+    found.take(page_length).collect()
 }

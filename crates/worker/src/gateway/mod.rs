@@ -10,6 +10,7 @@ mod bidder;
 mod delivery;
 mod door;
 mod listing;
+mod loads;
 mod log;
 mod registry;
 mod relay;
@@ -237,7 +238,6 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
                 server.counterparts.adopt(operator, link);
             }
         }
-        (Greeting::NewShard(shard), false) => worker.attend_new_shard(operator, shard, link).await,
         (Greeting::Mpc { deployment, index }, false) => {
             if let Some(server) = worker.server(deployment, index) {
                 server.clearing.mpc.adopt(operator, link);

@@ -224,11 +224,6 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
                 }
             }
             Ok(SiblingMessage::OutputKeys(passed)) => OutputKeys::take(&gateway.worker, passed),
-            Ok(SiblingMessage::NewShardUnableFor(shard, span)) => {
-                gateway
-                    .worker
-                    .hear_new_shard(gateway.worker.me, shard, span);
-            }
             Ok(SiblingMessage::Leases(shard, leases)) => gateway.worker.take_leases(shard, leases),
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {

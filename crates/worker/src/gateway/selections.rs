@@ -191,8 +191,8 @@ fn page_of(
         auctions.sort();
         auctions.dedup();
     }
-    let listed = |auction: AuctionId| (auction, listing[auction as usize].clone());
-    auctions.into_iter().map(listed).collect()
+    let listed = |auction| deployment.listed(*round, auction);
+    auctions.into_iter().filter_map(listed).collect()
 }
 
 impl Frames {

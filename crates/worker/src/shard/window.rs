@@ -18,7 +18,7 @@ use super::{
     },
     intake::{
         driver::{self, IntakeEvent},
-        postings,
+        loads,
     },
     lifecycle::{self, Context, Standing, Timer},
     records::{archive::Announcement, record::EncodedRecord, results::ResultIndex, state_sync},
@@ -216,7 +216,7 @@ impl WindowTask {
             self.server.records.until_released(previous).await;
         }
         self.backlog_is_short().await;
-        let since = postings::until_listed(&self.server, self.window.round).await;
+        let since = loads::until_listed(&self.server, self.window.round).await;
         self.mailbox
             .intake_driver
             .send(IntakeEvent::Ready(since))

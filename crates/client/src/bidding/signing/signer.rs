@@ -1,4 +1,4 @@
-//! What bids, postings and terms have in common: the next version, the pad and the signature.
+//! What bids and loads have in common: the next version, the pad and the signature.
 
 use crate::{
     bidding::{
@@ -58,7 +58,7 @@ pub(in crate::bidding) struct Signer<'a> {
 }
 
 impl Signer<'_> {
-    /// The next version of a slot or a posting that has had this one. The highest version counts, and a
+    /// The next version of a slot or a reference that has had this one. The highest version counts, and a
     /// second row under a used one would be equivocation. `signed` are the versions in known sheets.
     pub(super) fn version_after(
         &mut self,
@@ -89,7 +89,7 @@ impl Signer<'_> {
         (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Entry>())).max(1)
     }
 
-    pub(super) fn salt(&mut self) -> [u8; 16] {
+    fn salt(&mut self) -> [u8; 16] {
         let salt = self.random.random();
         self.mark.map_or(salt, |mark| mark.put_on(salt))
     }
@@ -104,8 +104,8 @@ impl Signer<'_> {
             salt: self.salt(),
             bids: Vec::new(),
             clear: Bytes::new(),
-            postings: Vec::new(),
-            terms: Vec::new(),
+            loads: Vec::new(),
+            carried_rows: None,
             carried: None,
         }
     }
@@ -137,14 +137,14 @@ impl Signer<'_> {
     }
 
     /// The header must have all its plaintext.
-    pub(super) fn name_key_if_later(&self, header: &mut Header) {
+    fn name_key_if_later(&self, header: &mut Header) {
         // Operators would otherwise take a former key's pad off.
         if FormerKey::signing(&self.me.former_keys, header.shard.window.round).is_some() {
             header.name_later_key(&self.me.key.public().to_bytes());
         }
     }
 
-    pub(super) fn sign(
+    fn sign(
         &mut self,
         header: Header,
         sealed: Bytes,

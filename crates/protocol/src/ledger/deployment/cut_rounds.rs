@@ -9,7 +9,7 @@
 //!
 //! State passes from a round to the next only through its last stage. So a rule with state is *stopped* at a cut.
 
-use super::{Deployment, OPEN_ROUNDS};
+use super::Deployment;
 use crate::{ledger::Ledger, release::ProtocolVersion};
 use bulkhead_primitives::{DeploymentId, Digest, Window};
 use std::ops::Range;
@@ -38,7 +38,7 @@ impl Ledger {
     /// Ends a deployment with its last agreed round. Only [`Self::successor`] may follow.
     pub fn stop(&mut self, deployment: DeploymentId) {
         let deployment = &mut self.state.deployments[deployment as usize];
-        deployment.retire();
+        deployment.last_round = Some(deployment.first_open.round.saturating_sub(1));
         deployment.first_future_round = deployment.first_open.round;
     }
 
@@ -58,9 +58,7 @@ impl Deployment {
     fn cut(&mut self, windows: &Range<Window>) {
         let first = windows.start;
         self.first_open = windows.end;
-        if !self.retired {
-            self.first_future_round = self.first_open.round + OPEN_ROUNDS;
-        }
+        self.first_future_round = self.horizon();
         self.seals.retain(|shard, _| shard.window < first);
         self.party_seals.retain(|shard, _| shard.window < first);
         // Later rounds would wait for the last voucher of each shard that ends here.

@@ -220,7 +220,7 @@ impl Deployment {
             epochs: old.epochs,
             first_open: old.first_open,
             first_future_round: old.first_future_round,
-            retired: old.is_retired,
+            last_round: old.is_retired.then(|| old.first_future_round - 1),
             refounded: Some(Refounded {
                 former_hash: old.former_hash,
                 first_open: old.first_to_vouch_for,

@@ -10,7 +10,6 @@
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 
 use super::{
-    new_shards::{NewShards, watcher_of},
     stopwatch::Stopwatch,
 };
 use crate::{
@@ -203,7 +202,6 @@ struct IntakeDriver {
     crowded_until: Instant,
     late_sheets: usize,
     stopwatch: Stopwatch,
-    new_shards: NewShards,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -328,7 +326,6 @@ impl IntakeDriver {
             crowded_until: Instant::LONG_AGO,
             late_sheets: 0,
             stopwatch: Stopwatch::default(),
-            new_shards: NewShards::default(),
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -340,8 +337,6 @@ impl IntakeDriver {
         let before = std::mem::replace(&mut self.view, self.live.server.worker.view());
         let host = &self.live.server.worker.host;
         self.intake.set_granting(self.live.server.granting());
-        let new_shards_able = self.new_shards.last_able(&self.live, &self.view.ledger);
-        self.intake.set_new_shards_able(new_shards_able);
         self.intake
             .set_time(host.now(), host.wall_clock(), &self.view.ledger);
         if let Some(leases) = self.live.server.intake.leases.take(self.live.window) {
@@ -371,23 +366,7 @@ impl IntakeDriver {
         pace.interval().max(fitting.unwrap_or_default())
     }
 
-    fn watcher(&self) -> Option<Shard> {
-        watcher_of(self.live.server.shard(self.live.window), &self.view.ledger)
-    }
-
-    fn pace(&self) -> CommitInterval {
-        match self.intake.pace() {
-            // The watcher would take a calm tick for a gap.
-            CommitInterval::Calm if self.watcher().is_some() => CommitInterval::Brisk,
-            pace => pace,
-        }
-    }
-
     fn tick(&mut self) {
-        self.intake.set_watched(self.watcher().is_some());
-        let unable_for = self.intake.quorum_unable_for(&self.view.ledger);
-        self.new_shards.tell(&self.live, &self.view, unable_for);
-        self.new_shards.pass_on(&self.live, &self.view.ledger);
         let now = self.live.server.worker.host.now();
         if self.backlog.is_overdue(now, self.intake.pace().tick() / 2) {
             self.intake.note_backlog();

@@ -1,4 +1,4 @@
-//! Taking bids: the sheets, versions and postings of the parties whose home this shard is.
+//! Taking bids: the sheets, versions and loads of the parties whose home this shard is.
 
 pub mod appeals;
 mod backlog;
@@ -6,7 +6,6 @@ pub mod driver;
 pub mod grant_journal;
 pub mod grant_recovery;
 mod leases;
-mod new_shards;
-pub mod postings;
+pub mod loads;
 pub mod role;
 mod stopwatch;

@@ -2,7 +2,7 @@
 
 use super::{
     appeals::SignedAnswers, driver::IntakeEvent, grant_journal::KnownGrants,
-    grant_recovery::GrantRecovery, leases::PassedLeases, new_shards,
+    grant_recovery::GrantRecovery, leases::PassedLeases,
 };
 use crate::{
     gateway::{Account, Submission},
@@ -31,7 +31,6 @@ pub struct IntakeRole {
     pub(super) signed_answers: Mutex<SignedAnswers>,
     /// What agreed windows have left for those that open in their place.
     pub(super) leases: PassedLeases,
-    pub(super) new_shards: new_shards::Words,
     /// When some window last gave no receipts for that reason. This decides only what the worker reports.
     pub suspended_by_fast_clock: Mutex<Instant>,
 }
@@ -44,7 +43,6 @@ impl Default for IntakeRole {
             grant_recovery: GrantRecovery::default(),
             signed_answers: Mutex::default(),
             leases: PassedLeases::default(),
-            new_shards: new_shards::Words::default(),
             suspended_by_fast_clock: Mutex::new(Instant::LONG_AGO),
         }
     }

@@ -13,7 +13,7 @@ use bulkhead_host::{DiskError, Host, Latest, Link, Sender, Spool, Spooled, Tasks
 use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_primitives::{Party, Window, codec};
 use bulkhead_protocol::{
-    ledger::Deployment, shards::Routing, shuffle::Fragment, terms::ListedPostings,
+    ledger::Deployment, shards::Routing, shuffle::Fragment, load::CarriedTerms,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -154,7 +154,7 @@ impl Reader {
 
 /// Cuts sheets into fragments, and packs those into pages. No I/O but through its spool.
 pub struct Splitter {
-    listed: ListedPostings,
+    carried: CarriedTerms,
     spool: Spool,
     sheets: u32,
     /// For each sheet, its party and how many bids it has besides withdrawals. Only with groups can a
@@ -175,9 +175,9 @@ struct Draft {
 }
 
 impl Splitter {
-    pub fn new(shards: u16, listed: ListedPostings, spool: Spool) -> Self {
+    pub fn new(shards: u16, carried: CarriedTerms, spool: Spool) -> Self {
         Self {
-            listed,
+            carried,
             bids: Vec::new(),
             spool,
             sheets: 0,
@@ -188,7 +188,7 @@ impl Splitter {
 
     /// Gives the sheet the next number. `routing` must be as late as the ledger that it was checked against.
     pub fn add(&mut self, sheet: &KeptSheet, routing: &Routing) -> Result<(), DiskError> {
-        let fragments = Fragment::split(self.sheets, &sheet.read()?, routing, &self.listed);
+        let fragments = Fragment::split(self.sheets, &sheet.read()?, routing, &self.carried);
         // To leave a bid out would put our peers' masks on other bids.
         let fragments = fragments
             .ok_or_else(|| DiskError::of_scratch("a sheet names an auction that is not listed"))?;
@@ -268,11 +268,11 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
     let WindowTask {
         server, mailbox, ..
     } = &live;
-    // Terms have no auction before then. Nor has any other bid in a posted one, so little waits.
-    let listed = server.listed_postings(live.window).await;
+    // No bid names a load's run before the round is listed, so little waits.
+    let carried = server.carried_terms(live.window).await;
     let mut splitter = Splitter::new(
         server.sharding(live.window).count(),
-        listed,
+        carried,
         server.worker.spool(),
     );
     let mut is_closed = false;

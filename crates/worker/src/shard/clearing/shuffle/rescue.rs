@@ -21,7 +21,7 @@ use crate::{
 use bulkhead_host::{DiskError, Fetch, Fetcher, Latest, Link, Overlap, Spool, Spooled};
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
-use bulkhead_protocol::{ledger::Deployment, shards::Routing, terms::ListedPostings, timing};
+use bulkhead_protocol::{ledger::Deployment, shards::Routing, load::CarriedTerms, timing};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{
@@ -185,13 +185,13 @@ impl AgreedPages {
         window: Window,
         deployment: &Deployment,
         routing: &Routing,
-        listed: ListedPostings,
+        carried: CarriedTerms,
         spool: Spool,
     ) -> Result<Self, DiskError> {
         // Each operator got the sheets in an order of its own.
         sheets.sort_by_key(KeptSheet::id);
         let shards = deployment.sharding(window.round).count();
-        let mut splitter = Splitter::new(shards, listed, spool);
+        let mut splitter = Splitter::new(shards, carried, spool);
         for sheet in &sheets {
             splitter.add(sheet, routing)?;
         }
@@ -261,11 +261,11 @@ pub async fn cut_when_asked(server: Arc<ShardServer>) {
 }
 
 async fn cut(server: Arc<ShardServer>, window: Window) -> Result<(), Error> {
-    let listed = server.listed_postings(window).await;
+    let carried = server.carried_terms(window).await;
     let sheets = server.agreed_sheets(window).await;
     let (deployment, routing) = routing_of(&server, window).await;
     let spool = server.worker.spool();
-    let cut = move || AgreedPages::of(sheets, window, &deployment, &routing, listed, spool);
+    let cut = move || AgreedPages::of(sheets, window, &deployment, &routing, carried, spool);
     let pages = server.worker.host.compute(cut).await?;
     server.clearing.rescuer.windows.update(|windows| {
         if let Some(place) = windows.get_mut(&window) {
@@ -370,7 +370,7 @@ mod tests {
                 Window::first(0),
                 deployment,
                 &deployment.routing(0).unwrap(),
-                ListedPostings::default(),
+                CarriedTerms::default(),
                 Spool::in_memory(),
             )
             .unwrap();

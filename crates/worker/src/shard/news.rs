@@ -1,0 +1,53 @@
+//! Answering a party that asks for news which the ledger has forgotten: rule D6.
+
+use crate::{gateway::Account, shard::ShardServer};
+use bulkhead_primitives::{Party, codec};
+use bulkhead_protocol::{
+    bidder::Reply,
+    load::{News, NewsPart, NewsQuestion},
+};
+use std::sync::Arc;
+
+/// What a question holds of its party's room while it is answered.
+const QUESTION_ROOM_BYTES: u64 = 256 << 10;
+/// What looking into one record costs, reckoned in bytes.
+const LOOKUP_BYTES: usize = 512;
+
+impl ShardServer {
+    pub(super) fn tell_news(self: &Arc<Self>, account: Arc<Account>, question: NewsQuestion) {
+        let Some(room) = account.try_room(QUESTION_ROOM_BYTES) else {
+            return;
+        };
+        let server = self.clone();
+        let telling = async move {
+            let _room = room;
+            let mut all = Vec::new();
+            let mut bytes = 0;
+            for &round in question.rounds.iter().take(NewsQuestion::ROUNDS_MAX) {
+                // A shorter answer would differ from those of the operators that have the record.
+                let Some(news) = server.news_of(account.party, round).await else {
+                    return;
+                };
+                account.charge(LOOKUP_BYTES);
+                bytes += codec::encoded_bytes(&news);
+                all.push(news);
+                if bytes >= NewsPart::BYTES {
+                    break;
+                }
+            }
+            account.tell(&Reply::News {
+                question: question.name(),
+                part: NewsPart::of(&all, question.skip),
+            });
+        };
+        self.worker.host.spawn(telling).detach();
+    }
+
+    async fn news_of(&self, party: Party, round: u64) -> Option<News> {
+        let view = self.worker.view();
+        match view.deployment(self.deployment).loads_of(round) {
+            Some(loads) => loads.news.get(&party).cloned(),
+            None => crate::shard::clearing::loads::stored_news(self, party, round).await,
+        }
+    }
+}
