@@ -509,8 +509,10 @@ enum Wait<'a> {
 impl Known {
     fn keep(&mut self, auctions: Vec<Listed>) {
         for listed in auctions {
-            self.auctions.insert(listed.auction, listed.parameters.into());
-            self.loads.extend(listed.load.map(|id| (listed.auction, id)));
+            self.auctions
+                .insert(listed.auction, listed.parameters.into());
+            self.loads
+                .extend(listed.load.map(|id| (listed.auction, id)));
         }
     }
 }

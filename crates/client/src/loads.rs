@@ -119,7 +119,9 @@ impl Client {
         let shard = shard_in(latest);
         let mut rounds = Vec::new();
         while rounds.len() < NewsQuestion::ROUNDS_MAX
-            && wanted.last().is_some_and(|round| shard_in(*round).index == shard.index)
+            && wanted
+                .last()
+                .is_some_and(|round| shard_in(*round).index == shard.index)
         {
             rounds.extend(wanted.pop_last());
         }
@@ -175,7 +177,8 @@ impl Client {
             return;
         }
         self.give_way_before(self.first_window(round)).await;
-        let listed = self.believe(&Request::Listed { round }, move |reply| match reply {
+        let request = Request::Listed { round };
+        let listed = self.believe(&request, move |reply| match reply {
             Reply::Listed {
                 round: of,
                 auctions,

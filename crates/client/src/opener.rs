@@ -136,6 +136,7 @@ impl Opener {
     ) -> Result<Opened, Error> {
         let ExtractedResult {
             auction,
+            load,
             parameters,
             guilty,
             public,
@@ -162,6 +163,7 @@ impl Opener {
         };
         Ok(Opened {
             auction,
+            load,
             parameters,
             ending,
             blamed,

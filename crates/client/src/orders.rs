@@ -292,8 +292,7 @@ impl Client {
             .driver
             .call(Call::Submit(Arc::new(submission)))
             .await?;
-        self.look_for_rivals(window.round, &mut tickets)
-            .await?;
+        self.look_for_rivals(window.round, &mut tickets).await?;
         Ok(tickets)
     }
 

@@ -207,7 +207,10 @@ impl Client {
             };
             let sheets = self.sheets(round).await?;
             let is_ours = |it: &&Progress| tickets.iter().any(|ticket| ticket.sheet == it.sheet.id);
-            let window = sheets.iter().find(is_ours).map_or(open, |it| it.sheet.window());
+            let window = sheets
+                .iter()
+                .find(is_ours)
+                .map_or(open, |it| it.sheet.window());
             return Ok(Some(Posted { window, tickets }));
         }
         Ok(None)

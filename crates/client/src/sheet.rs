@@ -36,7 +36,9 @@ impl SheetWithValues {
             (slot, bid.version)
         });
         let rows = header.load_rows();
-        let loads = rows.iter().map(|it| (Subject::load(&it.reference), it.version));
+        let loads = rows
+            .iter()
+            .map(|it| (Subject::load(&it.reference), it.version));
         bids.chain(Vec::from_iter(loads))
     }
 }

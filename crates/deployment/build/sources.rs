@@ -22,6 +22,9 @@ const MODULES: &[&str] = &[
     "mpc-core/src/lib",
     "mpc-net/src/lib",
     "protocol/src/input_schema",
+    "protocol/src/load/carried",
+    "protocol/src/load/round",
+    "protocol/src/resting",
     "protocol/src/shards",
     "protocol/src/shuffle",
     "protocol/src/standing",
@@ -74,18 +77,16 @@ const ITEMS: &[(&str, &[&str])] = &[
         "protocol/src/ledger/pool",
         &["CEILING", "ceiling", "ceiling_of"],
     ),
-    ("protocol/src/ledger/postings", &["listed_postings"]),
+    (
+        "protocol/src/ledger/loads",
+        &["carried_terms", "has_loads_for", "loads_of"],
+    ),
     (
         "protocol/src/ledger/quotas",
         &["overdrawn", "quota", "strict_quota"],
     ),
     ("protocol/src/ledger/resharding", &["routing", "sharding"]),
     ("protocol/src/limits", &["QUOTAS_MAX"]),
-    ("protocol/src/posting", &["of_party"]),
-    (
-        "protocol/src/terms",
-        &["TERMS_VERSION", "bid_of", "new", "rows"],
-    ),
     ("worker/src/shard", &["listing", "shard", "sharding"]),
     ("protocol/src/view", &["seeds_of"]),
 ];

@@ -8,8 +8,8 @@ use bulkhead_engine::{Engine, LinearPrice, TrafficPrice};
 use bulkhead_protocol::{
     ledger::{BACKLOG_ROUNDS, OPEN_ROUNDS},
     limits::Capacity,
-    motion::Program,
     load::row_bytes_max,
+    motion::Program,
 };
 use std::collections::BTreeSet;
 

@@ -8,9 +8,9 @@ use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::{
     input_schema::{InputSchema, InputSpec, SenderRole},
     limits::{Capacity, QUOTAS_MAX, Quota, WITHDRAWAL_SHEETS_MAX},
+    load::STATE_KEYS_A_POSTING,
     motion::Program,
     party_seal::PARTY_SEAL_SHEETS_MAX,
-    load::STATE_KEYS_A_POSTING,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -71,7 +71,9 @@ pub use evidence::Evidence;
 pub use gf2p126::Gf2p126;
 pub use kernel::Cpu;
 pub use pad_parts::{OutputPads, PadPart};
-pub use pads::{CarryPads, HeldPadKeys, PadCache, PadKeyHashes, PadKeys, PadOwner, PadShares};
+pub use pads::{
+    CarryPads, HeldPadKeys, PadCache, PadKeyHashes, PadKeys, PadOwner, PadShares, RestingName,
+};
 pub use plaintext::PlaintextBackend;
 pub use prss::{Holders, RandomBits, Seed, Seeds, WrongSeeds};
 pub use shares::{Rows, Shares};

@@ -14,8 +14,10 @@
 //!
 //! A node never records, and then each use costs one look at a thread-local value.
 
-use crate::{BlockName, CircuitsSerial, GROUP_WORDS, Seeds, Shares, gf8::Gf8, prf::Key};
-use bulkhead_primitives::{AuctionId, Digest, OperatorId, Party, Window};
+use crate::{
+    BlockName, CircuitsSerial, GROUP_WORDS, RestingName, Seeds, Shares, gf8::Gf8, prf::Key,
+};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, SeedEpoch, Window};
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -28,6 +30,7 @@ pub enum Purpose {
     Proof,
     OutputPad,
     CarryPad,
+    RestingPad,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +43,12 @@ pub enum Pad {
     Carry {
         window: Window,
         number: u64,
+    },
+    Resting {
+        epoch: SeedEpoch,
+        deployment: DeploymentId,
+        party: Party,
+        name: RestingName,
     },
 }
 
@@ -202,6 +211,7 @@ pub fn note_pad(pad: Pad, seeds: &Seeds, serial: CircuitsSerial, shares: &[&mut 
         let purpose = match pad {
             Pad::Output { .. } => Purpose::OutputPad,
             Pad::Carry { .. } => Purpose::CarryPad,
+            Pad::Resting { .. } => Purpose::RestingPad,
         };
         let uses = ledger.findings.entry(purpose).or_default();
         let planes = shares.each_ref().map(|plane| plane.to_vec());

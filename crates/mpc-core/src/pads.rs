@@ -8,8 +8,9 @@
 //! Private outputs are masked in the same way, but under [keys of their own](crate::output_keys).
 
 use crate::{
-    Holders, Rows, Seeds,
+    CircuitsSerial, Holders, Rows, Seeds,
     gf8::Gf8,
+    mask_ledger::{self, Pad},
     output_keys::HeldOutputKeys,
     prf::{GROUP_BYTES, Key, Streams},
     prf_domain::{PadDomain, PrfDomain},
@@ -55,6 +56,16 @@ pub struct PadShares(Streams);
 /// An operator's shares of the pads under which one window leaves its secrets. Nobody holds these
 /// pads.
 pub struct CarryPads(Streams);
+
+/// Selects the pad of one row that rests, among those of its party. It must stand for one value for ever.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RestingName([u8; 16]);
+
+impl RestingName {
+    pub fn of(digest: &Digest) -> Self {
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
 
 /// Whose bids some pads are for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -255,6 +266,13 @@ impl PadShares {
         }
     }
 
+    /// Appends shares of a row that was opened under [`PadCache::mask_resting`].
+    pub fn share_resting(&self, name: &RestingName, ciphertext: &[u8], to: &mut Rows) {
+        let planes = to.grow(ciphertext.len());
+        planes[0].copy_from_slice(ciphertext);
+        self.0.add_to(PadDomain::Resting { name }.start(), planes);
+    }
+
     /// Puts on these shares the pad that [`open_output`](crate::output_keys::OwnOutputKeys::open_output) takes off.
     pub fn mask_output(&self, window: Window, auction: AuctionId, secret: [&mut [u8]; 3]) {
         self.0
@@ -281,10 +299,11 @@ pub struct PadCache {
 enum Source {
     Bids(Box<dyn Fn(Party) -> PadOwner + Send + Sync>),
     Outputs(Box<dyn Fn(Party) -> HeldOutputKeys + Send + Sync>),
+    Resting,
 }
 
 impl PadCache {
-    /// A few kilobytes each. A window has two caches.
+    /// A few kilobytes each. A window has a few caches.
     const PARTIES_MAX: usize = 1 << 12;
 
     /// The pads on the bids of parties that have never replaced their keys.
@@ -319,6 +338,33 @@ impl PadCache {
         }
     }
 
+    /// The pads on rows that rest, which nobody holds.
+    pub fn for_resting(seeds: Arc<Seeds>, deployment: DeploymentId) -> Self {
+        Self {
+            source: Source::Resting,
+            ..Self::new(seeds, deployment)
+        }
+    }
+
+    /// Puts a row's resting pad of this epoch on its shares.
+    pub fn mask_resting(
+        &self,
+        party: Party,
+        name: &RestingName,
+        serial: CircuitsSerial,
+        secret: [&mut [u8]; 3],
+    ) {
+        let pad = Pad::Resting {
+            epoch: self.seeds.epoch(),
+            deployment: self.deployment,
+            party,
+            name: *name,
+        };
+        mask_ledger::note_pad(pad, &self.seeds, serial, &secret);
+        let start = PadDomain::Resting { name }.start();
+        self.of(party).0.add_to(start, secret);
+    }
+
     pub fn of(&self, party: Party) -> Arc<PadShares> {
         let known = || self.known.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(shares) = known().get(&party) {
@@ -345,6 +391,10 @@ impl PadCache {
         let HeldOutputKeys(keys) = match &self.source {
             Source::Bids(owner_of) => return seeds.pad_shares(self.deployment, owner_of(party)),
             Source::Outputs(keys_of) => keys_of(party),
+            Source::Resting => {
+                let deployment = self.deployment;
+                return PadShares(seeds.streams(&PrfDomain::Resting { deployment, party }));
+            }
         };
         PadShares(Streams::new(&keys.0, seeds.weights(seeds.operator())))
     }

@@ -5,7 +5,7 @@
 //! the shard's certified results and the question alone, so all honest operators make the same bytes.
 //! A bidder believes the bytes that a quorum give it, and so needs no Merkle path.
 
-use crate::results::AuctionResult;
+use crate::{load::LoadId, results::AuctionResult};
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,7 @@ impl Extract {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExtractedResult {
     pub auction: AuctionId,
+    pub load: Option<LoadId>,
     pub parameters: Vec<u64>,
     /// Set if the auction aborted. It then has no outputs.
     pub guilty: Option<Party>,
@@ -144,6 +145,7 @@ fn shared_fields(result: &AuctionResult) -> impl Serialize {
     let public = serde_bytes::Bytes::new(result.openings_and_outputs().1);
     (
         result.auction,
+        result.load,
         &result.parameters,
         guilty,
         public,
@@ -172,6 +174,7 @@ mod tests {
     fn results() -> Vec<AuctionResult> {
         let result = |auction, public_bytes: usize, recipients| AuctionResult {
             auction,
+            load: Some(auction.into()),
             parameters: vec![1, u64::MAX],
             outcome: Outcome::Result {
                 public: [vec![9; 500], vec![1; public_bytes]].concat(),

@@ -20,6 +20,7 @@ use crate::{
     receipt::Promise,
     record::{Carry, Record},
     registry,
+    resting::{HandOver, LoadRecord, RestingLoad},
     results::{AuctionResult, Head, ShardResult},
     roster::{KeyChange, RosterReply, RosterRequest, Rotation},
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
@@ -124,7 +125,10 @@ fn golden_vectors_are_unchanged() {
     let held = sample::<bulkhead_mpc_core::HeldPadKeys>();
     vectors.value("hashes of pad keys", &held.hashes(&GENESIS));
     vectors.digest("page of loads", sample::<LoadsPage>().digest());
-    vectors.digest("carry", sample::<Carry>().digest());
+    let handed_over = |loads| HandOver::of(&sample::<Carry>(), &loads).digest();
+    vectors.digest("carry", handed_over(LoadRecord::default()));
+    vectors.digest("carry and loads", handed_over(sample()));
+    vectors.encodings::<RestingLoad>("resting terms");
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());
     vectors.digest("vouched program", voucher::program_digest(&sample()));
@@ -132,6 +136,8 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("recipient's pads", voucher::leaf(sample(), &[sample()]));
 
     let mut result = sample::<AuctionResult>();
+    vectors.digest("run of a load", result.digest());
+    result.load = None;
     result.openings_bytes = 1;
     // Up to four private outputs are hashed as they are, and more as a tree.
     for recipients in [4, 5] {

@@ -50,6 +50,7 @@ pub mod receipt;
 pub mod record;
 pub mod registry;
 pub mod release;
+pub mod resting;
 pub mod result_view;
 pub mod results;
 pub mod roster;

@@ -12,6 +12,7 @@ use crate::{
     bidder::REPLY_LIST_BYTES_MAX,
     ledger::Ledger,
     load::LoadRow,
+    resting::{HandOver, LoadRecord},
     results::{AuctionResult, Publication, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
@@ -53,6 +54,7 @@ pub struct Record {
     pub seals: Vec<Signed<Seal>>,
     /// Names the ids of `struck_sheets`.
     pub struck: BookPrefix,
+    pub loads: LoadRecord,
     /// The book under each seal, as indexes into `sheets` followed by `struck_sheets`.
     pub books: Vec<Vec<u32>>,
     /// The agreed set.
@@ -72,8 +74,15 @@ pub struct RecordSize {
     pub sheets: u64,
     /// Of all the sheets' encodings.
     pub sheets_bytes: u64,
-    /// Of the encodings of the results, the carry and the participation.
+    /// Of the encodings of the results, the carry, the participation and the loads.
     pub results_bytes: u64,
+}
+
+impl RecordSize {
+    /// A migration can add a byte to each result, and a few to the record, after this was signed.
+    pub fn results_bytes_max(&self) -> u64 {
+        self.results_bytes + self.results_bytes / 4 + 8
+    }
 }
 
 /// The most that the books under these seals take in a record, with the number of sheets that
@@ -96,7 +105,7 @@ pub fn list_bytes_max(encoded_bytes: usize) -> usize {
         assert!(size_of::<(Party, Vec<u8>)>() <= 3 * GROWTH_MAX);
         assert!(size_of::<LoadRow>() <= 3 * GROWTH_MAX);
         // A result with its empty entry of the carry. The sum below covers the few whose numbers are short.
-        assert!(size_of::<AuctionResult>() + size_of::<Bytes>() <= 10 * GROWTH_MAX);
+        assert!(size_of::<AuctionResult>() + size_of::<Bytes>() <= 11 * GROWTH_MAX);
     }
     let grown_bytes = encoded_bytes.saturating_mul(GROWTH_MAX);
     grown_bytes.saturating_add(REPLY_LIST_BYTES_MAX)
@@ -134,15 +143,6 @@ impl Carry {
 
     pub fn page_digests(&self) -> Vec<Digest> {
         self.pages().into_iter().map(Self::page_digest).collect()
-    }
-
-    /// The digest of a carry whose pages have these digests.
-    pub fn digest_of_pages(pages: &[Digest]) -> Digest {
-        Digest::of("carry", &pages)
-    }
-
-    pub fn digest(&self) -> Digest {
-        Self::digest_of_pages(&self.page_digests())
     }
 }
 
@@ -222,7 +222,7 @@ impl Piece {
             + books_bytes_max(&seals)
             + cleared.record.sheets_bytes
             + LENGTH_BYTES_MAX
-            + cleared.record.results_bytes;
+            + cleared.record.results_bytes_max();
         u64::from(self.of) <= bytes_max.div_ceil(PIECE_BYTES as u64)
     }
 }
@@ -239,7 +239,7 @@ pub enum Flaw {
     Unsigned,
     #[error("its results are not the certified ones")]
     Results,
-    #[error("its carry is not the certified one")]
+    #[error("its carry, or what it has of loads, is not the certified one")]
     Carry,
     #[error("its list of who bid where is not the certified one")]
     Participation,
@@ -297,7 +297,8 @@ impl Record {
             results_tree(&self.results).root() == cleared.results,
             Flaw::Results,
         )?;
-        require(self.carry.digest() == cleared.carry, Flaw::Carry)?;
+        let handed_over = HandOver::of(&self.carry, &self.loads);
+        require(handed_over.digest() == cleared.carry, Flaw::Carry)?;
         require(
             self.participation.digest() == cleared.participation,
             Flaw::Participation,

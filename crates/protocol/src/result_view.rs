@@ -10,6 +10,7 @@
 
 use crate::{
     extract::{ExtractedResult, ciphertext_for},
+    load::LoadId,
     page::PAGE_BYTES,
     results::AuctionResult,
 };
@@ -30,6 +31,7 @@ type PrivateOutput = (Party, Vec<u8>);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultView {
     pub auction: AuctionId,
+    pub load: Option<LoadId>,
     pub parameters: Vec<u64>,
     /// Without the openings, and with only some of the private outputs if there is a `stretch`.
     pub outcome: Outcome,
@@ -56,6 +58,15 @@ struct Preimage<'a> {
     private: Private<'a>,
     blamed: &'a [Party],
     openings: Option<Digest>,
+}
+
+impl Preimage<'_> {
+    fn digest(&self, load: Option<LoadId>) -> Digest {
+        match load {
+            None => Digest::of("auction result", self),
+            Some(load) => Digest::of("run of a load", &(load, self)),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -89,7 +100,7 @@ fn size_bytes(
     shown: &[PrivateOutput],
     recipients: Option<usize>,
 ) -> u64 {
-    let numbers = 7 + parameters.len() + blamed.len() + 2 * shown.len();
+    let numbers = 8 + parameters.len() + blamed.len() + 2 * shown.len();
     let private_bytes: usize = shown.iter().map(|(_, bytes)| bytes.len()).sum();
     // A stretch has two ends, and so needs at most two digests from each level of the tree.
     let levels = recipients.map_or(0, |recipients| 1 + recipients.max(1).ilog2() as usize);
@@ -122,7 +133,7 @@ impl ResultView {
             blamed,
             openings: *openings,
         };
-        Some(Digest::of("auction result", &preimage))
+        Some(preimage.digest(self.load))
     }
 
     /// What is left for `party` once the view has been verified.
@@ -134,6 +145,7 @@ impl ResultView {
         };
         ExtractedResult {
             auction: self.auction,
+            load: self.load,
             parameters: self.parameters,
             guilty,
             public,
@@ -192,7 +204,7 @@ impl AuctionResult {
             blamed: &self.blamed,
             openings: self.openings_digest(),
         };
-        Digest::of("auction result", &preimage)
+        preimage.digest(self.load)
     }
 
     /// A view that is larger than a page is the same for every party, so it has to be encoded only
@@ -222,6 +234,7 @@ impl AuctionResult {
         };
         ResultView {
             auction: self.auction,
+            load: self.load,
             parameters: self.parameters.clone(),
             outcome,
             blamed: self.blamed.clone(),
@@ -303,6 +316,7 @@ mod tests {
             .collect();
         AuctionResult {
             auction: 7,
+            load: Some(u64::MAX),
             parameters: vec![1, 2],
             outcome: Outcome::Result {
                 public: [vec![9; 5_000], vec![1, 2, 3]].concat(),
@@ -367,7 +381,7 @@ mod tests {
     #[test]
     fn the_digest_covers_what_views_leave_out() {
         let mut digests = std::collections::BTreeSet::new();
-        for change in 0..5 {
+        for change in 0..7 {
             let mut changed = result(9);
             let Outcome::Result { public, private } = &mut changed.outcome else {
                 unreachable!()
@@ -376,6 +390,8 @@ mod tests {
                 0 => {}
                 1 => public[0] ^= 1,
                 2 => private[8].1[0] ^= 1,
+                5 => changed.load = None,
+                6 => changed.load = Some(1),
                 3 => changed.openings_bytes = 5_003,
                 _ => changed.openings_bytes = u64::MAX,
             }

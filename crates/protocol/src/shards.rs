@@ -142,6 +142,14 @@ impl Routing {
         &self.form
     }
 
+    pub fn shards(&self) -> u16 {
+        self.sharding.count
+    }
+
+    pub fn intake_shard(&self, party: Party) -> IntakeShard {
+        self.sharding.intake_shard(party)
+    }
+
     /// `None` if that depends on the auction's group, and it is not listed.
     pub fn clearing_shard(&self, auction: AuctionId) -> Option<ClearingShard> {
         if let Some(shard) = self.sharding.clearing_shard(auction) {

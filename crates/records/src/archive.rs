@@ -76,11 +76,8 @@ pub struct Announcement {
 
 impl Announcement {
     pub fn of(record: Record, records: &Records) -> Self {
-        let results = Arc::new(Results::new(
-            record.results,
-            record.carry,
-            record.participation,
-        ));
+        let results = Results::new(record.results, record.carry, record.participation);
+        let results = Arc::new(results.with_loads(record.loads));
         Self {
             result_index: Arc::new(ResultIndex::new(
                 records,
@@ -383,6 +380,11 @@ impl Archive {
         self.state.until(|state| state.is_published(window)).await;
     }
 
+    /// A published window's results, if they are in memory.
+    pub(crate) fn recent(&self, window: Window) -> Option<Arc<Announcement>> {
+        self.state.read(|state| state.recent.get(&window).cloned())
+    }
+
     /// Waits for a window's results.
     pub async fn announcement(&self, window: Window) -> Arc<Announcement> {
         self.announcement_for(window, None).await
@@ -396,8 +398,7 @@ impl Archive {
     ) -> Arc<Announcement> {
         loop {
             self.published(window).await;
-            let recent = self.state.read(|state| state.recent.get(&window).cloned());
-            if let Some(announcement) = recent {
+            if let Some(announcement) = self.recent(window) {
                 return announcement;
             }
             let (answer, answered) = oneshot::channel();
@@ -472,7 +473,7 @@ impl Archive {
 
     /// For watchers that have been kept waiting elsewhere.
     pub fn subscribe_all(&self, window: Window, watchers: Watchers) {
-        if let Some(recent) = self.state.read(|state| state.recent.get(&window).cloned()) {
+        if let Some(recent) = self.recent(window) {
             return watchers.report(&self.host, &recent.attested());
         }
         for (subscriber, watches) in watchers.into_watches() {

@@ -393,7 +393,9 @@ impl Mover {
     fn payer<'a>(&'a mut self, query: &'a ColdQuery) -> Option<&'a TokenBucket> {
         match query {
             ColdQuery::Record(query) => query.payer(),
-            ColdQuery::Piece(PieceQuery::Party(account, ..)) => Some(account.allowance()),
+            ColdQuery::Piece(PieceQuery::Party(account, ..) | PieceQuery::News(account, _)) => {
+                Some(account.allowance())
+            }
             ColdQuery::Piece(PieceQuery::Peer(peer, _)) | ColdQuery::VoucherPage(peer, _) => {
                 Some(self.allowances.entry(*peer).or_default())
             }

@@ -7,7 +7,7 @@
 //! | job | modules |
 //! | --- | --- |
 //! | what is stored, and where | [`archive`], [`record`], [`voucher_store`], `cold`, `scrub` |
-//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `page_index`, `withholding` |
+//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `news`, `page_index`, `withholding` |
 //! | making vouchers | `vouching` |
 //! | fetching what is missing | [`state_sync`], `voucher_transfer`, [`handover`], `losses` |
 
@@ -20,6 +20,7 @@ pub mod handover;
 pub mod holdings;
 mod losses;
 mod message;
+mod news;
 mod page_index;
 pub mod piece_reader;
 mod query_queue;

@@ -156,7 +156,7 @@ struct LongPage {
 
 impl PageIndex {
     /// A fetched record is stored as it came, and a cheater may have padded its numbers. But its
-    /// results, carry and participation come last, and are certified to take no more than our own encoding does.
+    /// results, carry and participation come last, and are read only if they are in our own encoding.
     pub fn new(
         attestation: Attestation,
         results: &Results,
@@ -418,6 +418,7 @@ mod tests {
         let output = |(number, length): (u32, &usize)| (party(number), bytes(*length));
         AuctionResult {
             auction,
+            load: Some(auction.into()),
             parameters: vec![auction.into(), u64::MAX],
             outcome: Outcome::Result {
                 public: bytes(200 + public_bytes),

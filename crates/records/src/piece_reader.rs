@@ -7,16 +7,19 @@ use crate::{
     RecordMessage, Records,
     archive::record_journal,
     askers::Account,
+    news,
     query_queue::{Asker, Queued, WAITING_MAX},
 };
 use bulkhead_host::{DiskError, TokenBucket};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     bidder::Reply,
+    load::News,
     record::{FIRST_PROBE, PIECE_BYTES, Piece},
 };
 use bytes::Bytes;
 use std::{ops::Range, sync::Arc};
+use tokio::sync::oneshot;
 
 /// What a piece costs beyond its bytes: the opening of its journal, and the check of a first piece.
 const OPENING_BYTES: usize = 32 << 10;
@@ -26,12 +29,14 @@ pub enum PieceQuery {
     /// With the span of its bytes that is wanted.
     Party(Arc<dyn Account>, u32, Range<u32>),
     Peer(OperatorId, u32),
+    /// For the pieces that have the party's news.
+    News(Arc<dyn Account>, oneshot::Sender<News>),
 }
 
 impl Queued for PieceQuery {
     fn asker(&self) -> Asker {
         match self {
-            Self::Party(account, ..) => Asker::Bidder(account.party()),
+            Self::Party(account, ..) | Self::News(account, _) => Asker::Bidder(account.party()),
             Self::Peer(peer, _) => Asker::Operator(Some(*peer)),
         }
     }
@@ -51,9 +56,17 @@ pub async fn answer(records: Arc<Records>) -> Result<(), DiskError> {
         let (allowance, number) = match &query {
             PieceQuery::Party(account, number, _) => (account.allowance(), *number),
             PieceQuery::Peer(peer, number) => (&allowances[peer.index()], *number),
+            PieceQuery::News(account, _) => (account.allowance(), 0),
         };
         if allowance.debt(host.now()).is_zero() && records.archive.is_on_disk(window) {
             allowance.charge(OPENING_BYTES, host.now());
+            if let PieceQuery::News(account, answer) = query {
+                if let Some(news) = news::read(&records, window, &*account).await? {
+                    answer.send(news).ok();
+                }
+                host.yield_now().await;
+                continue;
+            }
             if number == FIRST_PROBE {
                 // The asker will wait long for us, so we offer no record that we cannot open.
                 let Some(first) = read(&records, window, 0).await? else {
@@ -79,7 +92,7 @@ pub async fn answer(records: Arc<Records>) -> Result<(), DiskError> {
                     allowance.charge(piece.bytes.len(), host.now());
                     records.tell(*peer, RecordMessage::Piece(piece));
                 }
-                (None, _) => {}
+                (None, _) | (_, PieceQuery::News(..)) => {}
             }
         }
         host.yield_now().await;

@@ -4,7 +4,7 @@
 use crate::results::Results;
 use bulkhead_host::{DiskError, Host, Journal, Spool, Spooled};
 use bulkhead_intake::{AgreedSet, KeptSheet};
-use bulkhead_primitives::{Shard, Signed, codec};
+use bulkhead_primitives::{Party, Shard, Signed, codec};
 use bulkhead_protocol::{
     page,
     record::{OPENING_BYTES_MAX, PIECE_BYTES, Record, RecordSize, books_bytes_max, list_bytes_max},
@@ -17,6 +17,8 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// A journal holds what is appended in memory until it is synced.
 const PIECES_A_SYNC: usize = 16;
+
+type Opening = (Publication, Vec<Signed<Seal>>, BookPrefix);
 
 /// The bytes of an encoded [`Record`].
 pub struct EncodedRecord {
@@ -66,7 +68,8 @@ impl EncodedRecord {
             record: Self::new(agreed.shard, spool),
             buffer: Vec::new(),
         };
-        writer.write(&(publication, &agreed.seals, agreed.struck_name(), books));
+        writer.write(&(publication, &agreed.seals, agreed.struck_name()));
+        writer.write(&(&results.loads, books));
         for sheets in [&agreed.sheets, &agreed.struck] {
             writer.write(&sheets.len());
             for (_, sheet) in sheets {
@@ -93,14 +96,11 @@ impl EncodedRecord {
         mut take: impl FnMut(Sheet),
         mut take_struck: impl FnMut(Sheet),
     ) -> Result<Record, Unreadable> {
-        let mut reader = Reader {
-            pieces: self.pieces.iter(),
-            buffer: Vec::new(),
-            start: 0,
-        };
-        let (publication, seals, struck): (Publication, Vec<Signed<Seal>>, BookPrefix) =
-            reader.next(OPENING_BYTES_MAX)?;
+        let mut reader = self.reader();
+        let (publication, seals, struck): Opening = reader.next(OPENING_BYTES_MAX)?;
         let size = publication.cleared.record;
+        let results_bytes = size.results_bytes_max() as usize;
+        let loads = reader.next(results_bytes)?;
         let (books, sheets): (_, u64) = reader.next(books_bytes_max(&seals) as usize)?;
         if sheets > size.sheets {
             return Err(Unreadable::Malformed);
@@ -116,19 +116,21 @@ impl EncodedRecord {
         for _ in 0..struck_sheets {
             take_struck(reader.next(2 * SHEET_BYTES_MAX as usize)?);
         }
-        let results_bytes = size.results_bytes as usize;
         reader.fill(results_bytes.saturating_add(1))?;
         if reader.buffer.len() > results_bytes {
             return Err(Unreadable::Malformed);
         }
-        let (results, carry, participation) = reader.next(0)?;
-        if reader.start < reader.buffer.len() {
+        let rest = reader.next(0)?;
+        // Pages are cut by their distance from the end, so no number there may be padded.
+        if codec::encoded_bytes(&rest) != reader.buffer.len() {
             return Err(Unreadable::Malformed);
         }
+        let (results, carry, participation) = rest;
         Ok(Record {
             publication,
             seals,
             struck,
+            loads,
             books,
             sheets: Vec::new(),
             struck_sheets: Vec::new(),
@@ -136,6 +138,21 @@ impl EncodedRecord {
             carry,
             participation,
         })
+    }
+
+    /// The record's news. This need be only its first pieces, as far as that goes.
+    pub(crate) fn read_news(&self) -> Result<Vec<(Party, Bytes)>, Unreadable> {
+        let mut reader = self.reader();
+        reader.next::<Opening>(OPENING_BYTES_MAX)?;
+        reader.next(usize::MAX)
+    }
+
+    fn reader(&self) -> Reader<'_> {
+        Reader {
+            pieces: self.pieces.iter(),
+            buffer: Vec::new(),
+            start: 0,
+        }
     }
 
     pub async fn write_to(self, host: &Host, mut journal: Journal) -> Result<(), DiskError> {
@@ -158,7 +175,12 @@ pub fn size_of(agreed: &AgreedSet, results: &Results) -> RecordSize {
     for (_, sheet) in agreed.sheets.iter().chain(&agreed.struck) {
         sheets_bytes += u64::from(sheet.summary().encoded_bytes);
     }
-    let rest = (&results.auctions, &results.carry, &results.participation);
+    let rest = (
+        &results.auctions,
+        &results.carry,
+        &results.participation,
+        &results.loads,
+    );
     RecordSize {
         sheets: (agreed.sheets.len() + agreed.struck.len()) as u64,
         sheets_bytes,
@@ -246,7 +268,7 @@ impl Reader<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::{Outcome, Party, Window};
+    use bulkhead_primitives::{Outcome, Window};
     use bulkhead_protocol::{record::Carry, results::AuctionResult};
 
     #[test]
@@ -288,6 +310,7 @@ mod tests {
     fn results_that_take_many_times_their_bytes_in_memory_are_read() {
         let result = |auction, words, recipients| AuctionResult {
             auction,
+            load: None,
             parameters: vec![1; words],
             outcome: Outcome::Result {
                 public: Vec::new(),

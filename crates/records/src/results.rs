@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     input_schema::InputSchema,
     page::{self, Delivery, PieceName},
     record::Carry,
+    resting::{HandOver, LoadRecord},
     result_view::ViewCache,
     results::{Attestation, AuctionResult, ProvedResults},
     shuffle::Participation,
@@ -143,6 +144,7 @@ pub struct Results {
     pub auctions: Vec<AuctionResult>,
     pub carry: Carry,
     pub participation: Participation,
+    pub loads: LoadRecord,
     tree: merkle::Tree,
     /// By place.
     view_caches: Vec<ViewCache>,
@@ -221,10 +223,20 @@ impl Results {
             auctions,
             carry,
             participation,
+            loads: LoadRecord::default(),
             tree: merkle::Tree::new(leaves),
             view_caches,
             long_pages: Mutex::default(),
         }
+    }
+
+    #[must_use]
+    pub fn with_loads(self, loads: LoadRecord) -> Self {
+        Self { loads, ..self }
+    }
+
+    pub fn hand_over(&self) -> HandOver {
+        HandOver::of(&self.carry, &self.loads)
     }
 
     pub fn root(&self) -> Digest {
@@ -322,6 +334,7 @@ mod tests {
         pub fn of_one_long_result() -> Self {
             let result = AuctionResult {
                 auction: 0,
+                load: None,
                 parameters: Vec::new(),
                 outcome: Outcome::Result {
                     public: vec![0; 2 * page::SMALL_EXCERPT_BYTES as usize],
@@ -356,6 +369,7 @@ mod tests {
         let party = |number| Party { number, role: 0 };
         let result = |auction| AuctionResult {
             auction,
+            load: Some(auction.into()),
             parameters: vec![1 << 40, 2_000],
             outcome: Outcome::Result {
                 public: vec![1; 5],
@@ -396,6 +410,7 @@ mod tests {
             let output = |number| (Party { number, role: 0 }, Vec::new());
             AuctionResult {
                 auction,
+                load: None,
                 parameters: Vec::new(),
                 outcome: Outcome::Result {
                     public: Vec::new(),

@@ -66,6 +66,8 @@ pub enum Greeting {
     /// From any operator's worker for another shard, which wants the persistent state that this one
     /// left.
     Carry(Shard),
+    /// The same for the terms that rest there.
+    Resting(Shard),
     /// From a sibling that served this shard before, and offers its records.
     Records {
         deployment: DeploymentId,
@@ -124,7 +126,7 @@ impl Greeting {
             | Self::Records { .. }
             | Self::Stream { .. }
             | Self::Mirror(_) => kind == LinkKind::Sibling,
-            Self::Carry(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
+            Self::Carry(_) | Self::Resting(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
         }
     }
 }

@@ -1,9 +1,6 @@
 //! All that this party is known to have signed in the rounds that matter.
 
-use super::{
-    names::Names,
-    records::JournalRecord,
-};
+use super::{names::Names, records::JournalRecord};
 use crate::sheet::{Origin, SheetWithValues};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{

@@ -121,10 +121,9 @@ impl Submission {
                     bids.map(|it| Subject::Slot(it.auction, it.input, it.slot)),
                 )
             }
-            Content::Loads(_, posts) => mark.find(
-                sheets,
-                posts.iter().map(|it| Subject::load(&it.reference)),
-            ),
+            Content::Loads(_, posts) => {
+                mark.find(sheets, posts.iter().map(|it| Subject::load(&it.reference)))
+            }
         }
     }
 

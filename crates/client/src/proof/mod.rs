@@ -319,6 +319,9 @@ impl Proof {
         let program = &self.subject.program;
         proves["parameters"] =
             interface.words_to_json(&interface.parameter_shape(), &view.parameters);
+        if let Some(load) = view.load {
+            proves["load"] = load.into();
+        }
         proves["rule"]["name"] = program.name.as_str().into();
         proves["rule"]["source"] = program.source.lines().collect();
     }

@@ -23,6 +23,7 @@ pub use bulkhead_host::TokenBucket;
 pub use door::{Door, Submission};
 
 use crate::{
+    shard::Section,
     wire::{Greeting, SIBLING_LIMITS},
     worker::Worker,
 };
@@ -206,7 +207,16 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         }
         (Greeting::Carry(shard), _) => {
             if let Some(server) = worker.server(shard.window.deployment, shard.index) {
-                server.send_carry(operator, shard.window, link).await;
+                server
+                    .send_carry(operator, shard.window, Section::State, link)
+                    .await;
+            }
+        }
+        (Greeting::Resting(shard), _) => {
+            if let Some(server) = worker.server(shard.window.deployment, shard.index) {
+                server
+                    .send_carry(operator, shard.window, Section::Resting, link)
+                    .await;
             }
         }
         (

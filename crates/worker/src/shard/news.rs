@@ -1,7 +1,7 @@
 //! Answering a party that asks for news which the ledger has forgotten: rule D6.
 
 use crate::{gateway::Account, shard::ShardServer};
-use bulkhead_primitives::{Party, codec};
+use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{
     bidder::Reply,
     load::{News, NewsPart, NewsQuestion},
@@ -25,7 +25,7 @@ impl ShardServer {
             let mut bytes = 0;
             for &round in question.rounds.iter().take(NewsQuestion::ROUNDS_MAX) {
                 // A shorter answer would differ from those of the operators that have the record.
-                let Some(news) = server.news_of(account.party, round).await else {
+                let Some(news) = server.news_of(&account, round).await else {
                     return;
                 };
                 account.charge(LOOKUP_BYTES);
@@ -43,11 +43,21 @@ impl ShardServer {
         self.worker.host.spawn(telling).detach();
     }
 
-    async fn news_of(&self, party: Party, round: u64) -> Option<News> {
-        let view = self.worker.view();
-        match view.deployment(self.deployment).loads_of(round) {
-            Some(loads) => loads.news.get(&party).cloned(),
-            None => crate::shard::clearing::loads::stored_news(self, party, round).await,
+    async fn news_of(&self, account: &Arc<Account>, round: u64) -> Option<News> {
+        if let Some(loads) = self
+            .worker
+            .view()
+            .deployment(self.deployment)
+            .loads_of(round)
+        {
+            return loads.news.get(&account.party).cloned();
         }
+        // A question in debt is dropped, and one about many long records would then never be answered.
+        self.worker.host.sleep(account.debt()).await;
+        let window = Window {
+            round,
+            ..Window::first(self.deployment)
+        };
+        self.archive.news(window, account.clone()).await
     }
 }

@@ -21,7 +21,7 @@ pub(crate) struct PostDraft {
 
 impl PostDraft {
     /// Whether a row with these values asks for the same.
-    fn is_like<'a>(&self, row: &LoadRow, values: impl Iterator<Item = Option<&'a str>>) -> bool {
+    fn is_like<'a>(&'a self, row: &LoadRow, values: impl Iterator<Item = Option<&'a str>>) -> bool {
         // A resend may have read more news.
         let unread = |offer: &Offer| Offer {
             seen: 0,

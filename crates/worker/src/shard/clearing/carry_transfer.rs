@@ -1,4 +1,4 @@
-//! Reading the carry of another shard, from any operator.
+//! Reading the carry of another shard, or its resting terms, from any operator.
 //!
 //! A carry is public, and the window's certified head covers it, so nobody has to be trusted for
 //! it. The reader greets with the shard that it wants. It gets that shard's [`Publication`] and the
@@ -11,9 +11,8 @@ use crate::{
     wire::{CARRY_LIMITS, Greeting},
 };
 use bulkhead_host::{Fetch, Fetcher, Link, Overlap};
-use bulkhead_language::interface::StateKey;
-use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
-use bulkhead_protocol::{record::Carry, results::Publication, timing};
+use bulkhead_primitives::{Committee, OperatorId, Shard, Window, codec};
+use bulkhead_protocol::{record::Carry, resting::HandOver, results::Publication, timing};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -24,6 +23,8 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
+/// How many other shards are searched at once.
+pub const SHARDS_AT_ONCE: usize = 8;
 /// How many transfers one operator may have under way with one shard.
 const TRANSFERS_MAX: usize = 4;
 /// What a frame may take once it is decoded. A page of the shortest entries takes a quarter of
@@ -49,13 +50,26 @@ impl Readers {
     }
 }
 
-type Wanted<'a> = &'a (dyn Fn(&StateKey) -> bool + Sync);
+/// Which part of all that a shard hands on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Section {
+    State,
+    Resting,
+}
 
-/// Those of a published shard's carries that are for the `wanted` keys, however long that takes.
-pub async fn fetch(server: &ShardServer, shard: Shard, wanted: Wanted<'_>) -> Vec<Vec<u8>> {
+type Wanted<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
+
+/// The `wanted` entries of a published shard, however long that takes.
+pub async fn fetch(
+    server: &ShardServer,
+    shard: Shard,
+    section: Section,
+    wanted: Wanted<'_>,
+) -> Vec<Vec<u8>> {
     let download = CarryDownload {
         server,
         shard,
+        section,
         wanted,
         waits: Mutex::default(),
     };
@@ -65,6 +79,7 @@ pub async fn fetch(server: &ShardServer, shard: Shard, wanted: Wanted<'_>) -> Ve
 struct CarryDownload<'a> {
     server: &'a ShardServer,
     shard: Shard,
+    section: Section,
     wanted: Wanted<'a>,
     /// How long the first frame of each operator that has been slow is waited for.
     waits: Mutex<BTreeMap<OperatorId, Duration>>,
@@ -111,6 +126,7 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
     let CarryDownload {
         server,
         shard,
+        section,
         wanted,
         ref waits,
     } = *download;
@@ -127,7 +143,10 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
         CARRY_LIMITS,
     );
     let mut link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
-    link.sender.send(codec::encode(&Greeting::Carry(shard)));
+    link.sender.send(codec::encode(&match section {
+        Section::State => Greeting::Carry(shard),
+        Section::Resting => Greeting::Resting(shard),
+    }));
 
     let wait = *waits.lock().entry(operator).or_insert(timing::STEP_TIMEOUT);
     let Some(frame) = host.timeout(wait, link.receiver.recv()).await else {
@@ -136,18 +155,21 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
         return None;
     };
     let frame = frame?;
-    let (publication, page_digests): (Publication, Vec<Digest>) =
+    let (publication, handed_over): (Publication, HandOver) =
         codec::decode_within(&frame, DECODED_BYTES_MAX).ok()?;
-    // An earlier window's carry is certified too, and would turn a key's state back.
+    // An earlier window's carry is certified too, and would turn a key's state or a load's terms back.
     let is_certified = publication.cleared.shard == shard
-        && publication.cleared.carry == Carry::digest_of_pages(&page_digests)
+        && publication.cleared.carry == handed_over.digest()
         && publication.verify(&worker.roster);
     if !is_certified {
         tracing::warn!(path = "carry-refused", %operator, %shard, "a carry is not the certified one");
         return None;
     }
 
-    let engine = server.clearing.engine.as_ref().ok()?;
+    let page_digests = match section {
+        Section::State => handed_over.carry,
+        Section::Resting => handed_over.resting,
+    };
     let mut found = Vec::new();
     for digest in page_digests {
         link.sender.send(codec::encode(&true));
@@ -159,15 +181,7 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
             tracing::warn!(path = "carry-refused", %operator, %shard, "a page is not the certified one");
             return None;
         }
-        for carry in page {
-            if engine
-                .key_of_carry(&carry)
-                .ok()?
-                .is_some_and(|key| wanted(&key))
-            {
-                found.push(carry.to_vec());
-            }
-        }
+        found.extend(page.iter().filter(|it| wanted(it)).map(|it| it.to_vec()));
     }
     Some(found)
 }
@@ -178,20 +192,18 @@ impl ShardServer {
         &self,
         reader: OperatorId,
         window: Window,
+        section: Section,
         mut link: Link,
     ) -> Option<()> {
         let host = &self.worker.host;
         let stages = self.program.form.stages;
         let view = self.worker.view();
         let deployment = view.deployment(self.deployment);
-        if self
-            .clearing
-            .engine
-            .as_ref()
-            .is_ok_and(|engine| !engine.has_state())
-            || window.stage != stages - 1
-            || window >= deployment.first_open()
-        {
+        let may_have_any = match section {
+            Section::State => self.program.form.state_key.is_some(),
+            Section::Resting => self.program.form.poster.is_some(),
+        };
+        if !may_have_any || window.stage != stages - 1 || window >= deployment.first_open() {
             return None;
         }
         // Only the next window needs a carry. But the reader may have to compute that window again,
@@ -227,16 +239,17 @@ impl ShardServer {
         if link.receiver.recv().now_or_never().is_some() {
             return None;
         }
-        let carry = &announcement.result_index.results.carry;
-        allowance.charge(
-            TRANSFER_BYTES + carry.0.iter().map(Bytes::len).sum::<usize>(),
-            host.now(),
-        );
+        let results = &announcement.result_index.results;
+        // All of it is hashed, whichever section is sent.
+        let hashed_bytes = codec::encoded_bytes(&(&results.carry, &results.loads));
+        allowance.charge(TRANSFER_BYTES + hashed_bytes, host.now());
 
-        link.sender.send(codec::encode(&(
-            &announcement.publication,
-            carry.page_digests(),
-        )));
+        let opening = (&announcement.publication, results.hand_over());
+        link.sender.send(codec::encode(&opening));
+        let carry = match section {
+            Section::State => &results.carry,
+            Section::Resting => &results.loads.resting,
+        };
         for page in carry.pages() {
             host.timeout(timing::STEP_TIMEOUT, link.receiver.recv())
                 .await??;

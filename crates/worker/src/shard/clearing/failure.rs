@@ -38,6 +38,8 @@ pub enum CannotCompute {
     KeepsStopping { pause: Duration },
     #[error("the ledger has forgotten the round's auctions, so its record must come from a peer")]
     ListingForgotten,
+    #[error("the certified terms of the window before are malformed")]
+    BadTerms,
     #[error("its masks have been used already")]
     MasksUsed,
 }
@@ -55,6 +57,7 @@ impl CannotCompute {
             | Self::Disk(_)
             | Self::Persistent(_)
             | Self::ListingForgotten
+            | Self::BadTerms
             | Self::MasksUsed => "cannot-clear",
         }
     }

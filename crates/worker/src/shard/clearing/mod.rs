@@ -6,12 +6,14 @@
 pub mod attempts;
 pub mod carry_transfer;
 pub mod failure;
+pub mod loads;
 pub mod output_keys;
 pub mod persistent;
 pub mod pool;
 pub mod role;
 pub mod shuffle;
 pub mod stock;
+mod streams;
 pub mod table;
 
 use crate::{
@@ -20,8 +22,10 @@ use crate::{
         clearing::{
             attempts::Effort,
             failure::CannotCompute,
+            loads::Inherited,
             output_keys::{OutputKeys, ahead::derive_ahead},
             shuffle::{Page, inflow},
+            streams::{LeftOver, Part, run_stream},
             table::{AgreedTable, SampleRequest, Table, UnresolvedBatch},
         },
         records::{record, results::Results},
@@ -32,17 +36,17 @@ use crate::{
     worker::Worker,
 };
 use bulkhead_deployment::sizing::BATCH_BYTES_MIN;
-use bulkhead_engine::{Auction, Dormant, Engine, RoundSize};
+use bulkhead_engine::{Auction, Engine, RoundSize};
 use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
 use bulkhead_intake::{AgreedSet, KeptSheet};
-use bulkhead_mpc_core::{Evidence, PadCache, Positions, Seeds, StockCursor, Usage};
-use bulkhead_mpc_net::{Computation, Sink, Stream};
-use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Time, Window, codec};
+use bulkhead_mpc_core::{Evidence, PadCache, Seeds, StockCursor, Usage};
+use bulkhead_mpc_net::{Computation, Sink};
+use bulkhead_primitives::{Digest, OperatorId, Time, Window, codec};
 use bulkhead_protocol::{
     circuits::{Circuits, Cost},
     ledger::WindowState,
     record::Carry,
-    results::{AuctionResult, ShardResult},
+    results::ShardResult,
     seal::agreed_set_digest,
     stock::Continuation,
 };
@@ -198,9 +202,9 @@ impl Clearing {
                 continue;
             }
             let main = async {
-                let table = filling.await?;
+                let inputs = filling.await?;
                 let agreed = live.mailbox.agreed_set().await;
-                evaluate(&self, &computation, cursor, table, agreed, &output_keys).await
+                evaluate(&self, &computation, cursor, inputs, agreed, &output_keys).await
             };
             return tokio::select! {
                 biased;
@@ -325,17 +329,22 @@ async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
     }
 }
 
-/// Adds the pages to the table as they come, until every intake shard's stream has ended.
+/// Adds the pages and the resting terms to the table as they come, until it has those terms and every
+/// intake shard's stream has ended.
 async fn fill_table(
-    Clearing { live, engine, .. }: Clearing,
+    Clearing {
+        live, engine, host, ..
+    }: Clearing,
     mut table: Table,
     mut pages: mpsc::UnboundedReceiver<Page>,
     manifests: Task<Vec<Manifest>>,
     mut sample_requests: mpsc::Receiver<SampleRequest>,
     bids: Arc<Mutex<Vec<usize>>>,
-) -> Result<AgreedTable, DiskError> {
+) -> Result<(AgreedTable, Inherited), CannotCompute> {
     let server = &live.server;
     let worker = &server.worker;
+    let mut inheriting = host.spawn_heavy(loads::inherit(server.clone(), live.window));
+    let mut inherited = None;
     loop {
         let is_closed = live.mailbox.read(Lifecycle::is_closed);
         let close = worker
@@ -355,9 +364,12 @@ async fn fill_table(
         }
         tokio::select! {
             biased;
+            loads = &mut inheriting, if inherited.is_none() => {
+                inherited.insert(loads?).add_to(&mut table);
+            }
             page = pages.recv() => match page {
                 Some(page) => table.add(page)?,
-                None => return table.settle(&manifests.await),
+                None => break,
             },
             Some(request) = sample_requests.recv() => {
                 answer_sample(&live, &engine, &mut table, request);
@@ -366,6 +378,15 @@ async fn fill_table(
         }
         bids.lock().clone_from(table.bids());
     }
+    let loads = match inherited {
+        Some(loads) => loads,
+        None => {
+            let loads = inheriting.await?;
+            loads.add_to(&mut table);
+            loads
+        }
+    };
+    Ok((table.settle(&manifests.await)?, loads))
 }
 
 fn answer_sample(live: &WindowTask, engine: &Engine, table: &mut Table, request: SampleRequest) {
@@ -395,7 +416,7 @@ async fn evaluate(
     clearing: &Clearing,
     computation: &Computation,
     mut cursor: StockCursor,
-    table: AgreedTable,
+    (table, loads): (AgreedTable, Inherited),
     agreed: Arc<AgreedSet>,
     output_keys: &Arc<OutputKeys>,
 ) -> Result<Computed, CannotCompute> {
@@ -409,7 +430,7 @@ async fn evaluate(
     let server = &live.server;
     let shard = agreed.shard;
     let mut auctions = listed(server, live.window).ok_or(CannotCompute::ListingForgotten)?;
-    let (carry_pads, mut dormant) = persistent::inherit(server, engine, live.window, &mut auctions)
+    let (carry_pads, dormant) = persistent::inherit(server, engine, live.window, &mut auctions)
         .await?
         .unzip();
     // One view serves for both, so that it cannot forget the window in between.
@@ -439,7 +460,7 @@ async fn evaluate(
     let busy = |bids| busy_streams(server, engine, listed_auctions, bids).into();
     let engine = &engine.for_shard(RoundSize {
         auctions: listed_auctions,
-        bids: table.bids_by_party().values().sum::<u64>() as usize,
+        bids: table.bids(),
     });
     let lots = table.deal(
         auctions,
@@ -464,20 +485,27 @@ async fn evaluate(
         largest_bytes,
         batch_bytes,
     );
+    let listed = loads.listed().clone();
+    let amend = {
+        let counted = counted.clone();
+        let schema = server.program.form.clone();
+        let engine = engine.clone();
+        move || loads.amend(&counted, overdrawn, &schema, &engine)
+    };
+    let mut left_over = Some(LeftOver {
+        dormant: dormant.unwrap_or_default(),
+        terms: host.compute(amend),
+        serial: circuits.serial,
+    });
     let last = streams.len() - 1;
     let start = |(index, (stream, lots))| {
-        // The last stream passes on the state of the keys that this round does not list.
-        let dormant = if index == last {
-            dormant.take().unwrap_or_default()
-        } else {
-            Vec::new()
-        };
         host.spawn_heavy(run_stream(
             engine.clone(),
             live.window,
+            listed.clone(),
             stream,
             lots,
-            dormant,
+            left_over.take_if(|_| index == last),
         ))
     };
     // Streams start in order everywhere. So operators that run fewer at once still meet in the
@@ -499,22 +527,21 @@ async fn evaluate(
         results,
         leaves,
         carry,
+        run_ends,
+        mut loads,
         bids,
         cost,
         positions,
     } = whole;
+    loads.end_runs(&listed, run_ends);
     let (participation, participation_digest) = participation.await?;
-    let results = Arc::new(Results::with_leaves(
-        results,
-        leaves,
-        Carry(carry),
-        participation,
-    ));
+    let results = Results::with_leaves(results, leaves, Carry(carry), participation);
+    let results = Arc::new(results.with_loads(loads));
     let cleared = ShardResult {
         shard,
         agreed_set: agreed_set_digest(&agreed.seals, agreed.struck_name()),
         results: results.root(),
-        carry: results.carry.digest(),
+        carry: results.hand_over().digest(),
         participation: participation_digest,
         record: record::size_of(&agreed, &results),
     };
@@ -634,88 +661,6 @@ fn auctions_of(server: &ShardServer, view: &FeedState, window: Window) -> Vec<Au
         .into_iter()
         .map(auction)
         .collect()
-}
-
-/// What some of a shard's auctions came to.
-#[derive(Default)]
-struct Part {
-    results: Vec<AuctionResult>,
-    leaves: Vec<Digest>,
-    carry: Vec<Bytes>,
-    bids: u64,
-    cost: Cost,
-    positions: Positions,
-}
-
-impl Part {
-    fn append(&mut self, next: Self) {
-        self.results.extend(next.results);
-        self.leaves.extend(next.leaves);
-        self.carry.extend(next.carry);
-        self.bids += next.bids;
-        self.cost.add(next.cost);
-        self.positions.merge(&next.positions);
-    }
-}
-
-async fn run_stream(
-    engine: Engine,
-    window: Window,
-    mut stream: Stream,
-    lots: Vec<UnresolvedBatch>,
-    dormant: Vec<Dormant>,
-) -> Result<Part, CannotCompute> {
-    let mut part = Part::default();
-    for lot in lots {
-        let batch = lot.into_batch(window)?;
-        tracing::trace!(%window, auctions = batch.auctions.len(), "formed a batch");
-        let outcomes = engine.clear(&batch, &mut stream).await?;
-        part.bids += batch
-            .inputs
-            .iter()
-            .map(|bids| bids.senders.len() as u64)
-            .sum::<u64>();
-        for (auction, cleared) in batch.auctions.into_iter().zip(outcomes) {
-            let equivocators = [auction.equivocators, auction.group_equivocators].concat();
-            let blamed = blamed(&engine, equivocators, &cleared.outcome);
-            let openings_bytes = match &cleared.outcome {
-                Outcome::Result { public, .. } => engine.openings_bytes(public)?,
-                Outcome::Abort { .. } => 0,
-            };
-            let result = AuctionResult {
-                auction: auction.number,
-                parameters: auction.parameters,
-                outcome: cleared.outcome,
-                openings_bytes: openings_bytes as u64,
-                blamed,
-            };
-            part.leaves.push(result.digest());
-            part.results.push(result);
-            part.carry.push(cleared.carry.into());
-        }
-    }
-    let passed_on = engine.pass_on(&dormant, &mut stream).await?;
-    part.carry.extend(passed_on.into_iter().map(Bytes::from));
-    part.cost = Cost {
-        and_gates: stream.and_gates(),
-        exchanges: stream.exchanges(),
-    };
-    part.positions = stream.positions();
-    Ok(part)
-}
-
-/// The equivocators, and those whose commitments did not open.
-fn blamed(engine: &Engine, mut blamed: Vec<Party>, outcome: &Outcome) -> Vec<Party> {
-    if let Outcome::Result { public, .. } = outcome {
-        for opening in engine.openings(public).iter().flatten() {
-            if !opening.honest {
-                blamed.push(opening.sender);
-            }
-        }
-    }
-    blamed.sort_unstable();
-    blamed.dedup();
-    blamed
 }
 
 #[cfg(test)]

@@ -6,7 +6,10 @@
 //! window. Both decide by the round's agreed listing, so every key is in exactly one shard of every
 //! window. When a round has fewer shards, each that has ended leaves its other keys to one that remains.
 
-use crate::shard::{ShardServer, clearing::carry_transfer};
+use crate::shard::{
+    ShardServer,
+    clearing::carry_transfer::{self, SHARDS_AT_ONCE, Section},
+};
 use bulkhead_engine::{Auction, Dormant, Engine};
 use bulkhead_language::interface::StateKey;
 use bulkhead_mpc_core::CarryPads;
@@ -14,9 +17,6 @@ use bulkhead_primitives::Window;
 use bulkhead_protocol::ledger::WindowState;
 use futures::{StreamExt, stream};
 use std::collections::BTreeSet;
-
-/// How many other shards are searched at once.
-const SHARDS_AT_ONCE: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -58,7 +58,8 @@ pub async fn inherit(
     if engine.has_state() {
         let arriving = search_other_shards(server, engine, previous, auctions).await;
         engine.hand_out(arriving, auctions)?;
-        staying.extend(adopt_from_ended_shards(server, previous, window, &listed_keys).await);
+        staying
+            .extend(adopt_from_ended_shards(server, engine, previous, window, &listed_keys).await);
     }
 
     let shards = server.sharding(window).count();
@@ -80,6 +81,7 @@ pub async fn inherit(
 /// The state that no auction of this round takes, of those shards that have just ended and fall to us.
 async fn adopt_from_ended_shards(
     server: &ShardServer,
+    engine: &Engine,
     previous: Window,
     window: Window,
     listed_keys: &BTreeSet<StateKey>,
@@ -87,14 +89,21 @@ async fn adopt_from_ended_shards(
     let shards = server.sharding(window).count();
     let ended = shards..server.sharding(previous).count();
     let ours = Vec::from_iter(ended.filter(|index| index % shards == server.index));
-    let is_unlisted = |key: &StateKey| !listed_keys.contains(key);
-    let read = |index| carry_transfer::fetch(server, previous.shard(index), &is_unlisted);
+    let is_unlisted =
+        |carry: &[u8]| key_of(engine, carry).is_some_and(|key| !listed_keys.contains(&key));
+    let read =
+        |index| carry_transfer::fetch(server, previous.shard(index), Section::State, &is_unlisted);
     // In order, since a carry's place picks its pad.
     stream::iter(ours)
         .map(read)
         .buffered(SHARDS_AT_ONCE)
         .concat()
         .await
+}
+
+/// `None` if a certified carry holds no state.
+fn key_of(engine: &Engine, carry: &[u8]) -> Option<StateKey> {
+    engine.key_of_carry(carry).ok()?
 }
 
 /// How many auctions the round has in all shards, and their keys.
@@ -138,8 +147,9 @@ async fn search_other_shards(
     let others: Vec<u16> = (0..server.sharding(previous).count())
         .filter(|index| *index != server.index)
         .collect();
-    let is_wanted = |key: &StateKey| wanted.contains(key);
-    let search = |index| carry_transfer::fetch(server, previous.shard(index), &is_wanted);
+    let is_wanted = |carry: &[u8]| key_of(engine, carry).is_some_and(|key| wanted.contains(&key));
+    let search =
+        |index| carry_transfer::fetch(server, previous.shard(index), Section::State, &is_wanted);
     let mut searches = stream::iter(others)
         .map(search)
         .buffer_unordered(SHARDS_AT_ONCE);

@@ -26,6 +26,7 @@ use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
     input_schema::{InputSchema, InputSpec},
     motion::Program,
+    resting::{RESTING_VERSION, RestingRow},
     shards::Sharding,
     sheet::Bid,
     shuffle::{Fragment, Participation, ParticipationBuilder},
@@ -53,6 +54,8 @@ pub struct Table {
     pages: Vec<TakenPage>,
     /// How many fragments those pages have.
     fragments: usize,
+    /// How many rows rest from earlier rounds. They count as a fragment each, and in no party's quota.
+    resting: usize,
     /// How many lines each party has. Every intake shard's sheets may have a fragment here, far more
     /// than this shard's capacity in sheets, so nothing but one flag is ever kept for each.
     parties: BTreeMap<Party, u64>,
@@ -84,6 +87,7 @@ pub struct AgreedTable {
     auctions: Vec<BidRows>,
     /// For each auction, how many of its lines count.
     lines: Vec<usize>,
+    resting: usize,
     /// How many lines that count each party has.
     parties: BTreeMap<Party, u64>,
     overdrawn: BTreeSet<Party>,
@@ -222,6 +226,7 @@ impl Table {
             auctions: Vec::new(),
             pages: Vec::new(),
             fragments: 0,
+            resting: 0,
             parties: BTreeMap::new(),
             lines: 0,
             sorted_lines: 0,
@@ -279,11 +284,42 @@ impl Table {
         self.sharer
             .add(index, fragment, &mut self.auctions, &mut self.shares);
 
-        let bytes = fragment.rows.len() * size_of::<BidEntry<Source>>()
-            + fragment.plaintext.len()
-            + 3 * fragment.ciphertext.len();
-        self.lines += fragment.rows.len();
-        self.used_bytes += bytes as u64;
+        let bytes = fragment.plaintext.len() + 3 * fragment.ciphertext.len();
+        self.note_lines(fragment.rows.len(), bytes);
+    }
+
+    /// Adds a row that counts whatever is agreed, with our shares of its secret part.
+    pub fn add_resting(&mut self, auction: AuctionId, row: &RestingRow, shares: &Rows) {
+        let place = self.sharer.place_of(auction);
+        if place >= self.auctions.len() {
+            self.auctions.resize_with(place + 1, BidRows::default);
+        }
+        let BidRows { lines, rows, .. } = &mut self.auctions[place];
+        lines.push(BidEntry {
+            party: row.party,
+            input: row.input,
+            slot: row.slot,
+            version: RESTING_VERSION,
+            withdrawn: false,
+            content: Source {
+                fragment: self.fragments as u32,
+                row: rows.len(),
+            },
+        });
+        rows.extend_from_slice(&row.plaintext);
+        for plane in &shares.planes {
+            rows.extend_from_slice(plane);
+        }
+        self.fragments += 1;
+        self.resting += 1;
+        self.bids[usize::from(row.input)] += 1;
+        self.note_lines(1, row.plaintext.len() + 3 * shares.bytes());
+    }
+
+    /// Spills the table if these new lines, whose rows take so many bytes, have filled it.
+    fn note_lines(&mut self, lines: usize, row_bytes: usize) {
+        self.lines += lines;
+        self.used_bytes += (lines * size_of::<BidEntry<Source>>() + row_bytes) as u64;
         if self.used_bytes > self.room_bytes {
             for lines in &mut self.auctions {
                 lines.spill(&self.sharer.schema.inputs, &self.overflow);
@@ -395,6 +431,7 @@ impl Table {
             sharer: self.sharer,
             auctions: self.auctions,
             lines,
+            resting: self.resting,
             parties,
             counted: Counted {
                 pages: self.pages.into(),
@@ -412,16 +449,24 @@ fn has_any(numbers: &[u32], range: &RangeInclusive<u32>) -> bool {
 
 impl Counted {
     /// This is heavy work.
-    pub fn participation(&self) -> Result<Participation, DiskError> {
-        let mut builder = ParticipationBuilder::default();
+    pub fn visit(&self, mut visit: impl FnMut(&Fragment)) -> Result<(), DiskError> {
         for taken in self.pages.iter() {
             for (index, fragment) in (taken.first..).zip(taken.page.fragments()?) {
                 if self.counts[index] && !fragment.is_overdrawn {
-                    let auctions = fragment.rows.iter().map(|row| row.bid.auction);
-                    builder.add(fragment.party, auctions);
+                    visit(&fragment);
                 }
             }
         }
+        Ok(())
+    }
+
+    /// This is heavy work.
+    pub fn participation(&self) -> Result<Participation, DiskError> {
+        let mut builder = ParticipationBuilder::default();
+        self.visit(|fragment| {
+            let auctions = fragment.rows.iter().map(|row| row.bid.auction);
+            builder.add(fragment.party, auctions);
+        })?;
         Ok(builder.finish())
     }
 }
@@ -437,6 +482,11 @@ impl AgreedTable {
 
     pub fn bids_by_party(&self) -> &BTreeMap<Party, u64> {
         &self.parties
+    }
+
+    /// With those that rest, and those that were later replaced.
+    pub fn bids(&self) -> usize {
+        self.resting + self.parties.values().sum::<u64>() as usize
     }
 
     /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run

@@ -9,9 +9,7 @@
 //! Under overload it finishes what it has begun. The peers' sightings have their share of its time
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 
-use super::{
-    stopwatch::Stopwatch,
-};
+use super::stopwatch::Stopwatch;
 use crate::{
     Error,
     gateway::{Account, Room, Submission},
@@ -221,7 +219,7 @@ pub async fn run(
     let mut events = FairQueue::new(&worker.host, events, IntakeEvent::sender);
     events.set_shares(Sender::share);
     let mut journal_state = JournalState::Idle(journal);
-    let mut pace = driver.pace();
+    let mut pace = driver.intake.pace();
     let mut beat = worker.door.wish(pace.interval());
     let mut tick = Tick::next(&worker.host, pace);
     loop {
@@ -234,7 +232,7 @@ pub async fn run(
             syncing => syncing,
         };
         driver.carry_out();
-        let earlier_pace = std::mem::replace(&mut pace, driver.pace());
+        let earlier_pace = std::mem::replace(&mut pace, driver.intake.pace());
         let interval = driver.interval(pace);
         if interval != beat.interval {
             beat = worker.door.wish(interval);

@@ -145,7 +145,7 @@ async fn report_on(server: &ShardServer, shard: Shard) -> Result<Vec<LoadsPage>,
     let mut report = RoundReport::default();
     // The next round must not list a load that this one has awarded. Without runs it need not wait.
     if has_runs(&deployment, shard.window.round) {
-        report.run_ends = run_ends(server, shard.window).await?;
+        report.run_ends = run_ends(server, shard.window).await;
     }
     if sheets.is_empty() && report.run_ends.is_empty() {
         return Ok(Vec::new());

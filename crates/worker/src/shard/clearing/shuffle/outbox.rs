@@ -13,7 +13,7 @@ use bulkhead_host::{DiskError, Host, Latest, Link, Sender, Spool, Spooled, Tasks
 use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_primitives::{Party, Window, codec};
 use bulkhead_protocol::{
-    ledger::Deployment, shards::Routing, shuffle::Fragment, load::CarriedTerms,
+    ledger::Deployment, load::CarriedTerms, shards::Routing, shuffle::Fragment,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;

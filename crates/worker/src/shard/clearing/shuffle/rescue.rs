@@ -21,7 +21,7 @@ use crate::{
 use bulkhead_host::{DiskError, Fetch, Fetcher, Latest, Link, Overlap, Spool, Spooled};
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
-use bulkhead_protocol::{ledger::Deployment, shards::Routing, load::CarriedTerms, timing};
+use bulkhead_protocol::{ledger::Deployment, load::CarriedTerms, shards::Routing, timing};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{

@@ -1,0 +1,131 @@
+//! One stream's share of a window: its batches in order, and for the last stream all that is handed on
+//! without being cleared.
+
+use super::{
+    failure::CannotCompute,
+    loads::{self, Amended},
+    table::UnresolvedBatch,
+};
+use bulkhead_engine::{Dormant, Engine};
+use bulkhead_host::{DiskError, Task};
+use bulkhead_mpc_core::{CircuitsSerial, Positions};
+use bulkhead_mpc_net::Stream;
+use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Window};
+use bulkhead_protocol::{
+    circuits::Cost,
+    load::{RoundLoads, RunEnd},
+    resting::LoadRecord,
+    results::AuctionResult,
+};
+use bytes::Bytes;
+use std::sync::Arc;
+
+/// What must outlive the window, although no auction of it writes that.
+pub struct LeftOver {
+    /// The state of the keys that this round does not list.
+    pub dormant: Vec<Dormant>,
+    pub terms: Task<Result<Amended, DiskError>>,
+    pub serial: CircuitsSerial,
+}
+
+/// What some of a shard's auctions came to.
+#[derive(Default)]
+pub struct Part {
+    pub results: Vec<AuctionResult>,
+    pub leaves: Vec<Digest>,
+    pub carry: Vec<Bytes>,
+    pub run_ends: Vec<(AuctionId, RunEnd)>,
+    /// Only the last stream has any.
+    pub loads: LoadRecord,
+    pub bids: u64,
+    pub cost: Cost,
+    pub positions: Positions,
+}
+
+impl Part {
+    pub fn append(&mut self, next: Self) {
+        self.results.extend(next.results);
+        self.leaves.extend(next.leaves);
+        self.carry.extend(next.carry);
+        self.run_ends.extend(next.run_ends);
+        self.loads = next.loads;
+        self.bids += next.bids;
+        self.cost.add(next.cost);
+        self.positions.merge(&next.positions);
+    }
+}
+
+pub async fn run_stream(
+    engine: Engine,
+    window: Window,
+    listed: Arc<RoundLoads>,
+    mut stream: Stream,
+    lots: Vec<UnresolvedBatch>,
+    left_over: Option<LeftOver>,
+) -> Result<Part, CannotCompute> {
+    let tells_awards = engine.interface().award_output().is_some();
+    let mut part = Part::default();
+    for lot in lots {
+        let batch = lot.into_batch(window)?;
+        tracing::trace!(%window, auctions = batch.auctions.len(), "formed a batch");
+        let outcomes = engine.clear(&batch, &mut stream).await?;
+        part.bids += batch
+            .inputs
+            .iter()
+            .map(|bids| bids.senders.len() as u64)
+            .sum::<u64>();
+        for (auction, cleared) in batch.auctions.into_iter().zip(outcomes) {
+            let equivocators = [auction.equivocators, auction.group_equivocators].concat();
+            let blamed = blamed(&engine, equivocators, &cleared.outcome);
+            let openings_bytes = match &cleared.outcome {
+                Outcome::Result { public, .. } => engine.openings_bytes(public)?,
+                Outcome::Abort { .. } => 0,
+            };
+            let load = listed.run_of(auction.number).map(|run| run.id);
+            if let Some(end) = load.and(loads::run_end(tells_awards, cleared.award)) {
+                part.run_ends.push((auction.number, end));
+            }
+            let result = AuctionResult {
+                auction: auction.number,
+                load,
+                parameters: auction.parameters,
+                outcome: cleared.outcome,
+                openings_bytes: openings_bytes as u64,
+                blamed,
+            };
+            part.leaves.push(result.digest());
+            part.results.push(result);
+            part.carry.push(cleared.carry.into());
+        }
+    }
+    if let Some(LeftOver {
+        dormant,
+        terms,
+        serial,
+    }) = left_over
+    {
+        let passed_on = engine.pass_on(&dormant, &mut stream).await?;
+        part.carry.extend(passed_on.into_iter().map(Bytes::from));
+        part.loads = terms.await?.hand_on(serial, &mut stream).await;
+    }
+    part.cost = Cost {
+        and_gates: stream.and_gates(),
+        exchanges: stream.exchanges(),
+    };
+    part.positions = stream.positions();
+    Ok(part)
+}
+
+/// The equivocators, and those whose commitments did not open.
+fn blamed(engine: &Engine, mut blamed: Vec<Party>, outcome: &Outcome) -> Vec<Party> {
+    if let Outcome::Result { public, .. } = outcome {
+        for opening in engine.openings(public).iter().flatten() {
+            if !opening.honest {
+                blamed.push(opening.sender);
+            }
+        }
+    }
+    blamed.sort_unstable();
+    blamed.dedup();
+    blamed
+}
