@@ -1,12 +1,17 @@
 //! Checks a record offline, trusting nothing but the operators' keys.
 //!
 //! It shows that five operators certified these results, in this order, for the very sets of signed
-//! sheets that the log fixed; that the auctions are those that were listed or posted; that whoever
+//! sheets that the log fixed; that the auctions are those that were listed or posted; that each load
+//! kept its terms and ended as its runs did; that whoever
 //! is blamed is blamed on evidence; and that opened commitments are what their bidders signed.
 //! That a secret computation was right rests on the five
 //! signatures, of which three are honest.
 
-use crate::{PublicRecord, log::Replay};
+use crate::{
+    PublicRecord,
+    log::Replay,
+    runs::{Runs, TermsOfRuns},
+};
 use anyhow::{Context, Result, ensure};
 use bulkhead_engine::Engine;
 use bulkhead_language::interface::StateKey;
@@ -16,12 +21,13 @@ use bulkhead_primitives::{
 use bulkhead_protocol::{
     input_schema::InputSchema,
     ledger::{Deployment, Ledger},
+    load::CarriedTerms,
     record::Record,
+    resting::{LoadRecord, RESTING_VERSION},
     results::AuctionResult,
     sheet::{Sheet, SheetId},
     shuffle::ParticipationBuilder,
     standing::{BidEntry, Stands, resolve_in},
-    terms::ListedPostings,
 };
 use serde::Serialize;
 use std::{
@@ -131,9 +137,7 @@ pub(crate) struct Auditor {
     /// The link of the last head, or zero.
     previous: Digest,
     state_keys: BTreeSet<StateKey>,
-    /// A window whose postings the log had not listed when it was checked. They are listed before
-    /// the next round is agreed, so there is at most one.
-    unlisted: Option<Vec<Record>>,
+    loads: LoadsSoFar,
     /// The shards of the last window, and those before it that have lacked a voucher so far.
     awaiting_vouchers: Vec<Shard>,
     counted: Findings,
@@ -182,13 +186,10 @@ impl Auditor {
                 .thinly_held
                 .extend(thinly_held(shard, ledger, engine));
         }
-        check_shuffle(window, deployment, engine)?;
+        self.loads
+            .check_window(window, replay, deployment, engine)?;
         crate::state::check(window, engine, &mut self.state_keys)
             .with_context(|| format!("the persistent state of {} is unsound", head.window))?;
-        if let Some(earlier) = self.unlisted.take() {
-            self.check_postings(&earlier, deployment)?;
-        }
-        self.check_postings(window, deployment)?;
         self.awaiting_vouchers
             .retain(|shard| !replay.has_voucher_of(*shard));
         self.awaiting_vouchers
@@ -196,16 +197,6 @@ impl Auditor {
         self.previous = head.link();
         self.counted.windows += 1;
         Ok(())
-    }
-
-    fn check_postings(&mut self, window: &[Record], deployment: &Deployment) -> Result<()> {
-        let sent_in = window[0].shard().window;
-        if sent_in.stage == 0 && !deployment.has_postings_for(sent_in.round + 1) {
-            self.unlisted = Some(window.to_vec());
-            return Ok(());
-        }
-        crate::check_postings(window, deployment)
-            .with_context(|| format!("the postings of {sent_in} are unsound"))
     }
 
     pub fn findings(&self, replay: &Replay, deployment: &Deployment) -> Findings {
@@ -236,6 +227,63 @@ impl Auditor {
             }
         }
         unvouched
+    }
+}
+
+/// What ties the loads of each window to those of the windows before it.
+#[derive(Default)]
+pub(crate) struct LoadsSoFar {
+    /// By shard, of the last window.
+    recorded: Option<Vec<LoadRecord>>,
+    /// The records of the last round so far, unless the audit has begun within it. The log has all
+    /// reports on that round before it agrees the next.
+    round: Vec<Record>,
+}
+
+impl LoadsSoFar {
+    /// The shuffle is checked here too, since terms that rest are among its lines.
+    pub fn check_window(
+        &mut self,
+        records: &[Record],
+        replay: &Replay,
+        deployment: &Deployment,
+        engine: &Engine,
+    ) -> Result<()> {
+        let window = records[0].shard().window;
+        let ledger = &replay.ledger;
+        let carried = deployment.carried_terms(window);
+        let carried = carried.context("the loads of the round are not in the log")?;
+        let lines = lines_by_auction(records, deployment, &carried);
+        let mut bids_by_party = BTreeMap::new();
+        for line in lines.values().flatten().filter(|line| !line.withdrawn) {
+            *bids_by_party.entry(line.party).or_default() += 1;
+        }
+        let overdrawn = deployment.overdrawn(window.round, &bids_by_party);
+        let runs = Runs {
+            window: records,
+            previous: self.recorded.as_deref(),
+            overdrawn: &overdrawn,
+            ledger,
+            deployment,
+            engine,
+        };
+        let terms = runs
+            .check()
+            .with_context(|| format!("the loads of {window} are unsound"))?;
+        check_shuffle(records, lines, &terms, &overdrawn, deployment, engine)?;
+        self.recorded = Some(records.iter().map(|it| it.loads.clone()).collect());
+
+        if window.stage == 0 {
+            replay
+                .reports
+                .check(&std::mem::take(&mut self.round), ledger)?;
+        }
+        if deployment.program.form.poster.is_some() && (window.stage == 0 || !self.round.is_empty())
+        {
+            self.round.extend_from_slice(records);
+            replay.reports.check(&self.round, ledger)?;
+        }
+        Ok(())
     }
 }
 
@@ -324,34 +372,41 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
 }
 
 /// Repeats the shuffle: holds each shard's results against the bids that all shards took for it.
-fn check_shuffle(window: &[Record], deployment: &Deployment, engine: &Engine) -> Result<()> {
-    let listed = deployment.listed_postings(window[0].shard().window);
-    let listed = listed.context("the postings for the round are not in the log")?;
-    let mut lines = lines_by_auction(window, deployment, &listed);
-    let mut bids_by_party = BTreeMap::new();
-    for line in lines.values().flatten().filter(|line| !line.withdrawn) {
-        *bids_by_party.entry(line.party).or_default() += 1;
-    }
-    let overdrawn = deployment.overdrawn(window[0].shard().window.round, &bids_by_party);
+fn check_shuffle<'a>(
+    window: &[Record],
+    mut lines: BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>>,
+    terms: &'a TermsOfRuns,
+    overdrawn: &BTreeSet<Party>,
+    deployment: &Deployment,
+    engine: &Engine,
+) -> Result<()> {
     for record in window {
         let shard = record.shard();
         let mut participation = ParticipationBuilder::default();
         for result in &record.results {
             let auction = result.auction;
             let mut lines = lines.remove(&auction).unwrap_or_default();
-            lines.sort_unstable();
-            check_guilt(
-                shard.window,
-                result,
-                &lines,
-                &overdrawn,
-                &deployment.program.form,
-                engine,
-            )
-            .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
             for line in &lines {
                 participation.add(line.party, [auction]);
             }
+            // A poster's guilt can depend on terms from before the audit.
+            if terms.is_none() && result.load.is_some() {
+                continue;
+            }
+            for row in terms.iter().filter_map(|it| it.get(&auction)).flatten() {
+                lines.push(BidEntry {
+                    party: row.party,
+                    input: row.input,
+                    slot: row.slot,
+                    version: RESTING_VERSION,
+                    withdrawn: false,
+                    content: &row.plaintext,
+                });
+            }
+            lines.sort_unstable();
+            let schema = &deployment.program.form;
+            check_guilt(shard.window, result, &lines, overdrawn, schema, engine)
+                .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
         }
         ensure!(
             participation.finish() == record.participation,
@@ -366,14 +421,14 @@ fn check_shuffle(window: &[Record], deployment: &Deployment, engine: &Engine) ->
 fn lines_by_auction<'a>(
     window: &'a [Record],
     deployment: &Deployment,
-    listed: &ListedPostings,
+    carried: &CarriedTerms,
 ) -> BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>> {
     let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for sheet in window.iter().flat_map(|record| &record.sheets) {
         let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];
-        for row in listed.rows(header, &deployment.program.form) {
+        for row in carried.rows(header, &deployment.program.form) {
             let content = clear.split_off(..row.plaintext_bytes).unwrap_or_default();
             let Some(bid) = row.bid else {
                 continue;

@@ -167,6 +167,7 @@ impl PublicRecord {
             publication,
             seals,
             struck,
+            loads,
             books,
             sheets,
             struck_sheets,
@@ -195,6 +196,7 @@ impl PublicRecord {
                         books,
                         carry,
                         participation,
+                        loads,
                     ),
                 ),
             )?;
@@ -221,7 +223,7 @@ fn sheet_line(engine: &Engine, genesis: &Digest, sheet: &Sheet) -> String {
 }
 
 fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {
-    let gloss = match &result.outcome {
+    let mut gloss = match &result.outcome {
         Outcome::Result { public, .. } => {
             json!({"auction": result.auction, "public": engine.public(public)?})
         }
@@ -229,13 +231,16 @@ fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {
             json!({"auction": result.auction, "guilty": engine.interface().party_name(*guilty)})
         }
     };
+    if let Some(load) = result.load {
+        gloss["load"] = load.into();
+    }
     Ok(line(gloss, result))
 }
 
 fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
     let folder = record.join(shard.to_string());
     let certificate = read_lines(&folder.join("certificate.json"))?.pop();
-    let (publication, seals, struck, struck_sheets, books, carry, participation) =
+    let (publication, seals, struck, struck_sheets, books, carry, participation, loads) =
         certificate.with_context(|| format!("{shard} has no certificate"))?;
     let sheets = read_lines(&folder.join("sheets.jsonl"))?;
     let results = read_lines(&folder.join("results.jsonl"))?;
@@ -243,6 +248,7 @@ fn read_shard(record: &Path, shard: Shard) -> Result<Record> {
         publication,
         seals,
         struck,
+        loads,
         books,
         sheets,
         struck_sheets,

@@ -10,18 +10,19 @@ mod checks;
 mod files;
 mod live;
 mod log;
-mod postings;
+mod reports;
+mod runs;
 mod snapshot;
 mod state;
 
 pub use checks::{Findings, ThinlyHeld, Unvouched};
 pub use live::{LiveAudit, audit_as_party, fetch_as_party};
 pub use log::fetch_ledger;
-pub use postings::check_postings;
 
 use anyhow::{Context, Result};
 use bulkhead_client::{Admin, Client};
 use bulkhead_consensus::{Final, Verifier};
+use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_primitives::DeploymentId;
 use bulkhead_protocol::{
@@ -107,6 +108,21 @@ impl PublicRecord {
     /// put it into a record that was fetched before.
     pub fn has_voucher(&self, voucher: &Voucher) -> Result<bool> {
         Ok(self.replay()?.has_voucher(voucher))
+    }
+
+    /// Checks what the log and these records say of loads against each other, but not who signed the
+    /// records. So it shows what an audit would find in records that five operators had forged.
+    pub fn check_loads(&self, engine: &Engine) -> Result<()> {
+        let replay = self.replay()?;
+        let deployment = self.deployed(&replay.ledger)?;
+        let mut loads = checks::LoadsSoFar::default();
+        for window in self
+            .shards
+            .chunk_by(|one, next| one.shard().window == next.shard().window)
+        {
+            loads.check_window(window, &replay, deployment, engine)?;
+        }
+        Ok(())
     }
 
     pub fn sheet_ids(&self) -> BTreeSet<SheetId> {

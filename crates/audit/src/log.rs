@@ -1,6 +1,6 @@
 //! Reads the log from the operators, trusting none of them.
 
-use crate::snapshot;
+use crate::{reports::Reports, snapshot};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, LogSource};
 use bulkhead_consensus::{BlockRef, Final, Offered, PartialLot, Position, Verifier, View};
@@ -25,7 +25,11 @@ pub async fn fetch_ledger(admin: &Admin) -> Result<Ledger> {
     let genesis = admin.genesis().await;
     let (mut replay, mut verifier) = Replay::latest(admin, &genesis).await?;
     let roster = replay.ledger.roster().clone();
-    read(admin, &roster, &mut verifier, |next| replay.apply(&next)).await;
+    read(admin, &roster, &mut verifier, |next| {
+        replay.apply(&next);
+        replay.reports = Reports::default();
+    })
+    .await;
     replay.check_protocol()?;
     Ok(replay.into_ledger())
 }
@@ -35,6 +39,7 @@ pub(crate) struct Replay {
     pub ledger: Arc<Ledger>,
     /// The digest of each voucher that the ledger took. The ledger itself keeps none.
     vouchers: BTreeMap<Shard, Digest>,
+    pub reports: Reports,
     /// For each deployment of the image that it began with, the first window that was not agreed.
     first_windows: Vec<Window>,
 }
@@ -91,6 +96,7 @@ impl Replay {
                 .collect(),
             ledger: Arc::new(ledger),
             vouchers: BTreeMap::new(),
+            reports: Reports::default(),
         })
     }
 
@@ -102,11 +108,16 @@ impl Replay {
             if !PROTOCOLS.has(ledger.protocol()) {
                 return;
             }
-            if ledger.apply(&entry).is_ok()
-                && let Entry::Voucher(logged) = entry
-            {
-                let voucher = &logged.statement;
-                self.vouchers.insert(voucher.cleared.shard, digest(voucher));
+            if ledger.apply(&entry).is_err() {
+                continue;
+            }
+            match entry {
+                Entry::Voucher(logged) => {
+                    let voucher = &logged.statement;
+                    self.vouchers.insert(voucher.cleared.shard, digest(voucher));
+                }
+                Entry::LoadsVote(vote) => self.reports.note(vote.statement, ledger),
+                _ => {}
             }
         }
     }
@@ -145,6 +156,7 @@ impl Replay {
     /// Forgets the earlier windows of this window's deployment.
     pub fn forget_before(&mut self, window: Window) {
         Arc::make_mut(&mut self.ledger).forget_before(window);
+        self.reports.forget_before(window);
         let earlier = Window::first(window.deployment).shard(0)..window.shard(0);
         self.vouchers
             .extract_if(earlier, |_, _| true)
