@@ -250,8 +250,8 @@ mod tests {
         folder::Folder,
         incarnation::{NewIncarnation, Scope},
         input_schema::{Poster, SenderRole},
-        motion::{Bidder, Change, Schedule},
         load::LoadsVote,
+        motion::{Bidder, Change, Schedule},
         roster::KeyChange,
         stock::Continuation,
     };

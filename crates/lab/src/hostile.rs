@@ -242,8 +242,8 @@ impl Fill {
             salt: [0; 16],
             clear: vec![0; bids.len() * form.plaintext_bytes].into(),
             bids,
-            postings: Vec::new(),
-            terms: Vec::new(),
+            loads: Vec::new(),
+            carried_rows: None,
             carried: None,
         };
         Ok(Sheet::sign(

@@ -77,7 +77,7 @@ impl Meddler for Observer {
     fn outgoing(&mut self, _: &mut Insider, link: &TappedLink, message: Message) -> Vec<Message> {
         let mut seen = self.seen.lock();
         match &message {
-            Message::Report(Report::Submit(Entry::PostingsVote(_))) => {
+            Message::Report(Report::Submit(Entry::LoadsVote(_))) => {
                 let is_early = seen.first_head.is_none();
                 seen.postings_votes.push(is_early);
             }

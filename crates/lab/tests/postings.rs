@@ -81,9 +81,9 @@ impl Meddler for Watch {
         let mut seen = self.0.lock();
         let now = insider.host.wall_clock();
         match &message {
-            Message::Report(Report::Submit(Entry::PostingsVote(_))) => seen.has_voted = true,
-            Message::Report(Report::Submit(Entry::PostingsPage(_))) => seen.has_sent_a_page = true,
-            Message::Feed(_, Feed::Entry(Entry::PostingsPage(_))) => {
+            Message::Report(Report::Submit(Entry::LoadsVote(_))) => seen.has_voted = true,
+            Message::Report(Report::Submit(Entry::LoadsPage(_))) => seen.has_sent_a_page = true,
+            Message::Feed(_, Feed::Entry(Entry::LoadsPage(_))) => {
                 seen.listed_at.get_or_insert(now);
                 return vec![message];
             }
@@ -258,13 +258,13 @@ fn with_a_stalled_log(mut scenario: Scenario, loses: fn(&Entry) -> bool) -> (Sta
 }
 
 fn is_page(entry: &Entry) -> bool {
-    matches!(entry, Entry::PostingsPage(_))
+    matches!(entry, Entry::LoadsPage(_))
 }
 
 /// Each copy that a worker submits takes the line of a log that is slow already.
 #[test]
 fn votes_and_pages_are_repeated_ever_more_seldom_while_the_log_takes_none() {
-    let is_vote = |entry: &Entry| matches!(entry, Entry::PostingsVote(_));
+    let is_vote = |entry: &Entry| matches!(entry, Entry::LoadsVote(_));
     for loses in [is_vote, is_page] {
         let (staged, lost) = with_a_stalled_log(market(LANE, 1), loses);
         assert_traded(&staged);
@@ -301,7 +301,7 @@ fn a_long_list_of_postings_goes_to_the_log_a_few_pages_at_a_time() {
     let (staged, lost) = with_a_stalled_log(scenario, is_page);
 
     let number = |entry| match entry {
-        Entry::PostingsPage(page) => Some(page.number),
+        Entry::LoadsPage(page) => Some(page.number),
         _ => None,
     };
     assert_eq!(lost.into_iter().filter_map(number).max(), Some(7));

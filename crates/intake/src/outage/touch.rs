@@ -25,9 +25,8 @@ impl Outages {
         {
             return false;
         }
-        self
-                .quorum_unable_for(situation)
-                .is_some_and(|it| it < span)
+        self.quorum_unable_for(situation)
+            .is_some_and(|it| it < span)
     }
 
     /// By the heartbeats alone.

@@ -3,11 +3,11 @@
 
 use super::{
     exchange::Exchange,
-    history::History,
-    postings::draw_posts,
+    history::{History, ToldUpdate},
+    loads::{PostsAtOnce, draw_posts},
     scenario::{Scenario, pick, some_millis},
 };
-use bulkhead_client::{Client, Config, Error, Focus, Order, Post, Published, Ticket};
+use bulkhead_client::{Client, Config, Error, Focus, Order, PostOptions, Published, Ticket};
 use bulkhead_host::{Host, Rng};
 use bulkhead_primitives::{Party, Time, Window};
 use bulkhead_protocol::{bidder::Interest, genesis::Cluster, motion::Schedule};
@@ -23,7 +23,7 @@ pub struct Bidder {
     focus: Focus,
     /// What it sends at each moment, by its own clock.
     agenda: BTreeMap<Window, BTreeMap<Time, Vec<Order>>>,
-    posts: BTreeMap<Window, BTreeMap<Time, Vec<Post>>>,
+    posts: BTreeMap<Window, BTreeMap<Time, PostsAtOnce>>,
     bids_in_posted_auctions: bool,
 }
 
@@ -105,10 +105,9 @@ impl Bidder {
             if !exchange.takes_posts_of(self.party, window) {
                 continue;
             }
-            let close = schedule.close_of(window, exchange.program.form.stages);
-            let mut posts = draw_posts(exchange, self.party, close, schedule, punctual, random);
+            let mut posts = draw_posts(exchange, self.party, window, schedule, punctual, random);
             if self.forgetful {
-                for post in posts.values_mut().flatten() {
+                for post in posts.values_mut().flat_map(|it| &mut it.posts) {
                     post.version = None;
                 }
             }
@@ -163,6 +162,29 @@ impl Bidder {
             history.read(self.party, published.clone());
             client.mark_read(&published.head.statement).await?;
         }
+        // As a new device would. By now the older news is only in the records.
+        if self.exchange.is_posted_to {
+            self.read_loads(&client, history, 0, self.exchange.workload.rounds)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// What has become of the party's loads since round `seen`, once round `at_least` is listed.
+    async fn read_loads(
+        &self,
+        client: &Client,
+        history: &History,
+        seen: u64,
+        at_least: u64,
+    ) -> Result<(), Error> {
+        let update = client.loads_since(seen, at_least).await?;
+        history.facts().updates.push(ToldUpdate {
+            deployment: self.exchange.id,
+            party: self.party,
+            seen,
+            update,
+        });
         Ok(())
     }
 
@@ -204,13 +226,17 @@ impl Bidder {
             host.sleep_until_wall_clock(*moment).await;
             submit(&client, window, orders.clone()).await
         };
-        let post = async |(moment, posts): (&Time, &Vec<Post>)| {
+        let post = async |(moment, request): (&Time, &PostsAtOnce)| {
             host.sleep_until_wall_clock(*moment).await;
-            let tickets = match client.post(window, posts.clone()).await {
-                // Terms are refused only when the round of their auction is over too.
+            let options = PostOptions {
+                seen: window.round.saturating_sub(request.unread_rounds),
+                name: None,
+            };
+            let tickets = match client.post(request.posts.clone(), options).await {
+                // By then it may be too late for a load's last round.
                 Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
                 Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
-                tickets => tickets?,
+                posted => posted?.tickets,
             };
             try_join_all(tickets.into_iter().map(Ticket::verdict)).await
         };
@@ -234,12 +260,7 @@ impl Bidder {
             return Ok(());
         }
         let exchange = &self.exchange;
-        let Some(posted) = client.postings(window.round).await else {
-            return Ok(());
-        };
-        let own = (exchange.id, window.round, self.party);
-        history.facts().posted.insert(own, posted);
-
+        client.await_listing(window.round).await;
         let first_posted = exchange.workload.listings(window.round).len() as u32;
         let listing = client.auctions(window.round, Interest::All).await;
         let mut orders = Vec::new();
@@ -258,7 +279,13 @@ impl Bidder {
                 order.version = None;
             }
         }
-        submit(client, window, orders).await
+        let reading = self.read_loads(
+            client,
+            history,
+            window.round.saturating_sub(1),
+            window.round,
+        );
+        futures::try_join!(submit(client, window, orders), reading).map(drop)
     }
 }
 

@@ -1,6 +1,9 @@
 //! One deployment in a simulation: its program, its bidders and what they will send.
 
-use super::scenario::{Size, pick};
+use super::{
+    loads::with_awards,
+    scenario::{Size, pick},
+};
 use anyhow::Context;
 use bulkhead_client::Admin;
 use bulkhead_compiler::{Network, Options};
@@ -39,6 +42,8 @@ const OTHER_EXAMPLES_FROM_SEED: u64 = 1_000;
 const POSTINGS_FROM_SEED: u64 = 8_000_000;
 /// From here on, most postings come with terms.
 const TERMS_FROM_SEED: u64 = 8_001_000;
+/// From here on, loads have several runs, and their references last from round to round.
+const LASTING_LOADS_FROM_SEED: u64 = 200_000_000;
 const POSTED_RULES: &[(&str, &str)] = &[
     TIDEWATER_RULES[0],
     ("posted_total", include_str!("posted_total.bh")),
@@ -90,6 +95,8 @@ pub struct Exchange {
     pub is_posted_to: bool,
     /// Whether posters send their own inputs with their postings.
     pub has_terms: bool,
+    /// Whether loads may have several runs, and are replaced and cancelled in later rounds.
+    pub has_lasting_loads: bool,
 }
 
 impl Exchange {
@@ -135,6 +142,10 @@ impl Exchange {
             )
         };
         let mut source = source.to_owned();
+        let has_lasting_loads = is_posted_to && seed >= LASTING_LOADS_FROM_SEED;
+        if has_lasting_loads && random.random_ratio(5, 6) {
+            source = with_awards(&source);
+        }
         for other in [Committee::Four, Committee::Seven] {
             source = source.replace(&declare(other), &declare(committee));
         }
@@ -160,7 +171,7 @@ impl Exchange {
         let central = bulkhead_language::lower(&source)
             .ok()
             .context("an example does not compile")?;
-        let workload = draw_workload(&central, size, random)?;
+        let workload = draw_workload(&central, size, has_lasting_loads, random)?;
         let keys = workload
             .parties()
             .map(|party| (party, SecretKey::generate(random)))
@@ -202,6 +213,7 @@ impl Exchange {
             quota,
             is_posted_to,
             has_terms: seed >= TERMS_FROM_SEED,
+            has_lasting_loads,
         };
         if is_posted_to && random.random() {
             exchange.list_only_the_first_round();
@@ -278,12 +290,17 @@ impl Exchange {
     }
 }
 
-fn draw_workload(central: &ir::Program, size: Size, random: &mut Rng) -> anyhow::Result<Workload> {
+fn draw_workload(
+    central: &ir::Program,
+    size: Size,
+    is_long: bool,
+    random: &mut Rng,
+) -> anyhow::Result<Workload> {
     let seed = random.random();
     let equivocate = pick(&[0.0, 0.0, 0.05], random);
     Ok(match size {
         Size::Small => Arbitrary {
-            rounds: pick(&[3, 3, 3, 4, 7], random),
+            rounds: pick(&[3, 3, 3, 4, 7], random) + if is_long { 4 } else { 0 },
             auctions: random.random_range(1..=6),
             members: random.random_range(2..=3),
             equivocate,

@@ -1,11 +1,8 @@
 //! What the bidders sent and got back, and any promise that was seen to break on the way.
 
-use bulkhead_client::{Event, Fate, Posted, Published, SheetWithValues};
+use bulkhead_client::{Event, Fate, LoadUpdate, Published, SheetWithValues};
 use bulkhead_primitives::{Committee, DeploymentId, OperatorId, Party, Window};
-use bulkhead_protocol::{
-    sheet::{Header, SheetId},
-    terms::PostingId,
-};
+use bulkhead_protocol::sheet::SheetId;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,9 +22,16 @@ pub struct Facts {
     pub fates: BTreeMap<SheetId, Fate>,
     /// Each bidder's verified and decrypted view of each window.
     pub results: BTreeMap<(Window, Party), Published>,
-    /// What each poster was told of its postings for each round.
-    pub posted: BTreeMap<(DeploymentId, u64, Party), Vec<Posted>>,
+    pub updates: Vec<ToldUpdate>,
     broken: Option<String>,
+}
+
+/// What a party has read of its loads, from the round after `seen`.
+pub struct ToldUpdate {
+    pub deployment: DeploymentId,
+    pub party: Party,
+    pub seen: u64,
+    pub update: LoadUpdate,
 }
 
 impl History {
@@ -50,10 +54,7 @@ impl History {
 
     pub fn observe(&self, event: Event, committee: Committee) {
         match event {
-            Event::Sent(sheet) => {
-                self.check_terms_are_saved(&sheet.sheet.header, committee);
-                self.sent(sheet);
-            }
+            Event::Sent(sheet) => self.sent(sheet),
             Event::Settled { sheet, fate } => self.settled(sheet.id, fate, committee),
             Event::CloseMoved { window, .. } => {
                 tracing::info!(path = "told-of-moved-close", %window)
@@ -77,29 +78,6 @@ impl History {
 
     pub fn sent(&self, sheet: Arc<SheetWithValues>) {
         self.facts().sheets.entry(sheet.id).or_insert(sheet);
-    }
-
-    /// A posting is sent only once its terms are saved.
-    fn check_terms_are_saved(&self, header: &Header, committee: Committee) {
-        for posting in &header.postings {
-            let parameters = posting.parameters.as_deref().unwrap_or_default();
-            let id = PostingId::new(posting.reference, posting.version, parameters);
-            let has_its_terms = |other: &Header| {
-                other.party == header.party
-                    && other.shard.window.deployment == header.shard.window.deployment
-                    && other.shard.window.round == header.shard.window.round + 1
-                    && other.terms.iter().any(|terms| terms.posting == id)
-            };
-            let facts = self.facts();
-            let is_too_early = facts.sheets.values().any(|other| {
-                let receipts = facts.signers.get(&other.id).map_or(0, BTreeSet::len);
-                has_its_terms(&other.sheet.header) && receipts < committee.quorum()
-            });
-            drop(facts);
-            if is_too_early {
-                self.accuse(format!("{id:?} was sent before its terms were saved"));
-            }
-        }
     }
 
     fn settled(&self, sheet: SheetId, fate: Fate, committee: Committee) {

@@ -2,18 +2,17 @@
 //!
 //! Those that can be seen to break at once are in `wiretap` and `history`.
 
-use super::{exchange::Exchange, history::Facts, postings};
+use super::{
+    exchange::Exchange,
+    history::Facts,
+    loads::{self, Lives},
+};
 use crate::cheaters::bidders::Trick;
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_client::{Ending, Fate, Opened, SheetWithValues};
 use bulkhead_language::interpreter::Verdict;
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, Shard, Window};
-use bulkhead_protocol::{
-    ledger::Ledger,
-    record::Record,
-    results::Head,
-    sheet::{Bid, SheetId},
-};
+use bulkhead_protocol::{ledger::Ledger, record::Record, results::Head, sheet::SheetId};
 use bulkhead_workload::{ResultRow, Row, Standing, Workload, compare, evaluate};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,8 +37,8 @@ impl Aftermath<'_> {
             .copied()
             .collect();
         self.saved_means_counted(&agreed)?;
-        let mut workload = self.workload_of(&agreed)?;
-        self.convict_the_overdrawn(&mut workload)?;
+        loads::no_load_is_awarded_twice(self.exchange, self.facts)?;
+        let workload = self.workload_of(&agreed)?;
         self.results_are_the_central_programs(&workload)?;
         self.no_honest_bidder_is_named(&workload)
     }
@@ -89,7 +88,9 @@ impl Aftermath<'_> {
         for (id, filled) in &self.facts.sheets {
             let shard = filled.sheet.header.shard;
             let party = filled.sheet.header.party;
-            if shard.window.deployment != self.exchange.id {
+            // A late cancellation goes into whichever window is open, even after the workload's last.
+            let is_past_the_end = shard.window.round >= self.exchange.workload.rounds;
+            if shard.window.deployment != self.exchange.id || is_past_the_end {
                 continue;
             }
             match (self.facts.fates.get(id), agreed.contains(id)) {
@@ -105,55 +106,41 @@ impl Aftermath<'_> {
         Ok(())
     }
 
-    /// The postings and bids of the agreed sheets, as their bidders meant them.
+    /// The loads and bids of the agreed sheets, as their bidders meant them.
     fn workload_of(&self, agreed: &BTreeSet<SheetId>) -> Result<Workload> {
-        let mut workload = self.exchange.workload.keeping(|_| false);
-        let listings = postings::check_listings(self.exchange, self.facts, agreed, self.ledger)?;
+        let exchange = self.exchange;
+        let mut workload = exchange.workload.keeping(|_| false);
+        let mut sheets = Vec::new();
         for id in agreed {
-            let filled = self
-                .facts
-                .sheets
-                .get(id)
-                .with_context(|| format!("nobody sent sheet {id}"))?;
-            workload.rows.extend(self.rows_of(filled, &listings)?);
+            let filled = self.facts.sheets.get(id);
+            let filled = filled.with_context(|| format!("nobody sent sheet {id}"))?;
+            workload.rows.extend(self.rows_of(filled)?);
+            sheets.push(&**filled);
         }
-        workload.auctions = listings.auctions;
+        let overdrawn = self.overdrawn(&workload.rows);
+        let lives = Lives::of(
+            exchange,
+            &sheets,
+            &workload.rows,
+            &overdrawn,
+            &self.lines()?,
+        )?;
+        loads::each_party_was_told_the_truth(&lives, exchange, self.facts, self.ledger)?;
+        workload.rows.extend(lives.terms);
+        workload.auctions = lives.auctions;
+        self.convict(&overdrawn, &mut workload)?;
         Ok(workload)
     }
 
-    fn rows_of(
-        &self,
-        SheetWithValues { sheet, values, .. }: &SheetWithValues,
-        listings: &postings::Listings,
-    ) -> Result<Vec<Row>> {
-        let interface = &self.exchange.workload.interface;
+    fn rows_of(&self, SheetWithValues { sheet, values, .. }: &SheetWithValues) -> Result<Vec<Row>> {
         let header = &sheet.header;
-        let mut bids: Vec<_> = header.bids.iter().copied().zip(values).collect();
-        for (terms, value) in header.terms.iter().zip(&values[header.bids.len()..]) {
-            let name = (header.shard.window.round, header.party, terms.posting);
-            let Some(&auction) = listings.numbers.get(&name) else {
-                tracing::info!(path = "terms-without-a-posting");
-                continue;
-            };
-            tracing::info!(path = "terms-became-a-bid");
-            let bid = Bid {
-                auction,
-                input: terms.input,
-                slot: 0,
-                version: 0,
-                withdrawn: false,
-            };
-            bids.push((bid, value));
-        }
-        let rows = bids.into_iter().map(|(bid, value)| {
-            let shape = &interface.inputs[usize::from(bid.input)].shape;
-            let words =
-                |json: &String| anyhow::Ok(interface.from_json(shape, &json.parse()?)?.into());
+        let rows = header.bids.iter().zip(values).map(|(bid, value)| {
+            let words = |json: &String| self.exchange.words_of(bid.input, json);
             Ok(Row {
-                round: sheet.header.shard.window.round,
+                round: header.shard.window.round,
                 auction: bid.auction,
                 input: bid.input.into(),
-                party: sheet.header.party,
+                party: header.party,
                 slot: bid.slot,
                 version: bid.version,
                 at_ms: 0,
@@ -163,21 +150,24 @@ impl Aftermath<'_> {
         rows.collect()
     }
 
-    /// With groups, a party with more than two quotas of bids is as one that has equivocated wherever
-    /// it has a row, and sent nothing else. That must never befall an honest one.
-    fn convict_the_overdrawn(&self, agreed: &mut Workload) -> Result<()> {
-        let exchange = self.exchange;
-        if !exchange.engine.has_groups() {
-            return Ok(());
-        }
+    /// With groups, the parties that have more than two quotas of bids in a round.
+    fn overdrawn(&self, bids: &[Row]) -> BTreeSet<(u64, Party)> {
         let mut counts = BTreeMap::<_, u64>::new();
-        for row in &agreed.rows {
+        for row in bids.iter().filter(|_| self.exchange.engine.has_groups()) {
             *counts.entry((row.round, row.party)).or_default() += u64::from(row.words.is_some());
         }
+        counts.retain(|_, count| *count > 2 * self.exchange.quota.bids);
+        counts.into_keys().collect()
+    }
+
+    /// An overdrawn party is as one that has equivocated wherever it has a row, and sent nothing else.
+    /// That must never befall an honest one.
+    fn convict(&self, overdrawn: &BTreeSet<(u64, Party)>, agreed: &mut Workload) -> Result<()> {
+        let exchange = self.exchange;
         let interface = &exchange.workload.interface;
         for row in std::mem::take(&mut agreed.rows) {
             let party = row.party;
-            if counts[&(row.round, party)] <= 2 * exchange.quota.bids {
+            if !overdrawn.contains(&(row.round, party)) {
                 agreed.rows.push(row);
                 continue;
             }

@@ -4,7 +4,7 @@
 //! is told.
 
 use super::{cluster::Cluster, exchange::Exchange, history::History};
-use crate::cheaters::bidders::{ForgedBid, Rogue, Trick, false_postings, overdraw, own_words};
+use crate::cheaters::bidders::{ForgedBid, Rogue, Trick, false_loads, overdraw, own_words};
 use bulkhead_engine::Participant;
 use bulkhead_host::{Dial, Event, Events, Host, Limits, LinkKind, Sender};
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
@@ -99,8 +99,8 @@ impl Player {
                     salt: [0; 16],
                     bids: Vec::new(),
                     clear: Bytes::new(),
-                    postings: Vec::new(),
-                    terms: Vec::new(),
+                    loads: Vec::new(),
+                    carried_rows: None,
                     carried: None,
                 },
                 random: self.host.rng(),
@@ -125,7 +125,10 @@ impl Player {
                     let quota = exchange.quota.postings;
                     sheets.extend(overdraw::post(&mut rogue, quota, || draw(party)));
                 } else {
-                    sheets.extend(false_postings::play(&mut rogue, draw));
+                    let last_round = exchange
+                        .has_lasting_loads
+                        .then(|| exchange.workload.rounds - 1);
+                    sheets.extend(false_loads::play(&mut rogue, last_round, draw));
                 }
             }
             for (filled, operators) in sheets {

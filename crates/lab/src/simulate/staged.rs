@@ -110,6 +110,7 @@ impl Scenario {
             quota: Exchange::AMPLE_QUOTA,
             is_posted_to: false,
             has_terms: false,
+            has_lasting_loads: false,
         }));
         Ok(self)
     }

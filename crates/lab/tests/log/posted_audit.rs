@@ -59,9 +59,9 @@ fn count_the_struck(records: &mut [Record]) {
 fn change_the_listing_in_the_log(record: &mut PublicRecord) {
     let blocks = record.log.iter_mut().flat_map(|lot| &mut lot.blocks);
     for entry in blocks.flat_map(|block| &mut block.entries) {
-        if let Ok(Entry::PostingsPage(mut page)) = codec::decode(entry) {
+        if let Ok(Entry::LoadsPage(mut page)) = codec::decode(entry) {
             page.bytes = page.bytes.slice(1..);
-            *entry = codec::encode(&Entry::PostingsPage(page));
+            *entry = codec::encode(&Entry::LoadsPage(page));
         }
     }
 }

@@ -190,7 +190,7 @@ impl Meddler for HoldVotes {
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         let is_vote = matches!(
             message,
-            Message::Report(Report::Submit(Entry::PostingsVote(_)))
+            Message::Report(Report::Submit(Entry::LoadsVote(_)))
         );
         if is_vote && !self.0.load(Ordering::Relaxed) {
             return Vec::new();

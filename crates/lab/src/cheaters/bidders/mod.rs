@@ -3,7 +3,7 @@
 
 mod equivocate;
 mod false_commitment;
-pub mod false_postings;
+pub mod false_loads;
 mod flood;
 mod four_receipts;
 pub mod overdraw;

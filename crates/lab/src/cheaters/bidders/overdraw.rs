@@ -5,10 +5,9 @@
 //! rounds each operator gets a whole quota. In odd ones all sheets together have two quotas, all of
 //! which must count.
 
-use super::{ForgedBid, Rogue};
+use super::{ForgedBid, Rogue, false_loads};
 use bulkhead_client::SheetWithValues;
 use bulkhead_primitives::{Committee, OperatorId};
-use bulkhead_protocol::posting::Posting;
 
 /// How many rows are sent in all.
 pub fn rows(quota: u64, round: u64, committee: Committee) -> u64 {
@@ -57,17 +56,13 @@ pub fn post(
     mut draw: impl FnMut() -> Option<Vec<u64>>,
 ) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
     let count = rows(quota, rogue.header.shard.window.round, rogue.committee);
-    let posting = |reference| Posting {
-        reference,
-        version: 1,
-        parameters: draw(),
-    };
+    let posted = Vec::from_iter((0..count).map(|it| false_loads::once(rogue, it, draw())));
     let mut sheets = Vec::new();
-    for (own, operators) in deal((0..count).map(posting).collect(), rogue.committee) {
-        rogue.header.postings = own;
+    for (own, operators) in deal(posted, rogue.committee) {
+        rogue.header.loads = own;
         sheets.push((rogue.sheet(&[]), operators));
     }
-    rogue.header.postings.clear();
+    rogue.header.loads.clear();
     tracing::info!(path = "cheated: sent each operator other postings");
     sheets
 }

@@ -14,8 +14,8 @@ use bulkhead_protocol::{
     genesis::{NewEpoch, SignedEpoch},
     incarnation::{NewIncarnation, Scope},
     ledger::{Entry, Ledger, MirrorDrop, MirrorName},
+    load::{LoadsPage, LoadsVote},
     motion::{ApprovedMotion, Change, Motion},
-    posting::{PostingsPage, PostingsVote},
     record::RecordSize,
     results::ShardResult,
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
@@ -23,7 +23,7 @@ use bulkhead_protocol::{
 };
 use bytes::Bytes;
 
-const POSTINGS_PAGE_BYTES: usize = 64 << 10;
+const LOADS_PAGE_BYTES: usize = 64 << 10;
 const PAGES_A_BLOCK: u64 = 30;
 /// Unlimited quotas allow a vote of any length, but an entry holds only so many digests.
 const PAGES_IN_A_VOTE_MAX: u64 = ((ENTRY_BYTES_MAX - 1024) / size_of::<Digest>()) as u64;
@@ -42,20 +42,20 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
         // Each byte becomes an empty list of 24.
         6 => unsigned_listing(ledger, vec![Vec::new(); 1_000_000])?,
         7 => Entry::Voucher(Box::new(forged_voucher(insider, window.shard(0))?)),
-        8 => forged_postings_vote(insider, ledger, window)?,
+        8 => forged_loads_vote(insider, ledger, window)?,
         ACCOUNTS => return accounts::batches_of_strangers(ledger, &mut insider.host.rng()),
         CHECKPOINTS => checkpoints::forged_entry(insider, ledger)?,
         ROSTERS => rosters::forged_entry(insider, ledger)?,
-        _ => Entry::PostingsPage(PostingsPage {
+        _ => Entry::LoadsPage(LoadsPage {
             shard: window.shard(0),
             number: 0,
-            bytes: vec![0; POSTINGS_PAGE_BYTES].into(),
+            bytes: vec![0; LOADS_PAGE_BYTES].into(),
         }),
     };
     let count = match entry {
-        Entry::PostingsPage(_) => PAGES_A_BLOCK,
-        Entry::PostingsVote(_) => {
-            let block_bytes = PAGES_A_BLOCK as usize * POSTINGS_PAGE_BYTES;
+        Entry::LoadsPage(_) => PAGES_A_BLOCK,
+        Entry::LoadsVote(_) => {
+            let block_bytes = PAGES_A_BLOCK as usize * LOADS_PAGE_BYTES;
             (block_bytes / codec::encode(&entry).len()).min(6 * ENTRIES_A_HEARTBEAT) as u64
         }
         _ if kind == 6 => 1,
@@ -92,7 +92,7 @@ fn vary(entry: &mut Entry, serial: u64) {
         Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
         Entry::Rotation(signed) => Some(&mut signed.by_new_key),
         Entry::KeyChange(change) => change.signatures.last_mut().map(|(_, it)| it),
-        Entry::PostingsVote(vote) => Some(&mut vote.signature),
+        Entry::LoadsVote(vote) => Some(&mut vote.signature),
         Entry::Voucher(voucher) => voucher
             .signatures
             .last_mut()
@@ -101,7 +101,7 @@ fn vary(entry: &mut Entry, serial: u64) {
             .signatures
             .last_mut()
             .map(|(_, signature)| signature),
-        Entry::PostingsPage(page) => {
+        Entry::LoadsPage(page) => {
             let mut bytes = page.bytes.to_vec();
             bytes[..8].copy_from_slice(&serial.to_le_bytes());
             page.bytes = bytes.into();
@@ -251,17 +251,17 @@ pub fn forged_certificate<T: Statement>(insider: &Insider, statement: T) -> Opti
 }
 
 /// It is as long as an honest vote can be, so its length does not give it away.
-fn forged_postings_vote(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
+fn forged_loads_vote(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let shard = window.shard(0);
     let pages = ledger
         .deployment(window.deployment)?
-        .postings_pages_max(shard);
-    let vote = PostingsVote {
+        .report_pages_max(shard);
+    let vote = LoadsVote {
         shard,
         pages: vec![Digest::ZERO; pages.min(PAGES_IN_A_VOTE_MAX) as usize],
     };
     let victim = *insider.peers().last()?;
-    Some(Entry::PostingsVote(sign_as(insider, victim, vote)?))
+    Some(Entry::LoadsVote(sign_as(insider, victim, vote)?))
 }
 
 /// The log checks these too, to see whether its consensus epoch ends.
