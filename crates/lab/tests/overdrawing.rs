@@ -10,7 +10,7 @@ use bulkhead_lab::{
     simulate::{Cluster, LANE, Scenario, stage},
 };
 use bulkhead_primitives::{Party, Window};
-use bulkhead_protocol::{feed::Report, limits::Quota, posting::PostingFate};
+use bulkhead_protocol::{feed::Report, limits::Quota};
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -156,16 +156,13 @@ fn a_listing_stays_within_two_quotas_of_each_poster_without_groups_too() {
     let ledger = staged.audits[0].0.ledger().unwrap();
     let deployment = &ledger.deployments()[0];
     for party in cheaters {
-        let fates = |round| {
-            let own = deployment.posted(round).unwrap().of_party(party).iter();
-            own.map(|(_, posted)| posted.fate).collect::<Vec<_>>()
+        let listed = |round| {
+            let runs = deployment.loads_of(round).unwrap().runs.iter();
+            runs.filter(|run| run.poster == party).count() as u64
         };
         // For round 1 each operator has had a whole quota, and for round 2 there are two in all.
-        assert!(!fates(1).is_empty());
-        assert!(fates(1).iter().all(|it| *it == PostingFate::Overdrawn));
-        assert_eq!(fates(2).len() as u64, 2 * QUOTA.postings);
-        let is_listed = |fate: &PostingFate| matches!(fate, PostingFate::Listed(_));
-        assert!(fates(2).iter().all(is_listed));
+        assert!(staged.took("poster-overdrawn") > 0);
+        assert_eq!([1, 2].map(listed), [0, 2 * QUOTA.postings]);
     }
 }
 

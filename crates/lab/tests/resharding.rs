@@ -7,7 +7,7 @@ use bulkhead_client::{Client, Config};
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::Cheat,
-    simulate::{Cluster, Exchange, LANE, Member, Scenario, Staged, stage},
+    simulate::{Cluster, Exchange, LANE, Member, Scenario, Staged, stage, with_awards},
 };
 use bulkhead_primitives::{OperatorId, Party, Window};
 use bulkhead_workload::Arbitrary;
@@ -166,8 +166,22 @@ fn postings_and_their_terms_cross_the_boundary() {
         exchange(&mut scenario).has_terms = true;
         let staged = run(scenario, &UP_AND_DOWN, async |_| {});
         let sheets = staged.audits[0].0.shards.iter().flat_map(|it| &it.sheets);
-        let mut with_terms = sheets.filter(|it| !it.header.terms.is_empty());
+        let mut with_terms = sheets.filter(|it| it.header.loads.iter().any(|row| !row.inputs().is_empty()));
         assert!(with_terms.any(|it| (2..5).contains(&it.header.shard.window.round)));
+    }
+}
+
+#[test]
+fn terms_that_rest_outlast_the_shards_that_kept_them() {
+    for source in [LANE, &with_awards(POSTED_TOTAL)] {
+        let mut scenario = scenario(source, &UP_AND_DOWN);
+        let exchange = exchange(&mut scenario);
+        exchange.is_posted_to = true;
+        exchange.has_terms = true;
+        exchange.has_lasting_loads = true;
+        exchange.list_only_the_first_round();
+        let staged = run(scenario, &UP_AND_DOWN, async |_| {});
+        assert!(staged.took("terms-rested") > 0 && staged.took("terms-moved") > 0);
     }
 }
 

@@ -51,6 +51,11 @@ fn seeds_with_postings_and_groups_keep_every_promise() {
 }
 
 #[test]
+fn seeds_whose_loads_last_keep_every_promise() {
+    passes(200_000_000..200_000_010);
+}
+
+#[test]
 fn seeds_with_spares_and_changing_shards_keep_every_promise() {
     passes(9_700_000..9_700_008);
 }

@@ -10,7 +10,7 @@ use bulkhead_lab::{
 };
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Digest, OperatorId, Party, codec};
-use bulkhead_protocol::{record::Carry, results::Publication};
+use bulkhead_protocol::{record::Carry, resting::HandOver, results::Publication};
 use bulkhead_worker::wire::Greeting;
 use bulkhead_workload::{Listing, Row, Workload};
 use bytes::Bytes;
@@ -175,18 +175,18 @@ fn equal_states_never_look_alike_across_keys_rounds_and_shards() {
 #[derive(Default)]
 struct CarryForger {
     /// By shard: the first publication that was sent, with the digests of its pages.
-    first_openings: BTreeMap<u16, (Publication, Vec<Digest>)>,
+    first_openings: BTreeMap<u16, (Publication, HandOver)>,
     pages: BTreeMap<Digest, Vec<Bytes>>,
     /// For the digest of a true page, that of the old page which is sent in its place.
     substitutes: BTreeMap<Digest, Digest>,
 }
 
 impl CarryForger {
-    fn old_opening(&mut self, publication: Publication, digests: Vec<Digest>) -> Bytes {
+    fn old_opening(&mut self, publication: Publication, digests: HandOver) -> Bytes {
         let entry = self.first_openings.entry(publication.cleared.shard.index);
         let first = entry.or_insert((publication, digests.clone()));
         self.substitutes
-            .extend(digests.into_iter().zip(first.1.iter().copied()));
+            .extend(digests.carry.into_iter().zip(first.1.carry.iter().copied()));
         codec::encode(first)
     }
 
@@ -219,16 +219,16 @@ impl Meddler for CarryForger {
                 vec![message]
             };
         }
-        let opening = codec::decode::<(Publication, Vec<Digest>)>(frame);
+        let opening = codec::decode::<(Publication, HandOver)>(frame);
         let page = codec::decode::<Vec<Bytes>>(frame);
-        let no_pages = Vec::<Digest>::new();
+        let no_pages = HandOver::default();
         let forged = match (insider.me.0, opening, page) {
             (0, Ok((publication, digests)), _) => self.old_opening(publication, digests),
             (0, _, Ok(page)) => self.old_page(page),
             (1, _, Ok(_)) => codec::encode(&Vec::<Bytes>::new()),
             (2, Ok((publication, _)), _) => codec::encode(&(publication, no_pages)),
             (3, Ok((mut publication, _)), _) => {
-                publication.cleared.carry = Carry::default().digest();
+                publication.cleared.carry = no_pages.digest();
                 codec::encode(&(publication, no_pages))
             }
             _ => frame.clone(),

@@ -4,7 +4,7 @@ use super::{
     party_audit::{PATIENCE, party, run},
     struck::{SHIPPER, market, strike},
 };
-use bulkhead_audit::{LiveAudit, PublicRecord, Unvouched, audit_as_party, check_postings};
+use bulkhead_audit::{LiveAudit, PublicRecord, Unvouched, audit_as_party};
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Scenario, stage},
@@ -38,15 +38,15 @@ fn sheets(records: &mut [Record]) -> impl Iterator<Item = &mut Sheet> {
 }
 
 fn change_the_postings(records: &mut [Record]) {
-    let postings = sheets(records).flat_map(|sheet| &mut sheet.header.postings);
-    for parameters in postings.flat_map(|posting| &mut posting.parameters) {
-        parameters[1] ^= 1;
+    let rows = sheets(records).flat_map(|sheet| &mut sheet.header.loads);
+    for offer in rows.flat_map(|row| &mut row.offer) {
+        offer.parameters[1] ^= 1;
     }
 }
 
 fn drop_the_postings(records: &mut [Record]) {
     for sheet in sheets(records) {
-        sheet.header.postings.clear();
+        sheet.header.loads.clear();
     }
 }
 
@@ -76,20 +76,16 @@ fn a_changed_posting_or_listing_is_refused_and_a_struck_posting_is_not_missed() 
     let scenario = market(2);
     let engine = scenario.exchanges[0].engine.clone();
     let (record, findings) = strike(scenario, SHIPPER).audits.remove(0);
-    let ledger = record.ledger().unwrap();
-    let deployment = &ledger.deployments()[0];
     let agreed: usize = record.shards.iter().map(|it| it.sheets.len()).sum();
     assert_eq!((findings.windows, findings.sheets), (2, agreed as u64));
 
-    let first_window = &record.shards[..2];
-    check_postings(first_window, deployment).unwrap();
+    record.check_loads(&engine).unwrap();
     for change in [change_the_postings, drop_the_postings, count_the_struck] {
-        // This check alone stands against operators that would sign the changed record.
-        let mut window = first_window.to_vec();
-        change(&mut window);
-        assert!(check_postings(&window, deployment).is_err());
         let mut changed = record.clone();
-        change(&mut changed.shards);
+        change(&mut changed.shards[..2]);
+        // This check alone stands against operators that would sign the changed record.
+        let error = changed.check_loads(&engine).unwrap_err();
+        assert!(format!("{error:#}").contains("the log has other loads"), "{error:#}");
         assert!(changed.audit(&engine).is_err());
     }
     for change in [

@@ -15,7 +15,7 @@ use bulkhead_lab::{
 };
 use bulkhead_primitives::{OperatorId, Party, Time, codec};
 use bulkhead_protocol::{
-    feed::Report, ledger::Entry, motion::Change, posting::PostingFate, sheet::Sheet,
+    feed::Report, ledger::Entry, motion::Change, sheet::Sheet,
 };
 use bulkhead_simulator::Machine;
 use bulkhead_worker::wire::Streamed;
@@ -167,20 +167,21 @@ fn a_struck_sheet_counts_in_no_rescue() {
     assert_no_struck_bid_counts(&staged);
 }
 
-/// What became of the shipper's postings for round 1.
-fn fates(staged: &Staged) -> Vec<PostingFate> {
+/// How many of the shipper's loads round 1 lists, and how many have ended there without a run.
+fn fates(staged: &Staged) -> (usize, usize) {
     let ledger = staged.audits[0].0.ledger().unwrap();
-    let posted = ledger.deployments()[0].posted(1).unwrap();
-    assert!(posted.has_auctions());
-    let own = posted.of_party(SHIPPER).iter();
-    own.map(|(_, posted)| posted.fate).collect()
+    let loads = ledger.deployments()[0].loads_of(1).unwrap();
+    assert!(!loads.runs.is_empty());
+    let listed = loads.runs.iter().filter(|run| run.poster == SHIPPER);
+    let ended = loads.ended().filter(|end| end.load.poster == SHIPPER);
+    (listed.count(), ended.count())
 }
 
 #[test]
 fn a_struck_posting_is_not_listed() {
     let staged = strike(market(2), SHIPPER);
-    assert!(struck_sheets(&staged).any(|sheet| !sheet.header.postings.is_empty()));
-    assert_eq!(fates(&staged), []);
+    assert!(struck_sheets(&staged).any(|sheet| !sheet.header.loads.is_empty()));
+    assert_eq!(fates(&staged), (0, 0));
 }
 
 /// Passes no vote on postings until the flag is set.
@@ -217,7 +218,7 @@ fn a_saved_posting_is_listed_although_its_poster_is_revoked_before_the_listing()
             revoke(cluster, SHIPPER).await;
             may_list.store(true, Ordering::Relaxed);
         };
-        let fates = fates(&stage(0, scenario, script).unwrap());
-        assert!(fates.iter().any(|it| matches!(it, PostingFate::Listed(_))));
+        let (listed, _) = fates(&stage(0, scenario, script).unwrap());
+        assert!(listed > 0);
     }
 }

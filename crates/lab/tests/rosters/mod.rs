@@ -153,6 +153,24 @@ fn a_busy_rule_in_two_shards_survives_both_changes_on_lossy_links() {
 }
 
 #[test]
+fn terms_that_rest_outlast_a_rotation_and_a_replacement() {
+    let mut scenario = crate::resting::lasting_market(bulkhead_lab::simulate::LANE, 2);
+    scenario.policy = Default::default();
+    let staged = play(0, scenario, async |cluster| {
+        until_published(cluster, 1).await;
+        for (operator, procedure) in [(PLACE, Procedure::Rotation), (OperatorId(5), Procedure::Replacement)] {
+            change_key(cluster, operator, procedure).await;
+            start_nodes(cluster, operator, procedure);
+            until_rejoined(cluster, operator).await;
+        }
+    });
+    let ledger = staged.audits[0].0.ledger().unwrap();
+    let deployment = &ledger.deployments()[0];
+    let is_new_epoch = |round| deployment.epoch_of(round) != deployment.epoch_of(round - 1);
+    assert!((2..10).any(|round| is_new_epoch(round) && deployment.loads_of(round).unwrap().resting > 0));
+}
+
+#[test]
 fn a_bidder_that_was_away_while_all_seven_keys_changed_reads_and_proves_every_award() {
     play(0, savings(16), async |cluster| {
         let founders = cluster.contacts.keys();

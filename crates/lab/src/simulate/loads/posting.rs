@@ -199,7 +199,7 @@ pub fn draw_posts(
             .filter(|it| it.reference == reference)
             .max_by_key(|it| it.version);
         if last.is_some_and(|it| it.load.is_none()) {
-            tracing::info!(path = "last-post-cancels");
+            tracing::info!(path = "post-cancelled-in-its-window");
         }
     }
     requests

@@ -1,7 +1,7 @@
-//! Parties post their own auctions, and rounds go on with no administrator.
+//! Parties post loads with one run, and rounds go on with no administrator. `resting` has those with more.
 //!
-//! Every staged run checks that each posting in an agreed set is listed exactly once as it was
-//! posted, that its poster is told so, that the results are the central program's, and that the
+//! Every staged run checks that each load in an agreed set is listed exactly once as it was
+//! posted, that its poster is told its end, that the results are the central program's, and that the
 //! public record passes the audit.
 
 use bulkhead_devnet::local::Node;
@@ -14,6 +14,7 @@ use bulkhead_primitives::{OperatorId, Party, Time, codec};
 use bulkhead_protocol::{
     feed::{Feed, Report},
     ledger::Entry,
+    load::LoadsVote,
 };
 use bulkhead_workload::Arbitrary;
 use parking_lot::Mutex;
@@ -137,8 +138,8 @@ fn trade_with_no_administrator(seed: u64) -> bool {
     let staged = stage(seed, market(LANE, 3), async |_| {}).unwrap();
     assert_traded(&staged);
     assert_eq!(staged.took("sheet-refused"), 0);
-    let withdrawn = staged.took("posting-withdrawn");
-    assert_eq!(withdrawn, staged.took("last-post-withdraws"));
+    let withdrawn = staged.took("load-cancelled");
+    assert_eq!(withdrawn, staged.took("post-cancelled-in-its-window"));
     let log = staged.audits[0].0.log.iter();
     let entries = log.flat_map(|next| next.entries());
     let motions: BTreeSet<_> = entries
@@ -156,7 +157,7 @@ fn trade_with_no_administrator(seed: u64) -> bool {
 fn state_follows_its_key_from_poster_to_poster_and_a_clash_has_one_winner() {
     let staged = stage(0, market(POSTED_TOTAL, 2), async |_| {}).unwrap();
     assert_traded(&staged);
-    assert!(staged.took("posting-lost-its-key") > 0);
+    assert!(staged.took("load-expired(some(keytaken))") > 0);
 }
 
 #[test]
@@ -335,9 +336,9 @@ fn two_operators_and_a_poster_that_cheat_change_no_listing() {
     scenario.rogues.insert((0, shipper), Trick::FourReceipts);
     let staged = stage(0, scenario, async |cluster| give_a_head_start(cluster, 2)).unwrap();
     assert_traded(&staged);
-    assert!(staged.took("cheated: voted for false postings") >= 2);
-    assert!(staged.took("cheated: sent false postings") > 0);
-    assert!(staged.took("posting-equivocated") > 0);
+    assert!(staged.took("cheated: voted for a false report") >= 2);
+    assert!(staged.took("cheated: sent false loads") > 0);
+    assert!(staged.took("load-refused(equivocated)") > 0);
 }
 
 /// The control: one cheater more than the cluster can bear does drop postings, and the simulator
@@ -351,21 +352,46 @@ fn three_cheaters_could_drop_a_posting() {
     assert!(format!("{error:#}").contains("should list"), "{error:#}");
 }
 
+/// The control for loads that last: three cheaters hide an award, and the load is sold again.
+#[test]
+fn three_cheaters_could_have_a_load_awarded_twice() {
+    let mut scenario = crate::resting::lasting_market(LANE, 1);
+    scenario.meddlers.push(Box::new(|| Box::new(HideAwards)));
+    let error = stage(0, scenario, async |_| {});
+    let error = format!("{:#}", error.err().unwrap());
+    assert!(error.contains("awarded twice"), "{error}");
+}
+
+/// From round 1 on, three operators vote that nothing has happened, and no other vote is heard.
+struct HideAwards;
+
+impl Meddler for HideAwards {
+    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        let Message::Report(Report::Submit(Entry::LoadsVote(vote))) = &message else {
+            return vec![message];
+        };
+        let shard = vote.statement.shard;
+        if shard.window.round == 0 {
+            return vec![message];
+        }
+        let lie = insider.sign(LoadsVote::on(shard, &[])).filter(|_| insider.me.0 < 3);
+        Vec::from_iter(lie.map(|it| Message::Report(Report::Submit(Entry::LoadsVote(it)))))
+    }
+}
+
 #[test]
 fn the_audit_finds_a_listing_that_the_sheets_do_not_bear_out() {
-    let staged = stage(0, market(LANE, 1), async |_| {}).unwrap();
-    let (record, _) = &staged.audits[0];
-    let ledger = record.ledger().unwrap();
-    let deployment = &ledger.deployments()[0];
-    let mut window = record.shards[..1].to_vec();
-    bulkhead_audit::check_postings(&window, deployment).unwrap();
-    let sheets = window[0].sheets.iter_mut();
-    for posting in sheets.flat_map(|sheet| &mut sheet.header.postings) {
-        if let Some(parameters) = &mut posting.parameters {
-            parameters[1] ^= 1;
+    let scenario = market(LANE, 1);
+    let engine = scenario.exchanges[0].engine.clone();
+    let (mut record, _) = stage(0, scenario, async |_| {}).unwrap().audits.remove(0);
+    record.check_loads(&engine).unwrap();
+    let sheets = record.shards[0].sheets.iter_mut();
+    for row in sheets.flat_map(|sheet| &mut sheet.header.loads) {
+        if let Some(offer) = &mut row.offer {
+            offer.parameters[1] ^= 1;
         }
     }
-    assert!(bulkhead_audit::check_postings(&window, deployment).is_err());
+    assert!(record.check_loads(&engine).is_err());
 }
 
 /// Most postings come with terms, and each operator has a worker for each shard.
@@ -378,7 +404,7 @@ fn market_with_terms(source: &str, shards: u16) -> Scenario {
 
 fn assert_terms_were_sorted_out(staged: &Staged) {
     assert!(staged.took("terms-became-a-bid") > 0);
-    assert!(staged.took("terms-without-a-posting") > 0);
+    assert!(staged.took("load-cancelled") > 0);
 }
 
 /// `posted_total` releases a sum, so every bit of the terms that count shows in a result.
