@@ -418,7 +418,7 @@ impl Meddler for SlowCarries {
             return vec![it];
         };
         let is_request = matches!(codec::decode(frame), Ok(Greeting::Carry(_)));
-        if !is_request && codec::decode::<(Publication, Vec<Digest>)>(frame).is_err() {
+        if !is_request && codec::decode::<(Publication, HandOver)>(frame).is_err() {
             return vec![it];
         }
         tracing::info!(path = "slow-carry");

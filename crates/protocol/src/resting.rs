@@ -1,4 +1,4 @@
-//! Terms that rest from one run of a load to the next: rules L1 to L5 of `docs/protocol/computing.md`.
+//! Terms that rest from one run of a load to the next: rules RT1 to RT6 of `docs/protocol/computing.md`.
 //!
 //! The ledger has a load's sealed terms for one round. From then on one shard of each window keeps
 //! them, under a pad that nobody holds, and certifies them with its results. Which shard that is, and

@@ -1,4 +1,4 @@
-//! How terms rest from run to run: rules L1 to L5 of `docs/protocol/computing.md`.
+//! How terms rest from run to run: rules RT1 to RT6 of `docs/protocol/computing.md`.
 //!
 //! Two loads live through five rounds. In each round anything may happen at once: a load is posted,
 //! runs, waits or ends, its poster changes its terms, the seeds are renewed, and the number of shards
@@ -105,7 +105,7 @@ impl Resting {
         self.without != Some(safeguard)
     }
 
-    /// Rule L2.
+    /// Rule RT2.
     fn inherit(&self, state: &State, round: &Round, shard: usize) -> Kept {
         let is_fooled =
             round.is_offered_older && !self.has(Safeguard::OnlyTheLastRoundsTermsAreTaken);
@@ -138,7 +138,7 @@ impl Resting {
         kept
     }
 
-    /// Rule L4.
+    /// Rule RT4.
     fn open(&self, next: &mut State, row: &mut Row) {
         let (load, round, _) = row.value;
         let by_ciphertext = self.has(Safeguard::ThePadIsNamedByTheCiphertext);

@@ -7,8 +7,8 @@ use bulkhead_lab::{
     simulate::{Cluster, Scenario, stage},
 };
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Committee, Digest, OperatorId, SecretKey, Window, codec};
-use bulkhead_protocol::{results::Publication, timing};
+use bulkhead_primitives::{Committee, OperatorId, SecretKey, Window, codec};
+use bulkhead_protocol::{resting::HandOver, results::Publication, timing};
 use bulkhead_worker::wire::{CARRY_LIMITS, Greeting};
 use bulkhead_workload::{Arbitrary, Listing};
 use futures::future::{join, join_all};
@@ -90,7 +90,7 @@ async fn read(cluster: &Cluster, host: &Host, key: &SecretKey, patience: Duratio
     let greeting = Greeting::Carry(Window::first(0).shard(0));
     link.sender.send(codec::encode(&greeting));
     let frame = host.timeout(patience, link.receiver.recv()).await??;
-    let (_, pages): (Publication, Vec<Digest>) = codec::decode(&frame).unwrap();
+    let (_, HandOver { carry: pages, .. }): (Publication, _) = codec::decode(&frame).unwrap();
     for _ in pages {
         link.sender.send(codec::encode(&true));
         link.receiver.recv().await?;

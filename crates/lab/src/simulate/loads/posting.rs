@@ -195,10 +195,9 @@ pub fn draw_posts(
     }
     for reference in (first_reference..first_reference + REFERENCES).map(Into::into) {
         let posts = requests.values().flat_map(|it| &it.posts);
-        let last = posts
-            .filter(|it| it.reference == reference)
-            .max_by_key(|it| it.version);
-        if last.is_some_and(|it| it.load.is_none()) {
+        let own = posts.filter(|it| it.reference == reference);
+        let last = own.clone().max_by_key(|it| it.version);
+        if last.is_some_and(|it| it.load.is_none()) && own.clone().any(|it| it.load.is_some()) {
             tracing::info!(path = "post-cancelled-in-its-window");
         }
     }
