@@ -11,15 +11,19 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use object_store::{
-    ClientOptions, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    BackoffConfig, ClientOptions, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
         HttpResponse, HttpService,
     },
 };
 use serde::Deserialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+
+/// Google's buckets refuse a second write to one object within a second, and a node that catches up
+/// rewrites its horizon faster than that.
+const RETRY_PAUSE: Duration = Duration::from_millis(1100);
 
 /// What a bucket's credentials file holds. It is secret, so it cannot be printed.
 #[derive(Deserialize)]
@@ -42,9 +46,15 @@ pub fn bucket(
         .with_bucket_name(name)
         .with_access_key_id(credentials.access_key_id)
         .with_secret_access_key(credentials.secret_access_key)
+        // A bucket with Object Lock refuses a write without one.
+        .with_checksum_algorithm(Checksum::SHA256)
         // Our callers try again in their own time.
         .with_retry(RetryConfig {
             max_retries: 1,
+            backoff: BackoffConfig {
+                init_backoff: RETRY_PAUSE,
+                ..BackoffConfig::default()
+            },
             ..RetryConfig::default()
         });
     let client = Client::builder(TokioExecutor::new());

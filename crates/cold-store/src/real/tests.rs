@@ -3,13 +3,14 @@
 use super::{folder::*, *};
 use std::{
     fs,
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpListener,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
     thread,
+    time::Instant,
 };
 use tempfile::tempdir;
 
@@ -90,6 +91,62 @@ fn calls_that_hang_keep_only_so_many_threads() {
     assert!(threads <= 2 * CALLS_MAX, "{threads} threads");
 }
 
+/// `answer` is given the lines of a request's head, and gives a status and a body.
+fn bucket_that_answers(
+    mut answer: impl FnMut(&[String]) -> (u16, &'static str) + Send + 'static,
+) -> crate::ColdStore {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", server.local_addr().unwrap());
+    thread::spawn(move || {
+        for link in server.incoming().map(Result::unwrap) {
+            let mut reader = BufReader::new(&link);
+            let lines = (&mut reader).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let sent = head
+                .iter()
+                .find_map(|it| it.strip_prefix("content-length: "));
+            reader
+                .read_exact(&mut vec![0; sent.map_or(0, |it| it.parse().unwrap())])
+                .unwrap();
+            let (status, body) = answer(&head);
+            let length = body.len();
+            write!(&link, "HTTP/1.1 {status} Status\r\netag: tag\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}").unwrap();
+        }
+    });
+    let credentials = Credentials {
+        access_key_id: "id".into(),
+        secret_access_key: "key".into(),
+    };
+    bucket(&endpoint, "here", "records", credentials).unwrap()
+}
+
+/// Finding 2142.
+#[tokio::test]
+async fn a_locked_bucket_takes_our_writes() {
+    let store = bucket_that_answers(|head| {
+        let has_checksum = head
+            .iter()
+            .any(|it| it.starts_with("x-amz-checksum-sha256: "));
+        (if has_checksum { 200 } else { 400 }, "")
+    });
+    store.objects.put("note", "text".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn so_does_one_that_allows_an_object_one_write_a_second() {
+    let mut last_write = None::<Instant>;
+    let store = bucket_that_answers(move |_| {
+        if last_write.is_some_and(|it| it.elapsed() < Duration::from_secs(1)) {
+            return (429, "");
+        }
+        last_write = Some(Instant::now());
+        (200, "")
+    });
+    for horizon in ["1", "2", "3"] {
+        store.objects.put("horizon", horizon.into()).await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn only_a_missing_key_is_a_lost_object() {
     for (body, is_lost) in [
@@ -97,23 +154,7 @@ async fn only_a_missing_key_is_a_lost_object() {
         ("<Error><Code>NoSuchBucket</Code></Error>", false),
         ("<html>A proxy's page</html>", false),
     ] {
-        let server = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = format!("http://{}", server.local_addr().unwrap());
-        thread::spawn(move || {
-            for mut link in server.incoming().map(Result::unwrap) {
-                BufReader::new(&link)
-                    .lines()
-                    .map_while(Result::ok)
-                    .find(String::is_empty);
-                let length = body.len();
-                write!(link, "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}").unwrap();
-            }
-        });
-        let credentials = Credentials {
-            access_key_id: "id".into(),
-            secret_access_key: "key".into(),
-        };
-        let store = bucket(&endpoint, "here", "records", credentials).unwrap();
+        let store = bucket_that_answers(move |_| (404, body));
         let outcome = store.note::<u8>("note").await;
         assert_eq!(
             outcome == Err(Failure::Lost),
