@@ -1,10 +1,11 @@
-//! Hosts on this machine, against a peer whose host names never resolve.
+//! Hosts on this machine, against a peer whose host names never resolve, or lead nowhere.
 
 use bulkhead_host::{Host, Limits, LinkKind, Mesh, Runtime, Threads};
 use bulkhead_primitives::{OperatorId, SecretKey};
+use socket2::{Domain, Socket, Type};
 use std::{
     io,
-    net::SocketAddr,
+    net::{SocketAddr, TcpStream},
     sync::{
         Arc, RwLock,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -109,4 +110,27 @@ fn the_links_to_one_dead_name_leave_room_for_the_same_operators_other_names() {
         reach_by_name(&host, &key(1)).await;
         assert_eq!(hanging.load(SeqCst), 1);
     });
+}
+
+/// Finding 2126. The kernel gives up on such an address after two minutes.
+#[test]
+fn a_name_is_reached_although_its_first_address_drops_packets() {
+    // A listener whose queue is full answers no further call.
+    let mute = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    mute.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into())
+        .unwrap();
+    mute.listen(0).unwrap();
+    let dead = mute.local_addr().unwrap().as_socket().unwrap();
+    let _queued = TcpStream::connect(dead).unwrap();
+
+    let resolver = move |address: &str| {
+        let live = address.replace("honest", "127.0.0.1");
+        Ok(vec![dead, live.parse().map_err(io::Error::other)?])
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let runtime =
+        Runtime::with_resolver(Threads { light: 2, heavy: 1 }, Arc::new(resolver)).unwrap();
+    let host = runtime.host(folder.path());
+    let reached = runtime.block_on(host.timeout(FOR_EVER, reach_by_name(&host, &key(1))));
+    assert!(reached.is_some(), "it waited for the first address");
 }
