@@ -5,6 +5,14 @@
 //! on standard error), and 2 for bad usage. A node whose folder has been replaced ends with 3, and
 //! its supervisor should not start it again.
 
+/// Takes the place of the standard macro in this crate. That one panics if the line cannot be written,
+/// and neither a node nor a command should stop for that.
+macro_rules! eprintln {
+    ($($words:tt)*) => {{
+        std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($words)*))).ok();
+    }};
+}
+
 mod access;
 mod application;
 mod cold_store;
@@ -70,6 +78,8 @@ pub fn start_logging() {
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
+        // It would complain of a lost line on standard error too, and panic.
+        .log_internal_errors(false)
         .with_ansi(io::IsTerminal::is_terminal(&io::stderr()));
     // JSON gains lines that a log collector can parse. It is off because people read plain lines
     // more easily. Turn it on under a collector. Nothing was measured, and no journal entry is

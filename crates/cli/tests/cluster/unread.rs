@@ -19,6 +19,19 @@ fn a_rule_that_is_rejected() {
     unread(bulkhead("check --json {}", &[&example("lane")])).succeeds();
 }
 
+fn unlogged(mut command: Command) -> Command {
+    let (_, writer) = std::io::pipe().unwrap();
+    command.stderr(writer);
+    command
+}
+
+/// Finding 2127.
+#[test]
+fn a_failure_that_cannot_be_told_is_no_panic() {
+    let status = unlogged(bulkhead("check absent.bh", &[])).status().unwrap();
+    assert_eq!(status.code(), Some(1));
+}
+
 #[test]
 fn a_sheet_that_is_not_saved() {
     let _turn = Turn::take();
