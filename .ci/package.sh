@@ -6,7 +6,8 @@ cd "$(dirname "$0")/.."
 name=bulkhead-$("$1/bulkhead" --version | head -n 1 | cut -d ' ' -f 2)-$(rustc --print host-tuple)
 rm -rf "$2"
 mkdir -p "$2/$name"
-cp -R "$1"/bulkhead{,-lab} README.md CHANGELOG.md LICENSE docs examples "$2/$name"
+cp -R "$1"/bulkhead{,-lab} README.md CHANGELOG.md SECURITY.md LICENSE docs examples "$2/$name"
+.ci/unlink.py "$2/$name"
 cd "$2"
 # Unpacked by root, the files must not belong to whoever has the builder's user id.
 tar --sort=name --owner=0 --group=0 -czf "$name.tar.gz" "$name"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the manual's links, and the labels of the protocol's rules.
+"""Checks the manual's links, and the labels of the protocol's rules, in the checkout or in a given folder.
 
 Every link in a Markdown file must lead to a file, and to a heading that it has. The journal is
 exempt, since it speaks of the past. No two rules may have one label, and a module that cites rules
@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[1]
+ROOT = Path(sys.argv[1]).resolve() if sys.argv[1:] else Path(__file__).resolve().parents[1]
 SKIPPED = {"journal", "node_modules", "target"}
 CODE_BLOCK = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
 LABEL = r"[A-Z]{1,2}\d"

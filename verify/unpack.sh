@@ -2,6 +2,7 @@
 # Checks and unpacks a package as docs/install.md says, away from the checkout, and sees that it has what an operator needs.
 # Usage: verify/unpack.sh PACKAGE.tar.gz
 set -euo pipefail
+check_links=$(dirname "$(realpath "$0")")/docs.py
 away=$(mktemp -d)
 trap 'rm -rf "$away"' EXIT
 cp "$1" "$1.sha256" "$away"
@@ -10,6 +11,7 @@ cd "$away"
 sha256sum --check ./*.sha256
 tar -xzf ./*.tar.gz
 cd bulkhead-*/
+"$check_links" .
 ./bulkhead explain examples/lane.bh >/dev/null
 ./bulkhead-lab --help >/dev/null
 ls docs/monitoring/{prometheus.yml,alerts.yml,dashboard.json}
