@@ -22,6 +22,7 @@ mod refounding;
 mod resharding;
 mod rosters;
 mod seats;
+mod tails;
 mod upgrades;
 mod wary_voting;
 mod window;
