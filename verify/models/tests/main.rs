@@ -5,6 +5,7 @@
 mod checkpoints;
 mod consensus_epochs;
 mod disaster;
+mod disowning;
 mod extracts;
 mod first_raise;
 mod key_change;
@@ -16,6 +17,7 @@ mod missed_seeds;
 mod new_shard;
 mod one_close;
 mod open_rounds;
+mod plans;
 mod power_cut;
 mod receipts;
 mod refounding;
