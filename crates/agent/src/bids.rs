@@ -354,7 +354,9 @@ impl Bidder {
             let Some(input) = self.interface().inputs.get(usize::from(input)) else {
                 continue;
             };
-            versions.sort_by_key(|(content, _)| content.version);
+            // A sheet that was struck with its key has a copy with the same versions.
+            let may_count = |it: &Progress| !matches!(it.fate, Some(Fate::Refused(_)));
+            versions.sort_by_key(|(content, it)| (content.version, may_count(it)));
             let Some((content, progress)) = versions.pop() else {
                 continue;
             };

@@ -12,10 +12,11 @@ use crate::{
     facts_appeal::{paced_as_appeal, until_appeal_may_help},
     journal::JournalHandle,
     known_shards::KnownShards,
+    later_key::fetch_pad_keys,
     observer::{Event, Reporter},
     own_sheets::OwnSheets,
     quorum_rpc::QuorumRpc,
-    sheet::{SheetWithValues, Verdict},
+    sheet::{Fate, SheetWithValues, Verdict},
     subscription::Subscription,
 };
 use bulkhead_host::{Host, Task};
@@ -41,7 +42,7 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, OwnedMutexGuard, mpsc, oneshot};
 
 /// One sheet on its way. The client goes on with it whether or not the ticket is kept.
 pub struct Ticket {
-    /// The sheet that this ticket follows.
+    /// The sheet that carries its orders. If another comes to stand in for that, the verdict is the other's.
     pub sheet: SheetId,
     /// The indexes, among the orders submitted, of those that this sheet carries.
     pub orders: Vec<usize>,
@@ -441,18 +442,31 @@ impl Driver {
         let mut settled = None;
         match &event {
             Event::Sent(sheet) => self.ports.subscription.note_sheet(sheet.window().round),
-            Event::Settled { sheet, fate } => {
-                settled = self.waiters.remove(&sheet.id).zip(Some(*fate))
-            }
+            Event::Settled { sheet, fate } => settled = Some((sheet.id, *fate)),
             _ => {}
         }
         self.ports.reporter.report(|| event);
-        if let Some((waiters, fate)) = settled {
-            // Read after the observer has been told, so that no wait is reported as shorter than it saw.
-            let at = self.ports.host.wall_clock();
-            for waiter in waiters {
-                waiter.send(Verdict { fate, at }).ok();
+        let Some((id, fate)) = settled else {
+            return;
+        };
+        if self.bidding.decider(id) == id {
+            self.tell_waiters(id, fate);
+        }
+        for followed in Vec::from_iter(self.bidding.followed()) {
+            if let Status::Settled(verdict) = self.bidding.status(&followed) {
+                self.tell_waiters(followed, verdict.fate);
             }
+        }
+    }
+
+    fn tell_waiters(&mut self, id: SheetId, fate: Fate) {
+        let Some(waiters) = self.waiters.remove(&id) else {
+            return;
+        };
+        // Read after the observer has been told, so that no wait is reported as shorter than it saw.
+        let at = self.ports.host.wall_clock();
+        for waiter in waiters {
+            waiter.send(Verdict { fate, at }).ok();
         }
     }
 
@@ -483,7 +497,7 @@ impl Driver {
                 Status::Unknown => {}
             }
             tickets.push(Ticket {
-                sheet,
+                sheet: self.bidding.decider(sheet),
                 orders,
                 is_repeat,
                 verdict,
@@ -530,6 +544,16 @@ impl Driver {
             Work::Ask(request) => {
                 let mut inquiry = rpc.ask_all(&request, |_| false);
                 host.spawn(async move { drop(inquiry.next().await) })
+            }
+            Work::FetchPadKeys(epoch) => {
+                let rpc = rpc.clone();
+                let committee = self.context.me.roster.committee();
+                let to_self = self.to_self.clone();
+                host.spawn(async move {
+                    let keys = fetch_pad_keys(&rpc, committee, epoch).await;
+                    let fetched = Input::PadKeys(epoch, Arc::new(keys));
+                    to_self.send(Command::Input(fetched)).ok();
+                })
             }
             Work::Read(shard, known) => {
                 let own_sheets = own_sheets.clone();

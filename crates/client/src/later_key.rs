@@ -1,9 +1,9 @@
 //! Signing in the rounds that were open when the party got its key: rule AC9 of `docs/protocol/governance.md`.
 
-use crate::{Client, Error, journal::JournalNames};
+use crate::{Client, Error, journal::JournalNames, quorum_rpc::QuorumRpc};
 use bulkhead_host::{Condition, DiskError, Host};
-use bulkhead_mpc_core::PadKeys;
-use bulkhead_primitives::{Roster, SeedEpoch};
+use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
+use bulkhead_primitives::{Committee, Roster, SeedEpoch, codec};
 use bulkhead_protocol::{
     account::KeyBytes,
     bidder::{Reply, Request, Welcome},
@@ -23,7 +23,7 @@ pub(crate) enum LaterKeys {
     Taken,
 }
 
-/// The pad keys that a folder fetched while it had each former key. Nothing is signed under them.
+/// The pad keys that a folder fetched while it had each former key.
 pub(crate) type FormerPadKeys = BTreeMap<KeyBytes, BTreeMap<SeedEpoch, Arc<PadKeys>>>;
 
 pub(crate) async fn read_former_pad_keys(
@@ -39,6 +39,30 @@ pub(crate) async fn read_former_pad_keys(
         }
     }
     Ok(all)
+}
+
+/// Those of the present key, for a sheet that is signed again.
+pub(crate) async fn fetch_pad_keys(
+    rpc: &Arc<QuorumRpc<Reply>>,
+    committee: Committee,
+    epoch: SeedEpoch,
+) -> PadKeys {
+    let is_answer =
+        move |reply: &Reply| matches!(reply, Reply::PadKeys { epoch: of, .. } if *of == epoch);
+    let mut inquiry = rpc.ask_all(&Request::PadKeys { epoch }, is_answer);
+    let mut held = BTreeMap::<_, HeldPadKeys>::new();
+    loop {
+        let (operator, reply) = inquiry.next().await;
+        if let Reply::PadKeys { keys, .. } = &*reply
+            && let Ok(keys) = codec::decode(keys)
+        {
+            held.insert(operator, keys);
+        }
+        let shown = held.iter().map(|(operator, keys)| (*operator, keys));
+        if let Some(keys) = PadKeys::agreed(committee, shown) {
+            return keys;
+        }
+    }
 }
 
 impl Client {
@@ -87,7 +111,7 @@ impl Client {
         let round = header.shard.window.round;
         let signer = FormerKey::signer(former, present, round, header.later_key())?;
         let of_signer = self.0.former_pad_keys.get(&signer.to_bytes())?;
-        of_signer.get(&header.epoch).cloned()
+        of_signer.get(&header.seed_epoch()).cloned()
     }
 
     async fn are_later_keys_taken(&self) -> bool {

@@ -31,9 +31,15 @@ impl Header {
         self.clear.last_chunk().filter(|_| self.epoch & FLAG != 0)
     }
 
-    /// The header must have all its plaintext.
+    /// That of its pads, whichever key has signed it.
+    pub fn seed_epoch(&self) -> SeedEpoch {
+        self.epoch & !FLAG
+    }
+
+    /// In the place of any that it names already. The header must have all its plaintext.
     pub fn name_later_key(&mut self, key: &KeyBytes) {
+        let of_rows = self.clear.len() - self.later_key().map_or(0, |it| it.len());
         self.epoch = flagged(self.epoch);
-        self.clear = [&self.clear[..], key].concat().into();
+        self.clear = [&self.clear[..of_rows], key].concat().into();
     }
 }

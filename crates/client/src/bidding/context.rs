@@ -4,10 +4,13 @@ use super::{
     names::{OrdersBySheet, SentTerms},
     records::JournalRecord,
 };
-use crate::{known_shards::KnownShards, observer::Event, sheet::SheetWithValues};
+use crate::{
+    known_shards::KnownShards, later_key::FormerPadKeys, observer::Event, sheet::SheetWithValues,
+};
 use bulkhead_host::Rng;
 use bulkhead_primitives::{
-    DeploymentId, Instant, LiveRoster, OperatorId, Party, SecretKey, Shard, Signed, Time, Window,
+    DeploymentId, Instant, LiveRoster, OperatorId, Party, SecretKey, SeedEpoch, Shard, Signed,
+    Time, Window,
 };
 use bulkhead_protocol::{
     bidder::Request,
@@ -27,6 +30,7 @@ pub(crate) struct Identity {
     pub former_keys: Vec<FormerKey>,
     /// Their sheets have the marks of these.
     pub former_secrets: Vec<SecretKey>,
+    pub former_pad_keys: FormerPadKeys,
     pub party: Party,
     pub deployment: DeploymentId,
     pub program: Program,
@@ -146,6 +150,8 @@ pub(crate) enum Work {
     Ask(Request),
     /// Read the party's sheets from a quorum, and hand back all but these.
     Read(Shard, BTreeSet<SheetId>),
+    /// Hand back those of the party's present key.
+    FetchPadKeys(SeedEpoch),
 }
 
 impl Context {

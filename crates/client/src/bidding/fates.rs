@@ -8,6 +8,7 @@ use super::{
     context::{Context, Effect},
     receipt_room::ReceiptRoom,
     records::JournalRecord,
+    rekeying::is_rekeyable,
     resends::{Position, Repeat, Resends},
 };
 use crate::{
@@ -61,6 +62,8 @@ struct Pending {
     refusals: BTreeMap<OperatorId, Refusal>,
     /// Why t + 1 operators would not receipt it while its window was open.
     objected: Option<Refusal>,
+    /// It is refused, which is told only once the next key has signed it.
+    awaits_next_key: bool,
 }
 
 /// What the other parts must know of a sheet's progress.
@@ -70,6 +73,8 @@ pub(super) enum Milestone {
     TurnedAway,
     /// It lacks only its prospect.
     Receipted,
+    /// Party seals have struck it, and it is to be signed under the next key.
+    KeyReplaced,
     Settled,
 }
 
@@ -84,7 +89,7 @@ impl Pending {
 
     /// Whether it is worth sending to this operator.
     fn lacks(&self, operator: OperatorId) -> bool {
-        self.is_sent && !self.tally.counts(operator)
+        self.is_sent && !self.awaits_next_key && !self.tally.counts(operator)
     }
 }
 
@@ -118,6 +123,7 @@ impl Fates {
             checks: BTreeMap::new(),
             refusals: BTreeMap::new(),
             objected: None,
+            awaits_next_key: false,
         };
         self.pending.insert(self.last_position, pending);
         true
@@ -381,7 +387,7 @@ impl Fates {
         let pending = self
             .pending
             .get_mut(position)
-            .filter(|pending| pending.is_sent);
+            .filter(|pending| pending.is_sent && !pending.awaits_next_key);
         let is_lacking = pending
             .as_ref()
             .is_some_and(|pending| pending.lacks(operator));
@@ -415,6 +421,10 @@ impl Fates {
         // Fewer than t + 1 could all be cheaters, who would then talk us out of a good bid.
         match pending.objection(one_honest, Refusal::is_final) {
             Some(Refusal::Forgotten) => self.settle(id, Fate::Forgotten, context),
+            Some(Refusal::Revoked) if is_rekeyable(&pending.sheet, &context.me) => {
+                pending.awaits_next_key = true;
+                self.milestones.push((Milestone::KeyReplaced, *id, window));
+            }
             Some(reason) => self.settle(id, Fate::Refused(reason), context),
             None => {}
         }
@@ -476,6 +486,10 @@ impl Fates {
         &self.incarnations
     }
 
+    pub fn sheet(&self, id: &SheetId) -> Option<&Arc<SheetWithValues>> {
+        Some(&self.known.get(id)?.sheet)
+    }
+
     /// Whether the sheet was signed on this folder.
     pub fn is_ours(&self, id: &SheetId) -> bool {
         self.known
@@ -518,8 +532,8 @@ impl Fates {
                 (None, _) => 0,
             };
             let objection = |it: &Pending| {
-                it.objected
-                    .or(it.objection(committee.one_honest(), |_| true))
+                let heard = it.objection(committee.one_honest(), |_| true);
+                it.objected.or(heard).filter(|_| !it.awaits_next_key)
             };
             Progress {
                 sheet: known.sheet.clone(),

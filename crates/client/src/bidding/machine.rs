@@ -7,17 +7,20 @@ use super::{
     names::{NamedRequest, Names, SentTerms},
     outgoing::Outgoing,
     ranges::Ranges,
-    records::JournalRecord,
+    records::{JournalRecord, Rivalry},
     recovery::{Recovery, passed_floor},
     register::Register,
+    rekeying::Rekeying,
     reservations::Reservations,
     rivals::{Occasion, Rivals},
+    successors::Successors,
 };
 use crate::{
     observer::Event,
     sheet::{Fate, Progress, SheetWithValues},
 };
-use bulkhead_primitives::{Committee, Instant, OperatorId, Time, Window};
+use bulkhead_mpc_core::PadKeys;
+use bulkhead_primitives::{Committee, Instant, OperatorId, SeedEpoch, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
     sheet::{Refusal, SheetId},
@@ -52,6 +55,8 @@ pub(crate) enum Input {
     Reply(OperatorId, Reply),
     /// What a [reading](super::Work::Read) has found.
     Read(JobId, Vec<Arc<SheetWithValues>>),
+    /// What a [fetch](super::Work::FetchPadKeys) has brought.
+    PadKeys(SeedEpoch, Arc<PadKeys>),
     /// What t + 1 operators say.
     Calendar(Calendar),
     /// No sheet of this round or a later one had been saved when this process started.
@@ -71,6 +76,8 @@ pub(crate) struct Bidding {
     outgoing: Outgoing,
     rivals: Rivals,
     fates: Fates,
+    rekeying: Rekeying,
+    successors: Successors,
     /// These have become durable since the last step, and share a frame.
     durable: Vec<Arc<SheetWithValues>>,
     /// The observer was told of these while they were held.
@@ -127,6 +134,7 @@ impl Bidding {
             }
             Input::Reply(operator, reply) => self.hear(operator, reply, context),
             Input::Read(id, sheets) => self.take_reading(id, sheets, context),
+            Input::PadKeys(epoch, keys) => self.rekeying.take_pad_keys(epoch, keys),
             Input::Calendar(calendar) => self.take_calendar(&calendar, context),
             Input::FirstNewRound(round) => self.recovery.note_first_new_round(round),
             Input::Published(window) => {
@@ -147,6 +155,7 @@ impl Bidding {
             self.fates.set_prospect(&id, prospect, context);
         }
         self.pass_on_milestones();
+        self.sign_under_next_key(context);
         self.reservations
             .hold_back(self.rivals.holds_back_reserving(), context);
         let mut parts = Parts {
@@ -163,6 +172,47 @@ impl Bidding {
             .resends
             .set_unanswered_max(self.outgoing.limit(context));
         self.fates.resend_due(context);
+    }
+
+    fn sign_under_next_key(&mut self, context: &mut Context) {
+        for (struck, copy) in self.rekeying.advance(context) {
+            if let Some(copy) = copy {
+                // The new key's grants hide the rivals of an old range, so only a reading can show them.
+                let rivalry = copy.origin.range().map(|_| Rivalry::Unknown);
+                self.send_successor(copy, rivalry, &[struck.id], context);
+            }
+            self.fates
+                .settle(&struck.id, Fate::Refused(Refusal::Revoked), context);
+        }
+    }
+
+    /// Sends a sheet that stands in for these.
+    fn send_successor(
+        &mut self,
+        successor: Arc<SheetWithValues>,
+        rivalry: Option<Rivalry>,
+        followed: &[SheetId],
+        context: &mut Context,
+    ) {
+        self.register.remember(&successor);
+        // A copy of this folder, or a process that died before it had journaled the rest, may have signed it.
+        if self.fates.track(&successor) {
+            self.outgoing.push(successor.clone(), rivalry);
+            self.outgoing.journal_all(context);
+        }
+        for id in followed {
+            let record = JournalRecord::Successor(*id, successor.id);
+            context.append(successor.window().round, record);
+            self.follow(*id, successor.id);
+        }
+    }
+
+    fn follow(&mut self, id: SheetId, successor: SheetId) {
+        if self.successors.add(id, successor)
+            && let Some(sheet) = self.fates.sheet(&id)
+        {
+            self.register.note_followed(sheet);
+        }
     }
 
     fn hear(&mut self, operator: OperatorId, reply: Reply, context: &mut Context) {
@@ -285,6 +335,7 @@ impl Bidding {
             match milestone {
                 Milestone::TurnedAway => {}
                 Milestone::Receipted => self.rivals.press(&id),
+                Milestone::KeyReplaced => self.rekeying.add(self.fates.sheet(&id).cloned()),
                 Milestone::Settled => self.rivals.forget(&id, window),
             }
         }
@@ -340,6 +391,7 @@ impl Bidding {
                     unsettled.push(sheet.clone())
                 }
                 JournalRecord::Rivalry(id, rivalry) => rivalries.extend([(*id, *rivalry)]),
+                JournalRecord::Successor(id, successor) => self.follow(*id, *successor),
                 record => self.fates.recall(record, context.wall_clock),
             }
         }
@@ -385,12 +437,14 @@ impl Bidding {
         self.recovery.forget_before(window);
         self.register.forget_before(window);
         self.fates.forget_before(round);
+        self.successors.forget_unknown(&self.fates);
     }
 
     /// All that the driver should be doing now.
     pub fn jobs(&self) -> impl Iterator<Item = &Job> {
         let questions = self.reservations.jobs().chain(self.rivals.jobs());
-        questions.chain(self.recovery.jobs())
+        let fetches = self.recovery.jobs().chain(self.rekeying.jobs());
+        questions.chain(fetches)
     }
 
     /// See [`Overload`](crate::answer_times::Overload).
@@ -425,14 +479,27 @@ impl Bidding {
         self.ranges.reserved()
     }
 
+    /// That of the sheet's request, which a successor may carry.
     pub fn status(&self, id: &SheetId) -> Status {
-        self.fates.status(id)
+        self.fates.status(&self.decider(*id))
+    }
+
+    /// The sheet whose fate is that of this one's request.
+    pub fn decider(&self, id: SheetId) -> SheetId {
+        self.successors.decider(id, &self.fates)
+    }
+
+    /// The sheets whose [status](Self::status) may change with another's.
+    pub fn followed(&self) -> impl Iterator<Item = SheetId> {
+        self.successors.followed()
     }
 
     /// `None` for a round that is forgotten, until its journal has been recalled.
     pub fn progress(&self, round: u64, committee: Committee) -> Option<Vec<Progress>> {
         let is_kept = round >= self.first_kept_round || self.recalled_rounds.contains(&round);
-        is_kept.then(|| self.fates.progress(round, committee))
+        let mut all = is_kept.then(|| self.fates.progress(round, committee))?;
+        all.retain(|it| self.decider(it.sheet.id) == it.sheet.id);
+        Some(all)
     }
 
     /// `None` for a round that is forgotten, of which only the journal has all names.

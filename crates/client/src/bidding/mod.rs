@@ -15,6 +15,7 @@
 //! | `outgoing` | when a sheet is journaled, and first sent |
 //! | `rivals`, `precedence` | whether another process of the party may outrank it |
 //! | `fates`, `resends`, `receipt_room` | what the operators' answers come to, and when to ask again |
+//! | `rekeying`, `successors` | which sheet stands in for one that cannot be saved |
 
 mod attempt;
 mod calls;
@@ -29,6 +30,7 @@ mod receipt_room;
 mod records;
 mod recovery;
 mod register;
+mod rekeying;
 mod resends;
 mod reservations;
 mod rivals;
@@ -37,6 +39,7 @@ mod search;
 mod signing;
 mod spending;
 mod submission;
+mod successors;
 
 pub(crate) use calls::{Call, Patience};
 pub(crate) use context::{CallId, Context, Effect, Identity, Job, JobId, Outcome, Rejection, Work};

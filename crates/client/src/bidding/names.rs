@@ -86,7 +86,10 @@ impl NameMark {
         subjects: impl Iterator<Item = Subject>,
     ) -> Option<OrdersBySheet> {
         let mut sheet_of = BTreeMap::new();
-        for sheet in sheets.filter(|it| self.is_on(it.sheet.header.salt)) {
+        let mut marked = Vec::from_iter(sheets.filter(|it| self.is_on(it.sheet.header.salt)));
+        // A later key signs a sheet again only once it is struck.
+        marked.sort_by_key(|it| it.sheet.header.later_key().is_some());
+        for sheet in marked {
             sheet_of.extend(sheet.versions().map(|(subject, _)| (subject, sheet.id)));
         }
         let mut orders_by_sheet = OrdersBySheet::new();

@@ -27,6 +27,8 @@ pub(crate) enum JournalRecord {
     Named(Arc<NamedRequest>),
     /// Comes before the terms of a named request, and is synced with them.
     Begun(Naming, Arc<SentTerms>),
+    /// The second sheet stands in for the first. It comes after both.
+    Successor(SheetId, SheetId),
 }
 
 /// Whether the workers show that another process has reserved above a sheet's range.

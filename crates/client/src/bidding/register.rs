@@ -103,6 +103,14 @@ impl Register {
         true
     }
 
+    /// Its successor has the same rows, which count only once.
+    pub fn note_followed(&mut self, sheet: &SheetWithValues) {
+        if let Some(signed) = self.windows.get_mut(&sheet.window()) {
+            let rows = signed.rows_of(&sheet.sheet.header);
+            signed.spent = signed.spent.saturating_sub(rows);
+        }
+    }
+
     /// Other posts go on while these wait for their terms, and must take higher versions.
     pub fn promise(&mut self, versioned: &Versioned) {
         let promised = &mut self.windows.entry(versioned.window).or_default().promised;

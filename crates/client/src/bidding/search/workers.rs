@@ -58,6 +58,7 @@ impl Workers {
             shards: Default::default(),
             key: bidder_key(PARTY),
             former_keys: Vec::new(),
+            former_pad_keys: Default::default(),
             former_secrets: Vec::new(),
             party: PARTY,
             deployment: WINDOW.deployment,
@@ -93,6 +94,7 @@ impl Workers {
                     .map(|it| (it, self.answer(it, request)))
                     .into(),
             ),
+            Work::FetchPadKeys(_) => unreachable!("no key is replaced here"),
             Work::Read(_, known) => {
                 let fresh = self.saved.values().filter(|it| !known.contains(&it.id));
                 Answers::Sheets(job.id, fresh.cloned().collect())

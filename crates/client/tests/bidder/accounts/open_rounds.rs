@@ -406,84 +406,124 @@ fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
     });
 }
 
-/// What an owner does once its device is back.
-#[derive(PartialEq)]
-enum Owner {
-    Waits,
-    /// It repeats its request, and sends it anew once that is refused.
-    AsksAgain,
-}
-
 /// `None` if it stays pending.
-async fn fate_of_withdrawal(exchange: &Exchange, client: &Client, name: &str) -> Option<Fate> {
-    let name = Some(RequestName::new(name));
-    let tickets = client.submit_named(WINDOW, name, vec![withdrawal(0)]).await;
+async fn fate_of_named(exchange: &Exchange, client: &Client, order: Order) -> Option<Fate> {
+    let name = Some(RequestName::new("first"));
+    let tickets = client.submit_named(WINDOW, name, vec![order]).await;
     let verdict = tickets.unwrap().remove(0).verdict();
     let verdict = exchange.world.host().timeout(A_WHILE, verdict).await;
     verdict.map(|it| it.unwrap().fate)
 }
 
-/// Whether a bid wins, although its withdrawal was pending when its device went down, and the device is back in time.
-fn wins_despite_pending_withdrawal(replaces_key: bool, afterwards: Owner) -> bool {
-    Simulation::new(1).run(|world| async move {
-        let exchange = Exchange::open(world).await;
-        let (code, record) = open_account(&exchange).await;
-        let owner = registry(&exchange, code.key());
-        let with_office = owner.amend(&code, &record, adding("office")).await;
-        let mut record = with_office.unwrap().record;
-        set_reserves(&exchange, 500).await;
-        let (office, _) = start(&exchange, "office", &record).await.unwrap();
-        assert_eq!(send(&office, offer(0, 400)).await, Fate::Saved);
-        office.take_stock(WINDOW).await;
+/// The office has a bid saved, and goes down while this order is pending. Then the key changes so many times.
+async fn leave_pending(exchange: &Exchange, order: Order, changes: usize) -> AccountRecord {
+    let (code, mut record) = open_account(exchange).await;
+    let owner = registry(exchange, code.key());
+    let others = ["phone", "tablet"];
+    for device in ["office", "tablet", "laptop"] {
+        let amended = owner.amend(&code, &record, adding(device)).await;
+        record = amended.unwrap().record;
+    }
+    set_reserves(exchange, 500).await;
+    let (office, _) = start(exchange, "office", &record).await.unwrap();
+    assert_eq!(send(&office, offer(0, 400)).await, Fate::Saved);
+    office.take_stock(WINDOW).await;
 
-        let machine = exchange.world.machine("office");
-        machine.set_weather(Some(LinkConditions {
-            loss: 1.0,
-            ..LinkConditions::CALM
-        }));
-        let name = Some(RequestName::new("first"));
-        let submitted = office.submit_named(WINDOW, name, vec![withdrawal(0)]);
-        submitted.await.unwrap();
-        exchange.world.sleep(Duration::from_secs(1)).await;
-        machine.crash();
-        drop(office);
-        if replaces_key {
-            let removal = Amendment {
-                removed_devices: vec!["phone".into()],
-                ..Amendment::default()
-            };
-            record = owner.amend(&code, &record, removal).await.unwrap().record;
-        }
-        machine.set_weather(None);
-
-        let (office, _) = start(&exchange, "office", &record).await.unwrap();
-        assert!(office.sheets(0).await.unwrap().len() >= 2);
-        if afterwards == Owner::AsksAgain {
-            let refused = Some(Fate::Refused(Refusal::Revoked));
-            let fate_of = |name| fate_of_withdrawal(&exchange, &office, name);
-            assert_eq!(fate_of("first").await, refused, "it dies in silence");
-            assert_eq!(fate_of("second").await, Some(Fate::Saved));
-            assert_eq!(fate_of("first").await, refused);
-        }
-        exchange.world.sleep(A_WHILE).await;
-        exchange.admin.close(WINDOW).await;
-        let paid = (0, json!({"price": 500, "transit": 1}));
-        private_outputs(&office, WINDOW).await.contains(&paid)
-    })
-}
-
-#[test]
-#[should_panic(expected = "a pending withdrawal has died with its key")]
-fn a_device_that_stays_sends_what_was_pending_when_the_key_changed() {
-    assert!(!wins_despite_pending_withdrawal(false, Owner::Waits));
-    assert!(
-        !wins_despite_pending_withdrawal(true, Owner::Waits),
-        "a pending withdrawal has died with its key"
-    );
+    let machine = exchange.world.machine("office");
+    machine.set_weather(Some(LinkConditions {
+        loss: 1.0,
+        ..LinkConditions::CALM
+    }));
+    let name = Some(RequestName::new("first"));
+    let submitted = office.submit_named(WINDOW, name, vec![order]);
+    submitted.await.unwrap();
+    exchange.world.sleep(Duration::from_secs(1)).await;
+    machine.crash();
+    drop(office);
+    for device in &others[..changes] {
+        let removal = Amendment {
+            removed_devices: vec![(*device).into()],
+            ..Amendment::default()
+        };
+        record = owner.amend(&code, &record, removal).await.unwrap().record;
+    }
+    machine.set_weather(None);
+    record
 }
 
 /// Finding 1904.
 #[test]
-fn what_was_pending_when_the_key_changed_is_refused_in_time_to_send_it_anew() {
-    assert!(!wins_despite_pending_withdrawal(true, Owner::AsksAgain));
+fn a_device_that_stays_sends_what_was_pending_when_the_key_changed() {
+    for changes in 0..3 {
+        test(async |exchange| {
+            let record = leave_pending(&exchange, withdrawal(0), changes).await;
+            let (office, _) = start(&exchange, "office", &record).await.unwrap();
+            assert_eq!(office.sheets(0).await.unwrap().len(), 2);
+            exchange.world.sleep(A_WHILE).await;
+            exchange.admin.close(WINDOW).await;
+            assert_eq!(
+                private_outputs(&office, WINDOW).await,
+                [(0, Json::Null)],
+                "a pending withdrawal has died with its key"
+            );
+        });
+    }
+}
+
+/// Findings 1982 and 1984.
+#[test]
+fn a_repeat_tells_the_fate_of_what_the_next_key_has_signed() {
+    test(async |exchange| {
+        let record = leave_pending(&exchange, withdrawal(0), 1).await;
+        for device in ["office", "office", "laptop"] {
+            let (client, _) = start(&exchange, device, &record).await.unwrap();
+            let fate = fate_of_named(&exchange, &client, withdrawal(0)).await;
+            assert_eq!(fate, Some(Fate::Saved));
+            exchange.world.sleep(A_WHILE).await;
+            let sheets = client.sheets(0).await.unwrap();
+            let fates = Vec::from_iter(sheets.iter().map(|it| it.fate));
+            assert_eq!(fates, [Some(Fate::Saved); 2], "on the {device}");
+            exchange.world.machine(device).crash();
+        }
+    });
+}
+
+/// Finding 1981.
+#[test]
+fn what_is_signed_again_undoes_no_later_decision() {
+    test(async |exchange| {
+        let record = leave_pending(&exchange, offer(0, 300), 1).await;
+        let (laptop, _) = start(&exchange, "laptop", &record).await.unwrap();
+        assert_eq!(send(&laptop, withdrawal(0)).await, Fate::Saved);
+        let (office, _) = start(&exchange, "office", &record).await.unwrap();
+        let fate = fate_of_named(&exchange, &office, offer(0, 300)).await;
+        assert_eq!(fate, Some(Fate::Contested));
+        exchange.admin.close(WINDOW).await;
+        assert_eq!(private_outputs(&office, WINDOW).await, [(0, Json::Null)]);
+    });
+}
+
+#[test]
+fn a_pending_bid_keeps_its_value_under_the_next_key() {
+    test(async |exchange| {
+        let record = leave_pending(&exchange, offer(1, 321), 1).await;
+        let rival = exchange.client(CARRIER).await;
+        assert_eq!(send(&rival, offer(1, 100)).await, Fate::Saved);
+        let (office, _) = start(&exchange, "office", &record).await.unwrap();
+        let fate = fate_of_named(&exchange, &office, offer(1, 321)).await;
+        assert_eq!(fate, Some(Fate::Saved));
+        assert_eq!(exchange.results(&rival).await, [(1, won(321))]);
+    });
+}
+
+/// The pads of the key in between are not to be had, and to skip that key could be equivocation.
+#[test]
+fn a_pending_bid_that_has_missed_two_keys_is_refused_in_time_to_send_it_anew() {
+    test(async |exchange| {
+        let record = leave_pending(&exchange, offer(1, 321), 2).await;
+        let (office, _) = start(&exchange, "office", &record).await.unwrap();
+        let fate = fate_of_named(&exchange, &office, offer(1, 321)).await;
+        assert_eq!(fate, Some(Fate::Refused(Refusal::Revoked)));
+        assert_eq!(send(&office, offer(1, 321)).await, Fate::Saved);
+    });
 }
