@@ -427,6 +427,7 @@ async fn leave_pending(exchange: &Exchange, order: Order, changes: usize) -> Acc
     set_reserves(exchange, 500).await;
     let (office, _) = start(exchange, "office", &record).await.unwrap();
     assert_eq!(send(&office, offer(0, 400)).await, Fate::Saved);
+    office.get_ready(0, &[1]).await;
     office.take_stock(WINDOW).await;
 
     let machine = exchange.world.machine("office");
