@@ -16,7 +16,6 @@ use bulkhead_protocol::{
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 pub use bulkhead_records::watch::{Packed, ShardReport, Ticket, Watch};
 

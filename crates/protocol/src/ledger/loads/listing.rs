@@ -39,10 +39,6 @@ impl Listing {
     fn end(&mut self, live: LiveLoad, ending: Ending) {
         let LiveLoad { load, last_run } = live;
         self.terms.remove(&load.id);
-        if let (Ending::Awarded(Some(winner)), Some(run)) = (ending, last_run) {
-            let wins = &mut self.made.news.entry(winner).or_default().wins;
-            wins.push(Win { load: load.id, run });
-        }
         let ends = &mut self.made.news.entry(load.poster).or_default().ends;
         ends.push(End {
             load,
@@ -171,10 +167,20 @@ impl Deployment {
                 RunEnd::Untold => Ending::Ran,
                 RunEnd::TermsSpent => Ending::TermsSpent,
             };
-            if matches!(ending, Ending::Awarded(None) | Ending::Ran) {
-                self.loads.note_unchained(round);
+            let run = Run { round, auction };
+            let Some(load) = self.load_in(round, auction) else {
+                continue;
+            };
+            match ending {
+                // A bid or a parameter can name anybody, and the ledger must not grow with those.
+                Ending::Awarded(Some(winner)) if self.admission(winner).is_some() => {
+                    let wins = &mut listing.made.news.entry(winner).or_default().wins;
+                    wins.push(Win { load, run });
+                }
+                Ending::Awarded(_) | Ending::Ran => self.loads.note_unchained(round),
+                _ => {}
             }
-            endings.insert(Run { round, auction }, ending);
+            endings.insert(run, ending);
         }
         listing.end_where(|live| endings.get(&live.last_run?).copied());
     }
