@@ -282,14 +282,14 @@ class Run:
             for posting in sent.get("postings", ()) if self.sheets[sent["sheet"]].saved else ():
                 posted[sent["round"] + 1].append((sent["party"], posting["reference"], posting["parameters"]))
         for postings in posted.values():
-            postings.sort(key=lambda posting: (oracle.number(posting[0]), posting[1]))
+            postings.sort(key=lambda posting: (oracle.number(posting[0]), len(posting[1]), posting[1]))
         return dict(posted)
 
     @cached_property
     def posted_places(self):
-        """A run posts each auction of the workload under its number there as the reference."""
+        """A run posts each auction of the workload under its round and number there as the reference, such as 3-17."""
         return {
-            (round_ - 1, reference): (round_, number)
+            (round_ - 1, int(reference.split("-")[1])): (round_, number)
             for round_, postings in self.posted.items()
             for number, (_, reference, _) in enumerate(postings)
         }

@@ -4,7 +4,7 @@
 
 use crate::quorum_rpc::{Answers, QuorumRpc};
 use bulkhead_host::Host;
-use bulkhead_primitives::{Roster, Shard};
+use bulkhead_primitives::{Roster, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     record::LOSS_PROBE,
@@ -35,4 +35,19 @@ pub(crate) async fn until_lost(
     let quorum = roster.committee().quorum();
     let judge = |answers: &Answers<Reply>| (answers.len() >= quorum).then_some(());
     Box::pin(inquiry.until(judge)).await;
+}
+
+impl crate::Client {
+    /// Whether a refounding has lost the record with all that this party sent in an agreed window. Another of its
+    /// folders may then have sent anything there.
+    pub async fn are_sheets_lost(&self, window: Window) -> bool {
+        let is_of_ancestor = self.roster().lineage().genesis_of(window).is_some();
+        if !is_of_ancestor || window < self.welcome().since {
+            return false;
+        }
+        let shard = self.intake_shard(window);
+        let reading = Box::pin(self.0.own_sheets.in_record(shard));
+        let sheets = self.0.own_sheets.unless_lost(shard, reading).await;
+        sheets.is_none()
+    }
 }

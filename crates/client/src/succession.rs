@@ -8,7 +8,7 @@
 //! t + 1. So until a quorum has been heard, the disk has only which key said what, and a key's word
 //! lapses with the key.
 
-use crate::{Client, Error, Fate, SheetWithValues, bidding::JournalRecord, roster::KnownOperators};
+use crate::{Client, Error, SheetWithValues, bidding::JournalRecord, roster::KnownOperators};
 use bulkhead_host::{Condition, DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, Lineage, OperatorId, PublicKey};
 use bulkhead_protocol::genesis::Genesis;

@@ -8,6 +8,7 @@ use crate::eleven::journals;
 use bulkhead_primitives::{Digest, OperatorId, Shard, Signature, Signed, Window, codec};
 use bulkhead_protocol::{
     record::{Carry, Record, RecordSize},
+    resting::{HandOver, LoadRecord},
     results::{AuctionResult, Publication, ShardResult, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
     shards::IntakeShard,
@@ -43,7 +44,7 @@ impl Draft {
         let mut sheets = Vec::new();
         for (index, old) in (0..).zip(records) {
             if results_tree(&old.results).root() != old.results_root
-                || old.carry.digest() != old.carry_digest
+                || HandOver::of(&old.carry, &LoadRecord::default()).digest() != old.carry_digest
             {
                 return None;
             }
@@ -92,7 +93,7 @@ impl Draft {
             shard: self.shard,
             agreed_set: agreed_set_digest(&self.seals(), BookPrefix::of(&[])),
             results: results_tree(&self.results).root(),
-            carry: self.carry.digest(),
+            carry: HandOver::of(&self.carry, &LoadRecord::default()).digest(),
             participation: self.participation.digest(),
             record: RecordSize {
                 sheets: self.sheets.len() as u64,
@@ -121,6 +122,7 @@ impl Draft {
             results: self.results,
             carry: self.carry,
             participation: self.participation,
+            loads: LoadRecord::default(),
         }
     }
 }

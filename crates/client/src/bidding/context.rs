@@ -1,9 +1,6 @@
 //! What every part of the machine may know of the world, and may ask of it.
 
-use super::{
-    names::OrdersBySheet,
-    records::JournalRecord,
-};
+use super::{names::OrdersBySheet, records::JournalRecord};
 use crate::{
     known_shards::KnownShards, later_key::FormerPadKeys, observer::Event, sheet::SheetWithValues,
 };

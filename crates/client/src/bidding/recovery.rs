@@ -9,7 +9,7 @@ use super::{
     context::{Context, Identity, Job, JobId, Work},
     ranges::Ranges,
 };
-use crate::sheet::{SheetWithValues, Subject};
+use crate::sheet::SheetWithValues;
 use bulkhead_primitives::{Instant, Window};
 use bulkhead_protocol::{sheet::SheetId, timing, versions};
 use std::{

@@ -88,8 +88,8 @@ pub(super) async fn post(
     let mut posts_of: BTreeMap<u64, Vec<Post>> = BTreeMap::new();
     for listing in auctions {
         let posts = posts_of.entry(listing.parameters[poster.word]).or_default();
-        // It is used once, so no end of an earlier round bears on it.
-        let reference = Reference::new(&format!("{}-{}", listing.round, listing.auction))?;
+        // Under the reference of a load that is running, the ledger would take this for a change of that one.
+        let reference = Reference::new(&format!("{}-{}", window.round, listing.auction))?;
         let load = NewLoad {
             parameters: listing.parameters,
             first_round: Some(window.round + 1),

@@ -5,9 +5,7 @@
 
 use super::DisasterReport;
 use bulkhead_primitives::{SeedEpoch, Shard, Window};
-use bulkhead_protocol::{
-    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS},
-};
+use bulkhead_protocol::ledger::{Deployment, Ledger, REMEMBERED_ROUNDS};
 use bulkhead_worker::refounding::Holdings;
 use serde::Serialize;
 use std::collections::BTreeSet;

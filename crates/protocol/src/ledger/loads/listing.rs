@@ -312,8 +312,10 @@ impl Deployment {
         if self.last_round().is_some_and(|last| last < round) {
             return Some(Ending::Retired);
         }
-        let until_round = self.admission(live.load.poster)?.until_round?;
-        (until_round <= round).then_some(Ending::Revoked)
+        // A saved row counts as a saved bid does. After that, nobody could cancel the load.
+        let is_new = live.load.posted_in.round + 1 == round;
+        let is_revoked = self.admission(live.load.poster)?.until_round.is_some();
+        (is_revoked && !is_new).then_some(Ending::Revoked)
     }
 
     /// Whether the round is known to close after this time.

@@ -480,10 +480,6 @@ impl AgreedTable {
         self.counted.clone()
     }
 
-    pub fn bids_by_party(&self) -> &BTreeMap<Party, u64> {
-        &self.parties
-    }
-
     /// With those that rest, and those that were later replaced.
     pub fn bids(&self) -> usize {
         self.resting + self.parties.values().sum::<u64>() as usize
