@@ -9,7 +9,7 @@ use bulkhead_client::{Ending, Event, Fate, Published, SheetWithValues};
 use bulkhead_engine::Engine;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Digest, Party, Time, codec};
-use bulkhead_protocol::{posting::Posting, receipt::Basis, sheet::Refusal};
+use bulkhead_protocol::{load::LoadRow, receipt::Basis, sheet::Refusal};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use std::{
@@ -281,16 +281,16 @@ impl<W: Write> Page<'_, W> {
             }
         }
         write!(self.to, "]")?;
-        if !header.postings.is_empty() {
-            let postings: Json = header.postings.iter().map(|it| self.posting(it)).collect();
+        if !header.loads.is_empty() {
+            let postings: Json = header.loads.iter().map(|it| self.posting(it)).collect();
             write!(self.to, r#","postings":{postings}"#)?;
         }
         Ok(writeln!(self.to, "}}")?)
     }
 
-    fn posting(&self, posting: &Posting) -> Json {
+    fn posting(&self, posting: &LoadRow) -> Json {
         let shape = self.interface.parameter_shape();
-        let words = posting.parameters.as_ref();
+        let words = posting.offer.as_ref().map(|offer| &offer.parameters);
         let parameters = words.map(|words| self.interface.words_to_json(&shape, words));
         json!({"reference": posting.reference, "version": posting.version, "parameters": parameters})
     }

@@ -7,7 +7,6 @@ use crate::{
 };
 use bulkhead_primitives::{Instant, OperatorId, Time};
 use bulkhead_protocol::ledger::Ledger;
-use std::time::Duration;
 
 /// The close is journaled this many ticks late, so that in a normal close no ack waits for its
 /// sync.

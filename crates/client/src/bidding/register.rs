@@ -90,6 +90,14 @@ impl Register {
         true
     }
 
+    /// Its successor has the same rows, which count only once.
+    pub fn note_followed(&mut self, sheet: &SheetWithValues) {
+        if let Some(signed) = self.windows.get_mut(&sheet.window()) {
+            let rows = rows_of(&sheet.sheet.header);
+            signed.spent = signed.spent.saturating_sub(rows);
+        }
+    }
+
     pub fn forget_before(&mut self, window: Window) {
         self.windows = self.windows.split_off(&window);
         self.names.forget_before(window.round);

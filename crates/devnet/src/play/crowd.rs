@@ -228,7 +228,7 @@ impl Crowd {
         let script = self.script.clone();
         let host = &self.play.host;
         let market = host.compute(move || script.market(round - 1)).await;
-        self.first().await_postings(round).await;
+        self.first().await_listing(round).await;
         let listed = self.first().auctions(round, Interest::All).await;
         host.compute(move || Numbering::find(&market, &listed))
             .await
