@@ -352,21 +352,26 @@ fn three_cheaters_could_drop_a_posting() {
     assert!(format!("{error:#}").contains("should list"), "{error:#}");
 }
 
-/// The control for loads that last: three cheaters hide an award, and the load is sold again.
+/// The control for loads that last: three cheaters hide an award, and the load runs on.
 #[test]
-fn three_cheaters_could_have_a_load_awarded_twice() {
+fn three_cheaters_could_hide_an_award() {
     let mut scenario = crate::resting::lasting_market(LANE, 1);
     scenario.meddlers.push(Box::new(|| Box::new(HideAwards)));
     let error = stage(0, scenario, async |_| {});
     let error = format!("{:#}", error.err().unwrap());
-    assert!(error.contains("awarded twice"), "{error}");
+    assert!(error.contains("and its award is"), "{error}");
 }
 
 /// From round 1 on, three operators vote that nothing has happened, and no other vote is heard.
 struct HideAwards;
 
 impl Meddler for HideAwards {
-    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let Message::Report(Report::Submit(Entry::LoadsVote(vote))) = &message else {
             return vec![message];
         };
@@ -374,7 +379,9 @@ impl Meddler for HideAwards {
         if shard.window.round == 0 {
             return vec![message];
         }
-        let lie = insider.sign(LoadsVote::on(shard, &[])).filter(|_| insider.me.0 < 3);
+        let lie = insider
+            .sign(LoadsVote::on(shard, &[]))
+            .filter(|_| insider.me.0 < 3);
         Vec::from_iter(lie.map(|it| Message::Report(Report::Submit(Entry::LoadsVote(it)))))
     }
 }

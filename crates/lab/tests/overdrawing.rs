@@ -204,13 +204,13 @@ async fn bid(client: &Client, slots: std::ops::Range<u8>) -> Result<(), Error> {
     Ok(())
 }
 
-async fn withdraw(client: &Client, references: std::ops::Range<u64>) -> Result<(), Error> {
+async fn post(client: &Client, references: std::ops::Range<u64>) -> Result<(), Error> {
     let post = |reference| Post {
         version: Some(1),
-        ..Post::withdrawal(reference)
+        ..Post::new(reference, vec![client.party().to_word(), 0])
     };
     let posts = references.map(post).collect();
-    for ticket in client.post(Window::first(0), posts).await? {
+    for ticket in client.post(posts, Default::default()).await?.tickets {
         assert_eq!(ticket.verdict().await?.fate, Fate::Saved);
     }
     Ok(())
@@ -237,11 +237,11 @@ fn a_client_signs_nothing_beyond_its_quota_even_after_a_lost_disk() {
         bid(&client, 40..60).await.unwrap();
 
         let client = with_an_empty_disk(cluster, shipper(1)).await;
-        withdraw(&client, 0..3).await.unwrap();
+        post(&client, 0..3).await.unwrap();
         drop(client);
         let client = with_an_empty_disk(cluster, shipper(1)).await;
-        assert!(is_unsigned(withdraw(&client, 3..6).await));
-        withdraw(&client, 3..5).await.unwrap();
+        assert!(is_unsigned(post(&client, 3..6).await));
+        post(&client, 3..5).await.unwrap();
         has_ended = true;
     };
     stage(0, scenario, script).unwrap();

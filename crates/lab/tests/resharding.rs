@@ -166,7 +166,8 @@ fn postings_and_their_terms_cross_the_boundary() {
         exchange(&mut scenario).has_terms = true;
         let staged = run(scenario, &UP_AND_DOWN, async |_| {});
         let sheets = staged.audits[0].0.shards.iter().flat_map(|it| &it.sheets);
-        let mut with_terms = sheets.filter(|it| it.header.loads.iter().any(|row| !row.inputs().is_empty()));
+        let mut with_terms =
+            sheets.filter(|it| it.header.loads.iter().any(|row| !row.inputs().is_empty()));
         assert!(with_terms.any(|it| (2..5).contains(&it.header.shard.window.round)));
     }
 }

@@ -49,12 +49,20 @@ pub fn lasting_market(source: &str, shards: u16) -> Scenario {
 
 fn assert_took(staged: &Staged, paths: &[&str]) {
     for path in paths {
-        assert!(staged.took(path) > 0, "{path:?} is not among {:#?}", staged.passed.paths);
+        assert!(
+            staged.took(path) > 0,
+            "{path:?} is not among {:#?}",
+            staged.passed.paths
+        );
     }
 }
 
 async fn until_open(cluster: &Cluster, round: u64) {
-    let open = || cluster.admin.agreed(|it| Some(it.deployments.first()?.open.round));
+    let open = || {
+        cluster
+            .admin
+            .agreed(|it| Some(it.deployments.first()?.open.round))
+    };
     while open().await < round {
         cluster.world.sleep(Duration::from_millis(20)).await;
     }
@@ -82,7 +90,10 @@ fn worker(operator: u8, worker: u16) -> Member {
 fn terms_rest_while_seeds_are_erased_and_follow_their_load_from_shard_to_shard() {
     for source in [LANE, POSTED_TOTAL, POSTED_GROUPS] {
         let staged = play(0, lasting_market(source, 3), async |_| {});
-        assert_took(&staged, &["seeds-erased", "terms-changed", "mask: RestingPad"]);
+        assert_took(
+            &staged,
+            &["seeds-erased", "terms-changed", "mask: RestingPad"],
+        );
         // A group never changes its shard, but its load may have waited in another.
         if source != POSTED_GROUPS {
             assert_took(&staged, &["terms-moved"]);
@@ -98,8 +109,18 @@ fn loads_end_in_every_way_and_a_poster_cannot_change_its_terms_for_ever() {
         let staged = play(seed, lasting_market(POSTED_TOTAL, 1), async |_| {});
         paths.extend(staged.passed.paths.into_keys());
     }
-    for ending in ["awarded(none)", "cancelled", "replaced", "expired(none)", "termsspent", "refused(stale)"] {
-        assert!(paths.contains(&format!("load-{ending}")), "{ending}: {paths:#?}");
+    for ending in [
+        "awarded(none)",
+        "cancelled",
+        "replaced",
+        "expired(none)",
+        "termsspent",
+        "refused(stale)",
+    ] {
+        assert!(
+            paths.contains(&format!("load-{ending}")),
+            "{ending}: {paths:#?}"
+        );
     }
 }
 
@@ -118,7 +139,10 @@ fn loads_that_run_once_have_nothing_opened_kept_or_fetched() {
     scenario.exchange_mut().has_lasting_loads = false;
     let staged = stage(0, scenario, async |_| {}).unwrap();
     assert_took(&staged, &["terms-became-a-bid"]);
-    assert_eq!(staged.took("mask: RestingPad") + staged.took("terms-moved"), 0);
+    assert_eq!(
+        staged.took("mask: RestingPad") + staged.took("terms-moved"),
+        0
+    );
     let mut records = staged.audits[0].0.shards.iter();
     assert!(records.all(|it| it.loads.resting.0.is_empty()));
 }
@@ -140,7 +164,12 @@ fn loads_run_with_every_shippers_machine_off() {
     });
     let records = staged.audits[0].0.shards.iter();
     let later = Vec::from_iter(records.filter(|it| (2..ROUNDS).contains(&it.shard().window.round)));
-    assert!(later.iter().flat_map(|it| &it.sheets).all(|it| it.header.party.role != SHIPPERS));
+    assert!(
+        later
+            .iter()
+            .flat_map(|it| &it.sheets)
+            .all(|it| it.header.party.role != SHIPPERS)
+    );
     assert!(later.iter().any(|it| !it.loads.run_ends.is_empty()));
 }
 
@@ -174,7 +203,10 @@ fn a_spare_takes_over_the_terms_of_a_lost_worker() {
     scenario.policy.epoch_s = 86_400;
     play(0, scenario, async |cluster| {
         until_open(cluster, 2).await;
-        let down = cluster.nodes().filter(|it| it.operator.0 >= 5).map(Member::Node);
+        let down = cluster
+            .nodes()
+            .filter(|it| it.operator.0 >= 5)
+            .map(Member::Node);
         let down = Vec::from_iter(down.chain([worker(0, 0)]));
         for member in &down {
             cluster.machine(member).kill();
@@ -192,14 +224,27 @@ fn two_operators_and_a_poster_that_cheat_change_no_terms_and_no_end() {
     let mut scenario = lasting_market(POSTED_TOTAL, 2);
     let cheats = vec![Cheat::FalseTerms, Cheat::FalseListing];
     scenario.cheats = [0, 1].map(|it| (OperatorId(it), cheats.clone())).into();
-    scenario.rogues.insert((0, Party { role: SHIPPERS, number: 1 }), Trick::Equivocate);
+    scenario.rogues.insert(
+        (
+            0,
+            Party {
+                role: SHIPPERS,
+                number: 1,
+            },
+        ),
+        Trick::Equivocate,
+    );
     let staged = play(0, scenario, async |cluster| {
         until_open(cluster, 1).await;
         cluster.machine(&worker(6, 1)).kill();
         until_open(cluster, ROUNDS - 1).await;
         cluster.boot(&worker(6, 1));
     });
-    let lies = ["cheated: offered false terms", "cheated: voted for a false report", "cheated: sent false loads"];
+    let lies = [
+        "cheated: offered false terms",
+        "cheated: voted for a false report",
+        "cheated: sent false loads",
+    ];
     assert_took(&staged, &lies);
     assert_took(&staged, &["carry-refused", "carry-from-peer"]);
     assert_eq!(staged.took("results-differ"), 0);
@@ -216,7 +261,8 @@ fn edit_terms(loads: &mut LoadRecord, edit: fn(&mut RestingLoad)) {
 /// These checks alone stand against five operators that would sign the changed record.
 #[test]
 fn the_audit_finds_any_change_to_terms_ends_or_news() {
-    let mut scenario = lasting_market(LANE, 2);
+    let winner = "output winner to all = if mixed % 4 == 0 { Some(shipper) } else { None };";
+    let mut scenario = lasting_market(&POSTED_TOTAL.replace("output mixed to all;", winner), 2);
     scenario.policy.epoch_s = 86_400;
     let engine = scenario.exchanges[0].engine.clone();
     let (record, _) = play(0, scenario, async |_| {}).audits.remove(0);
@@ -224,8 +270,12 @@ fn the_audit_finds_any_change_to_terms_ends_or_news() {
 
     let changes: [(&str, fn(&mut Record)); 9] = [
         ("other terms", |it| drop(it.loads.resting.0.pop())),
-        ("other terms", |it| edit_terms(&mut it.loads, |load| load.changes = 0)),
-        ("other terms", |it| edit_terms(&mut it.loads, |load| load.rows.clear())),
+        ("other terms", |it| {
+            edit_terms(&mut it.loads, |load| load.changes ^= 1)
+        }),
+        ("other terms", |it| {
+            edit_terms(&mut it.loads, |load| load.rows.clear())
+        }),
         ("other terms", |it| {
             if it.shard().window.round > 2 {
                 edit_terms(&mut it.loads, |load| {
@@ -238,17 +288,25 @@ fn the_audit_finds_any_change_to_terms_ends_or_news() {
         ("another winner", |it| it.loads.run_ends.clear()),
         ("another winner", |it| {
             for (_, end) in &mut it.loads.run_ends {
-                *end = RunEnd::Awarded(Some(Party { role: 0, number: 99 }));
+                *end = RunEnd::Awarded(Some(Party {
+                    role: 0,
+                    number: 99,
+                }));
             }
         }),
-        ("ends other loads", |it| it.loads.run_ends.push((999, RunEnd::TermsSpent))),
+        ("ends other loads", |it| {
+            it.loads.run_ends.push((999, RunEnd::TermsSpent))
+        }),
         ("not the ledger's", |it| drop(it.loads.news.pop())),
-        ("names another load", |it| it.results.iter_mut().for_each(|it| it.load = Some(1))),
+        ("names another load", |it| {
+            it.results.iter_mut().for_each(|it| it.load = Some(1))
+        }),
     ];
     for (finding, change) in changes {
         let mut changed = PublicRecord::clone(&record);
         changed.shards.iter_mut().for_each(change);
-        let error = format!("{:#}", changed.check_loads(&engine).unwrap_err());
+        assert!(changed != record, "{finding}");
+        let error = format!("{:#}", changed.check_loads(&engine).expect_err(finding));
         assert!(error.contains(finding), "{finding}: {error}");
         assert!(changed.audit(&engine).is_err());
     }

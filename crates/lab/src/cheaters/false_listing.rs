@@ -40,7 +40,7 @@ impl Meddler for FalseListing {
             Message::Report(Report::Submit(Entry::LoadsVote(_) | Entry::LoadsPage(_))) => {
                 return Vec::new();
             }
-            Message::Reply(Reply::Listed { listed, .. }) => *listed = Default::default(),
+            Message::Reply(Reply::Listed { auctions, .. }) => *auctions = Some(0),
             Message::Reply(Reply::Loads { part, .. }) => {
                 part.began.clear();
                 part.news_head.pop();

@@ -95,7 +95,7 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
             })?;
         }
         Message::Reply(Reply::Auctions { auctions, .. } | Reply::Selection { auctions, .. }) => {
-            for word in auctions.iter_mut().flat_map(|(_, parameters)| parameters) {
+            for word in auctions.iter_mut().flat_map(|it| &mut it.parameters) {
                 *word ^= 1;
             }
         }

@@ -292,8 +292,10 @@ impl Bidder {
 /// Ends once every sheet has a fate.
 async fn submit(client: &Client, window: Window, orders: Vec<Order>) -> Result<(), Error> {
     let tickets = match client.submit(window, orders).await {
-        // The operators no longer list a round that is long over.
-        Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
+        // The operators no longer list a round that is long over, and may have erased its keys.
+        Err(Error::Orders(_) | Error::Expired(_)) if client.calendar().await.open > window => {
+            Vec::new()
+        }
         Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
         tickets => tickets?,
     };

@@ -85,7 +85,10 @@ fn a_changed_posting_or_listing_is_refused_and_a_struck_posting_is_not_missed() 
         change(&mut changed.shards[..2]);
         // This check alone stands against operators that would sign the changed record.
         let error = changed.check_loads(&engine).unwrap_err();
-        assert!(format!("{error:#}").contains("the log has other loads"), "{error:#}");
+        assert!(
+            format!("{error:#}").contains("the log has other loads"),
+            "{error:#}"
+        );
         assert!(changed.audit(&engine).is_err());
     }
     for change in [

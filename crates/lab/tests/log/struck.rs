@@ -14,9 +14,7 @@ use bulkhead_lab::{
     simulate::{Cluster, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Party, Time, codec};
-use bulkhead_protocol::{
-    feed::Report, ledger::Entry, motion::Change, sheet::Sheet,
-};
+use bulkhead_protocol::{feed::Report, ledger::Entry, motion::Change, sheet::Sheet};
 use bulkhead_simulator::Machine;
 use bulkhead_worker::wire::Streamed;
 use bulkhead_workload::Arbitrary;

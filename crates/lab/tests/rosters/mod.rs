@@ -158,7 +158,10 @@ fn terms_that_rest_outlast_a_rotation_and_a_replacement() {
     scenario.policy = Default::default();
     let staged = play(0, scenario, async |cluster| {
         until_published(cluster, 1).await;
-        for (operator, procedure) in [(PLACE, Procedure::Rotation), (OperatorId(5), Procedure::Replacement)] {
+        for (operator, procedure) in [
+            (PLACE, Procedure::Rotation),
+            (OperatorId(5), Procedure::Replacement),
+        ] {
             change_key(cluster, operator, procedure).await;
             start_nodes(cluster, operator, procedure);
             until_rejoined(cluster, operator).await;
@@ -167,7 +170,9 @@ fn terms_that_rest_outlast_a_rotation_and_a_replacement() {
     let ledger = staged.audits[0].0.ledger().unwrap();
     let deployment = &ledger.deployments()[0];
     let is_new_epoch = |round| deployment.epoch_of(round) != deployment.epoch_of(round - 1);
-    assert!((2..10).any(|round| is_new_epoch(round) && deployment.loads_of(round).unwrap().resting > 0));
+    assert!(
+        (2..10).any(|round| is_new_epoch(round) && deployment.loads_of(round).unwrap().resting > 0)
+    );
 }
 
 #[test]

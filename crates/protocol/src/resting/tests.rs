@@ -34,15 +34,30 @@ fn listed(is_last: bool) -> RoundLoads {
         ciphertext: vec![10].into(),
     };
     RoundLoads {
-        runs: vec![LoadRun { id: LOAD, poster: POSTER, is_last }],
-        terms: vec![SealedTerms { party: POSTER, header: Digest::ZERO, later_key: None, rows: vec![row] }],
+        runs: vec![LoadRun {
+            id: LOAD,
+            poster: POSTER,
+            is_last,
+        }],
+        terms: vec![SealedTerms {
+            party: POSTER,
+            header: Digest::ZERO,
+            later_key: None,
+            rows: vec![row],
+        }],
         ..RoundLoads::default()
     }
 }
 
 /// One sheet's bid in auction 0. `None` withdraws.
 fn bid(party: Party, slot: u8, version: u64, ciphertext: Option<u8>) -> Fragment {
-    let bid = Bid { auction: 0, input: 0, slot, version, withdrawn: ciphertext.is_none() };
+    let bid = Bid {
+        auction: 0,
+        input: 0,
+        slot,
+        version,
+        withdrawn: ciphertext.is_none(),
+    };
     Fragment {
         sheet: 0,
         party,
@@ -72,17 +87,28 @@ fn after_runs(runs: &[&[Fragment]]) -> Option<Vec<u8>> {
         left = RestingLoad::decode(&std::mem::take(&mut kept).hand_on().0[0]).unwrap();
         kept.inherit(left.clone());
     }
-    Some(left.rows.iter().flat_map(|row| row.ciphertext.to_vec()).collect())
+    Some(
+        left.rows
+            .iter()
+            .flat_map(|row| row.ciphertext.to_vec())
+            .collect(),
+    )
 }
 
 #[test]
 fn only_the_posters_latest_bid_in_slot_0_replaces_its_terms() {
-    let rival = Party { number: 2, ..POSTER };
+    let rival = Party {
+        number: 2,
+        ..POSTER
+    };
     let twice = [bid(POSTER, 0, 2, Some(12)), bid(POSTER, 0, 1, Some(11))];
     assert_eq!(after_runs(&[&[], &[]]), Some(vec![10]));
     assert_eq!(after_runs(&[&twice, &[]]), Some(vec![12]));
     assert_eq!(after_runs(&[&[bid(rival, 0, 1, Some(11))]]), Some(vec![10]));
-    assert_eq!(after_runs(&[&[bid(POSTER, 1, 1, Some(11))]]), Some(vec![10]));
+    assert_eq!(
+        after_runs(&[&[bid(POSTER, 1, 1, Some(11))]]),
+        Some(vec![10])
+    );
     assert_eq!(after_runs(&[&[bid(POSTER, 0, 1, None)], &[]]), Some(vec![]));
 }
 
@@ -91,7 +117,10 @@ fn the_third_run_with_any_change_is_the_last() {
     let raised = [bid(POSTER, 0, 1, Some(11))];
     let withdrawn = [bid(POSTER, 0, 1, None)];
     let in_another_slot = [bid(POSTER, 1, 1, Some(11))];
-    assert_eq!(after_runs(&[&raised, &[], &raised, &[], &[]]), Some(vec![11]));
+    assert_eq!(
+        after_runs(&[&raised, &[], &raised, &[], &[]]),
+        Some(vec![11])
+    );
     assert_eq!(after_runs(&[&raised, &raised, &[], &raised]), None);
     assert_eq!(after_runs(&[&withdrawn, &in_another_slot, &raised]), None);
 }
@@ -116,7 +145,10 @@ fn one_shard_takes_each_load_whichever_had_it() {
     let listed = listed(false);
     for shards in 1..=4 {
         let routing = routing(shards);
-        for (load, from) in [LOAD, LOAD + 1].into_iter().flat_map(|load| (0..6).map(move |it| (load, it))) {
+        for (load, from) in [LOAD, LOAD + 1]
+            .into_iter()
+            .flat_map(|load| (0..6).map(move |it| (load, it)))
+        {
             let takes = |index: &u16| Keeper::new(&listed, &routing, *index).takes(load, from);
             let keeper = if load == LOAD { 0 } else { from % shards };
             assert_eq!(Vec::from_iter((0..shards).filter(takes)), [keeper]);
@@ -127,12 +159,20 @@ fn one_shard_takes_each_load_whichever_had_it() {
 /// A cheating poster can sign two ciphertexts under one header, and after a disaster either could count.
 #[test]
 fn two_values_never_have_one_name() {
-    let pad = SheetPad { header: Digest::ZERO, later_key: None, offset: 0 };
+    let pad = SheetPad {
+        header: Digest::ZERO,
+        later_key: None,
+        offset: 0,
+    };
     let names = BTreeSet::from([
         pad.name(&[1]),
         pad.name(&[2]),
         SheetPad { offset: 1, ..pad }.name(&[1]),
-        SheetPad { header: Digest::of("header", &0), ..pad }.name(&[1]),
+        SheetPad {
+            header: Digest::of("header", &0),
+            ..pad
+        }
+        .name(&[1]),
     ]);
     assert_eq!(names.len(), 4);
 }
@@ -152,14 +192,21 @@ fn a_later_stage_can_award_a_spent_load_and_never_takes_an_award_back() {
 #[test]
 fn the_prices_cover_the_longest_encodings() {
     let row = RestingRow {
-        party: Party { role: u8::MAX, number: Party::NUMBER_MAX },
+        party: Party {
+            role: u8::MAX,
+            number: Party::NUMBER_MAX,
+        },
         input: u8::MAX,
         slot: u8::MAX,
         name: RestingName::of(&Digest::ZERO),
         plaintext: vec![0; 1 << 15].into(),
         ciphertext: vec![0; 1 << 15].into(),
     };
-    let load = RestingLoad { load: u64::MAX, changes: CHANGES_MAX, rows: vec![row] };
+    let load = RestingLoad {
+        load: u64::MAX,
+        changes: CHANGES_MAX,
+        rows: vec![row],
+    };
     let entry_bytes = codec::encoded_bytes(&codec::encode(&load)) as u64;
     assert!(entry_bytes <= RestingLoad::BYTES_MAX + RestingRow::BYTES_MAX + (2 << 15));
 }

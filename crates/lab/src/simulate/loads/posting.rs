@@ -176,10 +176,15 @@ pub fn draw_posts(
         (true, _) => (1, 0),
         (false, round) => (POSTS_A_ROUND_MAX, REFERENCES * round),
     };
+    // A request that comes late goes into a later window, which may have others under the same reference.
+    let first_version = match exchange.has_lasting_loads {
+        true => POSTS_A_ROUND_MAX * exchange.windows().take_while(|it| *it < window).count() as u64,
+        false => 0,
+    };
     let posts_min = u64::from(punctual && posts_max > 1);
     for version in 0..random.random_range(posts_min..=posts_max) {
         let mut post = Post::cancel(first_reference + random.random_range(0..REFERENCES));
-        post.version = Some(version);
+        post.version = Some(first_version + version);
         if random.random_ratio(4, 5) {
             let earlier = requests.values().flat_map(|it| &it.posts);
             let mut earlier = earlier.filter(|it| it.reference == post.reference);

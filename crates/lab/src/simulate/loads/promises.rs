@@ -7,9 +7,9 @@ use bulkhead_client::{Ending as Outcome, LoadUpdate};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     ledger::Ledger,
-    load::{End, Ending, LoadId, News, Run},
+    load::{End, Ending, LoadId, News, RowRefusal, Run, Span},
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// A load is never awarded twice, nor after it was called cancelled or expired. Its reference is awarded
 /// again only by a row whose poster had read that end.
@@ -134,19 +134,30 @@ pub fn each_party_was_told_the_truth(
     Ok(())
 }
 
+/// Leaves out the links, and which of an equivocator's two rows is named.
+fn essence(news: &News) -> News {
+    let mut news = news.clone();
+    news.earlier.clear();
+    for end in &mut news.ends {
+        if end.ending == Ending::Refused(RowRefusal::Equivocated) {
+            let load = Arc::make_mut(&mut end.load);
+            load.parameters.clear();
+            load.span = Span::once(0);
+        }
+    }
+    news
+}
+
 fn check_update(lives: &Lives, party: Party, seen: u64, update: &LoadUpdate) -> Result<()> {
     // The cluster goes on after the workload, in rounds whose sheets nobody looks at.
     let last = update.round.min(lives.listed.len() as u64 - 1);
     let news = update.news.iter().filter(|news| news.round <= last);
-    let news = Vec::from_iter(news.map(|news| News {
-        earlier: Vec::new(),
-        ..news.clone()
-    }));
+    let news = Vec::from_iter(news.map(essence));
     let own = lives
         .news
         .range((party, 0)..=(party, last))
         .map(|(_, news)| news);
-    let truth = Vec::from_iter(own.filter(|news| news.round > seen).cloned());
+    let truth = Vec::from_iter(own.filter(|news| news.round > seen).map(essence));
     ensure!(
         news == truth,
         "its news since round {seen} is {news:?}, and should be {truth:?}"
