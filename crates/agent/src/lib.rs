@@ -8,6 +8,13 @@
 //! It can be killed at any moment: sheets are on disk before they are sent, and results before they
 //! are shown.
 //!
+//! It has four parts, and each uses only those before it:
+//!
+//! 1. [`model`] says what follows from the owner's orders and the exchange's facts. It does no I/O.
+//! 2. [`store`] keeps those on a `Host`'s disk.
+//! 3. `driver` is the only reader of rounds, and the only signer.
+//! 4. `api` has the routes, and alone knows HTTP.
+//!
 //! Built for WebAssembly, the same agent runs inside its own page, for a bidder that has only a browser.
 
 #![cfg_attr(
@@ -15,78 +22,22 @@
     expect(dead_code, reason = "a page has no colleagues, and sends no webhooks")
 )]
 
-mod account;
-mod archive;
-mod arrivals;
-mod awards;
-mod batches;
-pub mod bid_files;
-mod bidder;
-mod bids;
-mod caller;
-mod changes;
-pub mod confirming;
-mod consent;
-mod digits;
-mod events;
-mod files;
-mod following;
-mod losses;
-mod orders;
-mod page_request;
-mod platform;
-pub mod postings;
-mod preferences;
-mod problem;
-mod profiles;
-mod program;
-mod proofs;
-mod request_checks;
-mod result_ids;
-mod results;
-mod routes;
-mod schemas;
-mod sending;
-mod spreadsheet;
-mod standing;
-mod status;
-mod successor;
+mod api;
+mod driver;
+pub mod model;
+pub mod store;
 #[cfg(test)]
 mod tests;
-mod tokens;
-mod versions;
 
-pub use preferences::NAMES_FILE;
-pub use tokens::Site;
+pub use api::{NAMES_FILE, Site};
 
-// A process serves the API to others.
+// A process serves the API to others, or calls it itself.
 #[cfg(not(target_family = "wasm"))]
-mod channel;
-#[cfg(not(target_family = "wasm"))]
-mod colleagues;
-#[cfg(not(target_family = "wasm"))]
-mod connections;
-#[cfg(not(target_family = "wasm"))]
-mod guard;
-#[cfg(not(target_family = "wasm"))]
-mod page;
-#[cfg(not(target_family = "wasm"))]
-mod port;
-#[cfg(not(target_family = "wasm"))]
-mod server;
-#[cfg(not(target_family = "wasm"))]
-mod socket;
-#[cfg(not(target_family = "wasm"))]
-mod tls;
-#[cfg(not(target_family = "wasm"))]
-pub use {
-    port::HttpPort,
-    server::{Agent, SOCKET_FILE},
-    tls::Remote,
+pub use api::{
+    local::Local,
+    serve::{Agent, HttpPort, Remote, SOCKET_FILE},
 };
 
 // A web page calls it directly.
 #[cfg(target_family = "wasm")]
-mod in_page;
-#[cfg(target_family = "wasm")]
-pub use in_page::{Answer, PageAgent};
+pub use api::in_page::{Answer, PageAgent};

@@ -210,7 +210,7 @@ async fn issue_token(
     let add = |colleagues: &mut Colleagues, held: &mut Colleagues| {
         if colleagues.values().any(|it| it.name == colleague.name) {
             let reason = "that name has a token already; revoke it first";
-            return Err(Problem::new(StatusCode::CONFLICT, reason));
+            return Err(Problem::new(Kind::Conflict, reason));
         }
         take(held, &colleague.name);
         colleagues.insert(hash(token.as_bytes()), colleague);
@@ -239,7 +239,7 @@ async fn revoke_token(
     let remove = |colleagues: &mut Colleagues, held: &mut Colleagues| {
         let Some((_, colleague)) = take(colleagues, &name).or_else(|| take(held, &name)) else {
             return Err(Problem::new(
-                StatusCode::NOT_FOUND,
+                Kind::NotFound,
                 "no token has that name",
             ));
         };
@@ -265,7 +265,7 @@ async fn resume_token(
     caller.check_owner()?;
     let mut resumed = None;
     let resume = |colleagues: &mut Colleagues, held: &mut Colleagues| {
-        let unknown = || Problem::new(StatusCode::NOT_FOUND, "no held token has that name");
+        let unknown = || Problem::new(Kind::NotFound, "no held token has that name");
         let (hash, colleague) = take(held, &name).ok_or_else(unknown)?;
         resumed = Some(colleague.clone());
         colleagues.insert(hash, colleague);

@@ -1,33 +1,24 @@
 //! The list of awards in the API. It answers from the party's own disk, with or without the cluster,
 //! but does not pass a list off as whole while it is known to lack rounds.
 
-use super::{Award, export};
-use crate::{
-    bidder::{AgentContext, TIMEOUT},
-    digits, platform,
-    problem::Problem,
-    proofs,
-};
+use super::{NamesFile, Shared, event_stream, proofs};
+use crate::{driver::AgentContext, model::{awards::Award, digits, events::Event as Told, export, history::Feed, problem::{Kind, Problem}}};
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, State},
-    http::{HeaderMap, StatusCode, header},
+    http::{HeaderMap, header},
     response::{IntoResponse, Response, sse::Event},
 };
-use bulkhead_protocol::timing;
 use futures::{TryStreamExt, stream};
 use jiff::civil::Date;
 use serde::Deserialize;
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// How many a list has if the caller does not say.
 const PAGE_AWARDS: usize = 1_000;
-/// How often a request looks whether the agent has caught up.
-const CATCHING_UP_POLL: Duration = Duration::from_millis(20);
 
-type Shared = State<Arc<AgentContext>>;
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
@@ -60,49 +51,26 @@ struct Search {
 }
 
 impl Search {
-    async fn run(self, context: &AgentContext, limit: usize) -> Result<Vec<Award>, Problem> {
+    async fn run(self, context: &AgentContext, names: &BTreeMap<String, String>, limit: usize) -> Result<Vec<Award>, Problem> {
         let text = self.search.unwrap_or_default().to_lowercase();
         let words: Vec<_> = text.split_whitespace().map(String::from).collect();
         let days = day(self.from, "0000-01-01")?..=day(self.to, "9999-12-31")?;
         if !self.unchecked {
-            await_catching_up(context).await?;
+            context.check_has_all_awards().await?;
         }
-        let names = context.names().await?;
         let is_wanted = |award: &Award| {
             let day = award.time.split('T').next().unwrap_or_default();
-            days.contains(&day.to_owned()) && award.has_words(&words, &names)
+            days.contains(&day.to_owned()) && award.has_words(&words, names)
         };
         let before = self.before.unwrap_or(u64::MAX);
         let limit = self.limit.map_or(limit, NonZeroUsize::get);
-        Ok(context.awards.find(before, limit, is_wanted).await?)
+        Ok(context.find_awards(before, limit, is_wanted).await?)
     }
 }
 
-/// Without the operators, the folder's list will do unless it is new or is known to lack rounds.
-async fn await_catching_up(context: &AgentContext) -> Result<(), Problem> {
-    let AgentContext { awards, host, .. } = context;
-    let deadline = host.now() + TIMEOUT;
-    while !awards.versions.have_caught_up() {
-        let is_cut_off = match awards.versions.so_far().first() {
-            Some(bidder) => !bidder.client.is_in_touch(),
-            None => host.now().since(context.started) > timing::SUSPECT_AFTER,
-        };
-        let is_new = awards.latest() == 0 && awards.progress.versions() == 0;
-        if is_cut_off && !is_new && !awards.progress.has_gaps() {
-            break;
-        }
-        if host.now() > deadline {
-            let reason = "the agent has yet to look through rounds that this folder has missed; \
-                with unchecked=true it gives the awards that it has so far";
-            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason));
-        }
-        host.sleep(CATCHING_UP_POLL).await;
-    }
-    Ok(())
-}
 
 /// In the form that sorts as text.
-pub(super) fn day(text: Option<String>, default: &str) -> Result<String, Problem> {
+fn day(text: Option<String>, default: &str) -> Result<String, Problem> {
     let text = text.as_deref().unwrap_or(default);
     match text.parse::<Date>() {
         // The parser takes a time and an offset too, and drops them.
@@ -119,9 +87,11 @@ pub(super) fn day(text: Option<String>, default: &str) -> Result<String, Problem
 ))]
 async fn list_awards(
     State(context): Shared,
+    Extension(names): Extension<NamesFile>,
     Query(search): Query<Search>,
 ) -> Result<Json<Vec<Award>>, Problem> {
-    Ok(Json(search.run(&context, PAGE_AWARDS).await?))
+    let names = names.read(&context).await?;
+    Ok(Json(search.run(&context, &names, PAGE_AWARDS).await?))
 }
 
 /// The same for a spreadsheet
@@ -130,10 +100,11 @@ async fn list_awards(
 ))]
 async fn export_awards(
     State(context): Shared,
+    Extension(names): Extension<NamesFile>,
     Query(search): Query<Search>,
 ) -> Result<impl IntoResponse, Problem> {
-    let awards = search.run(&context, usize::MAX).await?;
-    let names = context.names().await?;
+    let names = names.read(&context).await?;
+    let awards = search.run(&context, &names, usize::MAX).await?;
     let file = context
         .host
         .compute(move || export::to_csv(&awards, &names))
@@ -146,35 +117,17 @@ async fn export_awards(
 /// A file for `bulkhead verify`, also if the award was made under an earlier version of the rule. It takes an operator.
 #[utoipa::path(get, path = "/v1/awards/{id}/proof", params(("id" = u64, Path)), responses(
     (status = OK, description = "The file, to be saved byte for byte", body = Object),
-    (status = NOT_FOUND, description = "There is no such award, or it is of another deployment", body = Problem),
+    (status = NOT_FOUND, description = "There is no such award", body = Problem),
 ))]
 async fn prove_listed_award(
     State(context): Shared,
     Path(id): Path<u64>,
 ) -> Result<Response, Problem> {
-    let Some((award, batch_name)) = context.awards.get(id).await? else {
-        return Err(Problem::new(StatusCode::NOT_FOUND, "no award has that id"));
+    let Some(award) = context.award(id).await? else {
+        return Err(Problem::new(Kind::NotFound, "no award has that id"));
     };
-    let found = context
-        .host
-        .timeout(TIMEOUT, context.awards.versions.all())
-        .await;
-    if context.awards.is_void(&batch_name) {
-        return Err(Problem::new(
-            StatusCode::NOT_FOUND,
-            "a refounding has declared that award void",
-        ));
-    }
-    found.ok_or_else(Problem::unreachable)?;
-    if let Some((bidder, window)) = context.awards.origin_of(&batch_name) {
-        let proving = bidder.client.prove_award(window, award.auction);
-        return proofs::download(&bidder, &format!("award-{id}.json"), proving).await;
-    }
-    let reason = format!(
-        "that award is of `{}`, which bidder.toml no longer names",
-        award.deployment
-    );
-    Err(Problem::new(StatusCode::NOT_FOUND, reason))
+    let bidder = context.bidder().await?;
+    proofs::download(&bidder, &format!("award-{id}.json"), context.prove(&bidder, &award)).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -187,8 +140,8 @@ struct After {
 
 /// Awards as they are made
 ///
-/// Server-sent events, one for each award and in order. To carry on without a gap after a break, a restart of
-/// the agent or a new version of the rule, send the last id as `Last-Event-ID`.
+/// Server-sent events, one for each award and in order. To carry on without a gap on this folder or
+/// any other of the party's, send the last id as `Last-Event-ID`.
 #[utoipa::path(get, path = "/v1/awards/stream", params(After), responses(
     (status = OK, description = "An endless stream", body = Award, content_type = "text/event-stream"),
 ))]
@@ -197,35 +150,27 @@ async fn stream_awards(
     Query(After { after }): Query<After>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let latest = context.awards.latest();
-    let seen = match headers.get("last-event-id") {
-        Some(id) => id.to_str().ok().and_then(|id| id.parse().ok()),
-        None => Some(after.unwrap_or(latest)),
+    let seen = match (headers.get("last-event-id"), after) {
+        (Some(id), _) => {
+            let id = id.to_str().ok().and_then(|id| id.parse().ok());
+            id.ok_or_else(|| Problem::invalid("no award has that id"))?
+        }
+        (None, Some(after)) => after,
+        (None, None) => match context.present_position() {
+            Some(position) => position,
+            None => context.welcomed().await.map(|it| it.joining_position())?,
+        },
     };
-    // The id is from another folder, or from before a lost disk. Waiting for it would skip awards.
-    let Some(seen) = seen.filter(|seen| *seen <= latest) else {
-        return Err(Problem::invalid("no award has that id"));
-    };
-    let resumes = after.is_some() || headers.contains_key("last-event-id");
-    if resumes && context.awards.batches.lineage.doubts(seen) {
-        return Err(Problem::invalid(
-            "this list was restored or made anew, and its stream has not sent that id since; \
-            start again from 0, and tell repeats by deployment, round, stage and auction",
-        ));
-    }
-    let batches = stream::try_unfold((context, seen), async |(context, mut seen)| {
+    context.check_position(seen)?;
+    let pages = stream::try_unfold((context, seen), async |(context, mut seen)| {
         let mut events = Vec::new();
-        for award in context.awards.after(seen).await? {
+        let told = context.next_events(Feed::Awards, seen).await?;
+        for award in told.iter().filter_map(Told::award) {
             seen = award.id;
             let event = Event::default().id(seen.to_string());
-            events.push(anyhow::Ok(event.data(digits::to_json(&award)?)));
+            events.push(anyhow::Ok(event.data(digits::to_json(award)?)));
         }
-        context
-            .awards
-            .batches
-            .note_given(seen, &context.host)
-            .await?;
         anyhow::Ok(Some((stream::iter(events), (context, seen))))
     });
-    Ok(platform::event_stream(batches.try_flatten()))
+    Ok(event_stream(pages.try_flatten()))
 }

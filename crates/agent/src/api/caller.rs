@@ -1,10 +1,9 @@
 //! Whom a request comes from, and what they may do.
 
-use crate::{problem::Problem, tokens::Colleague};
+use crate::model::{problem::{Kind, Problem}, tokens::Colleague};
 use axum::{
     Extension,
     extract::Request,
-    http::StatusCode,
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -17,11 +16,18 @@ pub enum Caller {
 }
 
 impl Caller {
+    pub fn colleague(self) -> Option<Colleague> {
+        match self {
+            Self::Owner => None,
+            Self::Colleague(colleague) => Some(colleague),
+        }
+    }
+
     pub fn check_owner(&self) -> Result<(), Problem> {
         match self {
             Self::Owner => Ok(()),
             Self::Colleague(_) => Err(Problem::new(
-                StatusCode::FORBIDDEN,
+                Kind::Forbidden,
                 "only the owner can do that, on the agent's own machine",
             )),
         }
@@ -40,7 +46,7 @@ pub async fn refuse_changes_by_readers(
         && !request.method().is_safe()
     {
         let reason = "nothing was done, because this token is read-only";
-        return Problem::new(StatusCode::FORBIDDEN, reason).into_response();
+        return Problem::new(Kind::Forbidden, reason).into_response();
     }
     next.run(request).await
 }

@@ -1,19 +1,11 @@
 //! Listing what is offered, and answering.
 
-use super::{CONFIRM, Confirming, OFFERED};
-use crate::{
-    bidder::{AgentContext, TIMEOUT},
-    bids::Bid,
-    orders::{self, NewBid, Rows},
-    problem::Problem,
-    profiles::Profile,
-    routes::{Change, Checking, Naming, Options, Round, Sending, Target, send},
-};
+use super::{Change, Checking, Naming, Round, Sending, Shared, bids::{Options, Target, send}};
+use crate::{driver::{AgentContext, TIMEOUT}, model::{bids::Bid, confirming::{CONFIRM, Confirming, OFFERED}, orders::{self, NewBid, Rows}, problem::{Kind, Problem}, results::Profile}};
 use axum::{
     Json,
     body::Bytes,
     extract::{Path, Query, State},
-    http::StatusCode,
     response::Response,
 };
 use serde::Serialize;
@@ -22,7 +14,6 @@ use std::{collections::BTreeMap, sync::Arc};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-type Shared = State<Arc<AgentContext>>;
 
 /// An auction that is offered to this party, or to another after this one has bid.
 #[derive(Serialize, ToSchema)]
@@ -59,10 +50,10 @@ async fn offered(
     Path(Round { round }): Path<Round>,
     Query(checking): Query<Checking>,
 ) -> Result<Json<Vec<OfferedAuction>>, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let Some(rule) = Confirming::of(bidder.interface()) else {
         let reason = "under this rule an award is final, and nobody confirms it";
-        return Err(Problem::new(StatusCode::NOT_FOUND, reason));
+        return Err(Problem::new(Kind::NotFound, reason));
     };
     let window = bidder.window(round, rule.offer_stage);
     let is_read = window < *bidder.awaited.borrow();
@@ -70,7 +61,7 @@ async fn offered(
     // An empty list would be taken to mean that nothing needs an answer.
     if !is_read && current.is_some_and(|(current, _)| current <= window) {
         let reason = format!("round {round} has made no offers yet");
-        return Err(Problem::new(StatusCode::CONFLICT, reason));
+        return Err(Problem::new(Kind::Conflict, reason));
     }
     let results = bidder.host.timeout(TIMEOUT, bidder.results(window)).await;
     let results = results.ok_or_else(Problem::unreachable)??;

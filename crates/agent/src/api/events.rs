@@ -1,23 +1,22 @@
 //! The feed and the webhook in the API. They answer from the party's own disk, with or without the cluster.
 
-use super::{
-    Event,
-    webhook::{WebhookStatus, check_url},
-};
-use crate::{bidder::AgentContext, caller::Caller, problem::Problem};
+use super::{Shared, caller::Caller};
+use crate::{driver::AgentContext, model::{events::Event, history::Feed, problem::Problem, state::Change, webhook::Endpoint}};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use axum::{
     Extension, Json,
     body::Bytes,
-    extract::{Query, State},
+    extract::{Query, State}, http::Uri,
 };
-use serde::Deserialize;
-use std::{sync::Arc, time::Duration};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const PAGE_EVENTS: usize = 1_000;
+const URL_BYTES_MAX: usize = 2_000;
 
-type Shared = State<Arc<AgentContext>>;
 type WebhookAnswer = Result<Json<Option<WebhookStatus>>, Problem>;
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
@@ -47,12 +46,50 @@ struct NewWebhook {
     after: Option<u64>,
 }
 
-/// A later id is from another folder, or from before a lost disk. Waiting for it would skip events.
-fn check_id(context: &AgentContext, id: u64) -> Result<(), Problem> {
-    if id > context.events.latest() {
-        return Err(Problem::invalid("no event has that id"));
+
+#[derive(Serialize, ToSchema)]
+struct WebhookStatus {
+    url: String,
+    /// For the receiver's Standard Webhooks library.
+    secret: String,
+    /// The id of the last event that the receiver has taken, or is not to get.
+    delivered: u64,
+    /// Why the last attempt failed. Null if it did not.
+    failure: Option<String>,
+}
+
+fn webhook_status(context: &AgentContext) -> Option<WebhookStatus> {
+    let state = context.store.state();
+    let endpoint = state.webhook.as_ref()?;
+    let latest = state.market.history.latest(Feed::Events);
+    Some(WebhookStatus {
+        url: endpoint.url.clone(),
+        secret: format!("whsec_{}", BASE64_STANDARD.encode(endpoint.secret)),
+        delivered: state.market.delivered.unwrap_or(0).min(latest),
+        failure: context.webhook_failure.lock().clone(),
+    })
+}
+
+/// Events have private prices, so they leave the machine only over TLS.
+fn check_url(url: &str) -> Result<(), &'static str> {
+    const FORM: &str = "write the address as https://host/path, in 2,000 bytes at most";
+    let uri: Uri = url.parse().map_err(|_| FORM)?;
+    let authority = uri.authority().ok_or(FORM)?;
+    if authority.as_str().contains('@') {
+        return Err("the address may have no user or password; check the signature instead");
     }
-    Ok(())
+    let host = authority.host();
+    let has_bad_port = authority.as_str() != host && authority.port().is_none();
+    if url.len() > URL_BYTES_MAX || host.is_empty() || has_bad_port {
+        return Err(FORM);
+    }
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    match uri.scheme_str() {
+        Some("https") => Ok(()),
+        Some("http") if address.is_ok_and(|it| it.is_loopback()) => Ok(()),
+        Some("http") => Err("events have private prices, so use https, or http to 127.0.0.1"),
+        _ => Err(FORM),
+    }
 }
 
 /// What has happened to this party, in order
@@ -63,25 +100,9 @@ async fn list_events(
     State(context): Shared,
     Query(Page { after, wait_ms }): Query<Page>,
 ) -> Result<Json<Vec<Event>>, Problem> {
-    check_id(&context, after)?;
-    let batches = &context.events.batches;
-    if batches.lineage.doubts(after) {
-        return Err(Problem::invalid(
-            "these events were restored or made anew, and no page has had that id since; \
-            start again from 0, and tell repeats by their keys",
-        ));
-    }
+    context.check_position(after)?;
     let wait = Duration::from_millis(wait_ms.into());
-    let next = context.host.timeout(wait, batches.after(after)).await;
-    let page = context.events.page(after, PAGE_EVENTS).await;
-    let last = match (&page, next) {
-        (Ok(page), _) => after + page.len() as u64,
-        // The error tells the reader to skip that batch.
-        (Err(_), Some(Ok(damaged))) => damaged.last,
-        (Err(_), _) => after,
-    };
-    batches.note_given(last, &context.host).await?;
-    Ok(Json(page?))
+    Ok(Json(context.events(after, PAGE_EVENTS, wait).await?))
 }
 
 /// Where events are sent, and how far that has got
@@ -92,7 +113,7 @@ async fn list_events(
 ))]
 async fn webhook(State(context): Shared, Extension(caller): Extension<Caller>) -> WebhookAnswer {
     caller.check_owner()?;
-    Ok(Json(context.webhook.status().await))
+    Ok(Json(webhook_status(&context)))
 }
 
 /// Have each event sent to an address
@@ -111,10 +132,22 @@ async fn put_webhook(
     let NewWebhook { url, after } =
         serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
     check_url(&url).map_err(Problem::invalid)?;
-    check_id(&context, after.unwrap_or(0))?;
-    let latest = context.events.latest();
-    context.webhook.set(url, after, latest).await?;
-    Ok(Json(context.webhook.status().await))
+    context.check_position(after.unwrap_or(0))?;
+    #[cfg(not(target_family = "wasm"))]
+    let user = super::serve::loopback::listening_user(&url);
+    #[cfg(target_family = "wasm")]
+    let user = None;
+    let secret = context.host.rng().random();
+    let now = context.present_position();
+    let setting = context.store.change(|state| {
+        let old = state.webhook.as_ref();
+        let position = after.or(old.and(state.market.delivered)).or(now);
+        let endpoint = Endpoint::after(old, Endpoint { url, secret, user });
+        anyhow::Ok(vec![Change::Webhook(Some(endpoint)), Change::Delivered(position)])
+    });
+    setting.await?;
+    *context.webhook_failure.lock() = None;
+    Ok(Json(webhook_status(&context)))
 }
 
 /// Stop sending events
@@ -126,6 +159,6 @@ async fn remove_webhook(
     Extension(caller): Extension<Caller>,
 ) -> WebhookAnswer {
     caller.check_owner()?;
-    context.webhook.remove().await?;
+    context.store.make(Change::Webhook(None)).await?;
     Ok(Json(None))
 }

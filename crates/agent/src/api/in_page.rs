@@ -1,25 +1,17 @@
 //! The agent inside its own page. It listens nowhere, so its only caller is its owner.
 
-use crate::{
-    arrivals::{Position, next_serial},
-    bidder::AgentContext,
-    caller::Caller,
-    page_request::Head,
-    platform, routes,
-};
+use super::{Caller, NamesFile, Site, api, page_request::Head};
+use crate::driver::{AgentContext, Duty, arrivals::{Position, next_serial}};
 use anyhow::Result;
-use axum::{Router, body::to_bytes, response::IntoResponse};
+use axum::{Extension, Router, body::to_bytes, response::IntoResponse};
 use bulkhead_client::{Config, Focus};
-use bulkhead_host::{Host, browser::Store};
-use std::{convert::Infallible, path::Path, sync::Arc};
+use bulkhead_host::Host;
+use std::{convert::Infallible, sync::Arc};
 use tower_service::Service;
 
-/// The agent's folder in the store.
-const HOME: &str = "agent";
 
 pub struct PageAgent {
     context: Arc<AgentContext>,
-    config: Config,
     api: Router,
 }
 
@@ -31,24 +23,16 @@ pub struct Answer {
 }
 
 impl PageAgent {
-    pub async fn open(host: Host, store: Store, config: Config) -> Result<Self> {
-        platform::mount(store, HOME).await?;
-        let context = Arc::new(AgentContext::open(host, &config, Path::new(HOME))?);
-        let api = routes::api(context.clone());
-        Ok(Self {
-            context,
-            config,
-            api,
-        })
+    pub async fn open(host: Host, config: Config) -> Result<Self> {
+        let context = Arc::new(AgentContext::open(host, config).await?);
+        let api = api(context.clone(), NamesFile(None)).layer(Extension(None::<Site>));
+        Ok(Self { context, api })
     }
 
     /// Ends only if it cannot go on: the storage has failed, the account has replaced its keys, or the
     /// operators have certified two histories.
     pub async fn run(&self) -> Result<Infallible> {
-        let config = self.config.clone();
-        self.context
-            .attend(config, Path::new(HOME), Focus::OWN)
-            .await
+        self.context.attend(Focus::OWN, Duty::Standing).await
     }
 
     /// Carries out a request of `page/api.js`. Changes count in the order in which they come here.

@@ -1,154 +1,239 @@
-//! The API of loads. A load never changes and a cancellation is final, so requests need no order.
+//! The API of loads.
 
-use super::{
-    Entry, Load,
-    adding::Options,
-    life::{Life, LoadState},
-    list::{FIRST_COLUMNS, LoadSearch},
-    store::Contents,
-};
+use super::{Answer, Change, Checking, Naming, ReadBack, Shared, patience, status_of};
 use crate::{
-    bidder::{AgentContext, Bidder, TIMEOUT},
-    orders,
-    postings::rows::{self, NewPosting},
-    problem::{Doubt, Problem},
-    routes::{ReadBack, is_csv},
-    spreadsheet,
+    driver::{AgentContext, Bidder, ListSource, loads::Posted},
+    model::{
+        bids::BidStatus,
+        load_rows::{self, GivenReference, Intent, LoadBody, NewLoad, Request},
+        loads::{FIRST_COLUMNS, Load, LoadState, Span},
+        orders,
+        problem::{Kind, Problem},
+        spreadsheet,
+    },
 };
 use axum::{
     Json,
     body::Bytes,
     extract::{Path, Query, State},
-    http::{HeaderMap, StatusCode, header},
+    http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use bulkhead_language::table::Parsed;
-use bulkhead_protocol::ledger::OPEN_ROUNDS;
+use bulkhead_language::table::{Parsed, Posting};
+use bulkhead_protocol::load::Reference;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use utoipa::{IntoParams, ToSchema};
+use utoipa::{IntoParams, IntoResponses, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const PAGE_LOADS: usize = 1_000;
 
-type Shared = State<Arc<AgentContext>>;
-
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
-        .routes(routes!(list_loads, add_loads))
+        .routes(routes!(list_loads, post_loads))
         .routes(routes!(export_loads))
-        .routes(routes!(load, cancel_load))
+        .routes(routes!(load, put_load, cancel_load))
+        .routes(routes!(change_terms))
         .routes(routes!(cancel_loads))
         .routes(routes!(resume_loads))
 }
 
-#[derive(Serialize, ToSchema)]
-struct LoadList {
-    /// The highest reference first.
-    loads: Vec<Load>,
-    /// How many of all the party's loads are in each state.
-    #[schema(value_type = HashMap<String, u32>)]
-    counts: BTreeMap<LoadState, usize>,
-    /// Why some that were due could not be posted or withdrawn at the last try, such as a full quota.
-    hindrance: Option<String>,
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct LoadPath {
+    /// The poster's own name for the load, such as `PO-4711`.
+    reference: String,
 }
-
-#[derive(Serialize, ToSchema)]
-struct AddedLoads {
-    /// How many of the rows were not loads already.
-    new: usize,
-    /// What was passed over in a CSV file, and whether some rows are loads that have ended.
-    notes: Vec<String>,
-}
-
-#[derive(Deserialize, ToSchema, PartialEq, Eq, PartialOrd, Ord)]
-struct LoadReference(#[serde(deserialize_with = "crate::digits::number_or_string")] u64);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Resumption {
-    /// You vouch that none was awarded in a round that the operators have lost.
+struct Options {
+    /// The default is the next.
+    first_round: Option<u64>,
+    /// How many rounds after an unsold run the next is due. The default is a minute's worth, or 1 if rounds are closed by hand.
+    every: Option<u32>,
+    /// With neither this nor `expires`, a load runs once.
+    last_round: Option<u64>,
+    /// A load runs in no round that is due to close after this time.
+    #[param(format = DateTime)]
+    expires: Option<String>,
+    /// The ids of awarded or cancelled loads whose references are to be tendered again, with commas between them.
+    again: Option<String>,
+    /// Take dates that are past and amounts of zero.
     #[serde(default)]
-    unrecorded: bool,
+    unusual: bool,
+    /// How long to wait for what is sent to be saved. The default is 20,000.
+    wait_ms: Option<u32>,
+    /// Send nothing. Answer with the refusal that the request would get, or else with the rows as the agent has understood them.
+    #[serde(default)]
+    dry_run: bool,
 }
 
-fn find(contents: &Contents, reference: u64) -> Result<&Entry, Problem> {
-    contents.entries.get(&reference).ok_or_else(|| {
-        let reason = format!("no load has the reference {reference}, so nothing was done");
-        Problem::new(StatusCode::NOT_FOUND, reason)
-    })
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Waiting {
+    /// How long to wait for what is sent to be saved. The default is 20,000.
+    wait_ms: Option<u32>,
 }
 
-fn references_in(body: &[u8]) -> Result<BTreeSet<LoadReference>, Problem> {
-    let rows = orders::json_rows(body, "references, such as [7, 8]")?.into_iter();
-    let references: Result<_, _> = rows.map(|(_, reference)| reference).collect();
-    references.map_err(|error| Problem::invalid(format!("a reference is wrong: {error}")))
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct LoadSearch {
+    /// Only those in this state.
+    #[param(inline)]
+    state: Option<LoadState>,
+    /// Only those that have each of these words in their reference or a parameter.
+    #[serde(default)]
+    search: String,
+    /// Only those that come after this reference. For the next page, give the last of this one.
+    before: Option<String>,
+    /// The default is 1,000 in a list, and all in a file.
+    limit: Option<usize>,
+    /// Give what the folder has at once, without asking the operators.
+    #[serde(default)]
+    unchecked: bool,
 }
 
-/// Cancels all of these or none, and gives them as they then are.
-async fn cancel(
-    context: &AgentContext,
-    references: BTreeSet<LoadReference>,
-) -> Result<Vec<Load>, Problem> {
-    let editing = context.loads.change(|contents, change| {
-        let mut loads = Vec::new();
-        for LoadReference(reference) in references {
-            let entry = find(contents, reference)?;
-            let life = change.edit(entry, Life::cancel);
-            loads.push(Load {
-                life,
-                ..entry.load.clone()
-            });
-        }
-        Ok(loads)
-    });
-    editing.await
+#[derive(Serialize, ToSchema)]
+struct LoadList {
+    /// The highest reference first. A longer one is higher.
+    loads: Vec<Load>,
+    /// How many of all the party's loads are in each state.
+    #[schema(value_type = HashMap<String, u32>)]
+    counts: BTreeMap<LoadState, usize>,
 }
 
-impl Bidder {
-    /// Waits until the loads are past the rounds that the agent has missed, any of which could hold them again.
-    async fn await_current_loads(&self) -> anyhow::Result<()> {
-        let open = self.client.calendar().await.open;
-        let market = self.market();
-        let is_behind = |round| round + OPEN_ROUNDS < open.round;
-        let mut changes = self.loads.subscribe();
-        while self
-            .loads
-            .first_unread_round(&market)
-            .await?
-            .is_some_and(is_behind)
-        {
-            changes.changed().await?;
-        }
-        Ok(())
+/// Only [`IntoResponses`] reads it.
+#[expect(dead_code)]
+#[derive(IntoResponses)]
+enum PostingAnswer {
+    /// All are saved, and the exchange runs them from here on.
+    #[response(status = OK)]
+    Saved(Posted),
+    /// Some are not saved yet. The agent goes on sending them until the window closes.
+    #[response(status = ACCEPTED)]
+    Pending(Posted),
+    /// The operators refused some, a later request came first, or the request needs confirming.
+    #[response(status = CONFLICT)]
+    Refused(Problem),
+    /// Some are wrong. None was sent.
+    #[response(status = UNPROCESSABLE_ENTITY)]
+    Wrong(Problem),
+}
+
+impl Options {
+    fn read(&self, is_single: bool) -> Result<(Span, Intent), Problem> {
+        let span = Span {
+            first_round: self.first_round,
+            every: self.every,
+            last_round: self.last_round,
+            expires: self.expires.clone(),
+        };
+        span.check().map_err(Problem::invalid)?;
+        let ids = self.again.iter().flat_map(|it| it.split(','));
+        let again: Result<_, _> = ids.map(str::parse).collect();
+        let advice = "`again` takes the ids of the loads to tender again, as in again=12,40";
+        let intent = Intent {
+            again: again.map_err(|_| Problem::invalid(advice))?,
+            is_unusual: self.unusual,
+            is_single,
+        };
+        Ok((span, intent))
     }
+}
+
+impl LoadSearch {
+    async fn run(self, context: &AgentContext, default_limit: usize) -> Result<LoadList, Problem> {
+        let before = self.before.as_deref().map(reference_in).transpose()?;
+        let unlisted = context.unlisted_rows(!self.unchecked).await?;
+        let store = context.store.clone();
+        let searching = move || {
+            let search = self.search.to_lowercase();
+            let words = Vec::from_iter(search.split_whitespace());
+            let mut list = LoadList {
+                loads: Vec::new(),
+                counts: BTreeMap::new(),
+            };
+            for load in store.state().market.loads.all(&unlisted).rev() {
+                *list.counts.entry(load.state).or_default() += 1;
+                if list.loads.len() < self.limit.unwrap_or(default_limit)
+                    && before.as_ref().is_none_or(|it| load.reference < *it)
+                    && self.state.is_none_or(|state| state == load.state)
+                    && (words.is_empty() || load.has_words(&words))
+                {
+                    list.loads.push(load);
+                }
+            }
+            list
+        };
+        Ok(context.host.compute(searching).await)
+    }
+}
+
+fn reference_in(text: &str) -> Result<Reference, Problem> {
+    load_rows::reference(text).map_err(Problem::invalid)
+}
+
+fn references_in(body: &[u8]) -> Result<BTreeSet<Reference>, Problem> {
+    let rows = orders::json_rows::<GivenReference>(body, "references, such as [\"PO-4711\", 8]")?;
+    let read = |(_, given): (_, Result<GivenReference, String>)| {
+        reference_in(&String::from(given.map_err(Problem::invalid)?))
+    };
+    rows.into_iter().map(read).collect()
+}
+
+fn respond(posted: Posted) -> Result<Response, Problem> {
+    Ok((status_of(&posted.sent)?, Json(posted)).into_response())
+}
+
+async fn post(
+    context: &AgentContext,
+    change: Change,
+    options: Options,
+    is_single: bool,
+    read: impl FnOnce(&Bidder) -> Result<Parsed<Posting>, Problem> + Send + 'static,
+) -> Result<Response, Problem> {
+    let arrival = context.arrivals.add(change.position);
+    let bidder = context.poster().await?;
+    let (span, intent) = options.read(is_single)?;
+    let reader = bidder.clone();
+    let reading = move || {
+        let Parsed { rows, notes } = read(&reader)?;
+        if rows.is_empty() {
+            return Err(Problem::invalid("there are no loads in it"));
+        }
+        let with_span = |(row, it): (_, Result<_, _>)| (row, it.map(|it| (it, span.clone())));
+        let rows = rows.into_iter().map(with_span).collect();
+        let request = Request::of(rows, intent, reader.interface(), reader.client.party())?;
+        Ok((request, notes))
+    };
+    let (request, mut notes) = context.host.compute(reading).await?;
+    if options.dry_run {
+        drop(arrival);
+        notes.extend(bidder.rehearse(&request).await?);
+        return Ok(Json(ReadBack { rows: request.rows, notes }).into_response());
+    }
+    let wait = patience(options.wait_ms);
+    let mut posted = bidder.post(arrival, change.name, request, wait).await?;
+    posted.sent.notes.extend(notes);
+    respond(posted)
 }
 
 /// This party's loads, and what has become of each
+///
+/// In an outage it gives what the folder has.
 #[utoipa::path(get, path = "/v1/loads", params(LoadSearch), responses(
-    (status = OK, description = "From its own disk", body = LoadList),
+    (status = OK, description = "The last under each reference", body = LoadList),
 ))]
-async fn list_loads(State(context): Shared, Query(search): Query<LoadSearch>) -> Json<LoadList> {
-    let store = context.loads.lock().await;
-    let mut counts = BTreeMap::new();
-    for entry in store.contents.entries.values() {
-        *counts.entry(entry.load.life.state).or_default() += 1;
-    }
-    Json(LoadList {
-        loads: search.run(&store.contents, PAGE_LOADS),
-        counts,
-        hindrance: context
-            .loads
-            .hindrances
-            .lock()
-            .values()
-            .next_back()
-            .cloned(),
-    })
+async fn list_loads(State(context): Shared, Query(search): Query<LoadSearch>) -> Answer<LoadList> {
+    Ok(Json(search.run(&context, PAGE_LOADS).await?))
 }
 
 /// The same for a spreadsheet
@@ -161,76 +246,131 @@ async fn export_loads(
     State(context): Shared,
     Query(search): Query<LoadSearch>,
 ) -> Result<impl IntoResponse, Problem> {
-    let loads = search.run(&context.loads.lock().await.contents, usize::MAX);
+    let loads = search.run(&context, usize::MAX).await?.loads;
     let write = move || spreadsheet::to_csv(&FIRST_COLUMNS, loads.iter().map(Load::cells));
     let file = context.host.compute(write).await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], file))
 }
 
-/// Have auctions posted until they are awarded
+/// Post, change or cancel many loads
 ///
-/// The rows are those of postings, and each reference is its load's id. If any row is wrong, none is kept. A repeat changes nothing.
-#[utoipa::path(post, path = "/v1/loads", params(Options),
-    request_body(content((Vec<NewPosting> = "application/json"), (String = "text/csv"))),
-    responses(
-        (status = OK, description = "They are on disk, and the agent posts them while it runs", body = AddedLoads),
-        (status = UNPROCESSABLE_ENTITY, description = "None was kept", body = Problem),
-    ))]
-async fn add_loads(
+/// A CSV file has the columns `reference`, the parameters that a poster chooses, and perhaps `withdraw` and those of the
+/// poster's own inputs, such as `terms.reserve`. If any row is wrong, none is sent. A row replaces the live load of its
+/// reference, and is passed over if that load is awarded or cancelled. So it is safe to send a file again.
+#[utoipa::path(post, path = "/v1/loads", params(Options, Naming), responses(PostingAnswer),
+    request_body(content((Vec<NewLoad> = "application/json"), (String = "text/csv"))))]
+async fn post_loads(
     State(context): Shared,
+    change: Change,
     Query(options): Query<Options>,
-    headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let bidder = context.bidder().await?;
-    bidder.check_poster()?;
-    let reader = bidder.clone();
-    let read = move || {
-        let Parsed { rows, notes } = rows::read(&body, is_csv(&headers), reader.interface())?;
-        let (_, rows) = reader.check_postings(rows)?;
-        reader.check_as_loads(&rows).map(|()| (rows, notes))
-    };
-    let (rows, mut notes) = context.host.compute(read).await?;
-    let read_back = options.dry_run.then(|| rows.clone());
-    let new = bidder.add_loads(rows, options, &mut notes).await?;
-    if let Some(rows) = read_back {
-        return Ok(Json(ReadBack { rows, notes }).into_response());
-    }
-    Ok(Json(AddedLoads { new, notes }).into_response())
+    let is_csv = change.is_csv;
+    let read = move |bidder: &Bidder| load_rows::read(&body, is_csv, bidder.interface());
+    post(&context, change, options, false, read).await
 }
 
 /// One load
-#[utoipa::path(get, path = "/v1/loads/{reference}", params(("reference" = u64, Path)), responses(
-    (status = OK, description = "From the party's own disk", body = Load),
+#[utoipa::path(get, path = "/v1/loads/{reference}", params(LoadPath, Checking), responses(
+    (status = OK, description = "The last under that reference", body = Load),
     (status = NOT_FOUND, description = "There is no such load", body = Problem),
 ))]
-async fn load(State(context): Shared, Path(reference): Path<u64>) -> Result<Json<Load>, Problem> {
-    let store = context.loads.lock().await;
-    Ok(Json(find(&store.contents, reference)?.load.clone()))
+async fn load(
+    State(context): Shared,
+    Path(LoadPath { reference }): Path<LoadPath>,
+    Query(checking): Query<Checking>,
+) -> Answer<Load> {
+    let references = [reference_in(&reference)?].into();
+    let is_checked = matches!(checking.source(), ListSource::Operators);
+    Ok(Json(context.loads(&references, is_checked).await?.remove(0)))
+}
+
+/// Post or change one load
+///
+/// A change makes a new load, with another id, from the next round on.
+#[utoipa::path(put, path = "/v1/loads/{reference}", params(LoadPath, Options, Naming), request_body = LoadBody, responses(PostingAnswer))]
+async fn put_load(
+    State(context): Shared,
+    change: Change,
+    Path(LoadPath { reference }): Path<LoadPath>,
+    Query(options): Query<Options>,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let posting = |body: LoadBody| Posting {
+        reference,
+        parameters: Some(body.parameters),
+        inputs: body.inputs,
+    };
+    let posting = serde_json::from_slice(&body).map(posting);
+    let rows = vec![(0, posting.map_err(|error| error.to_string()))];
+    post(&context, change, options, true, |_| Ok(rows.into())).await
+}
+
+/// Change a load's terms
+///
+/// In an auction that takes bids they count at once, and in its later ones too. Otherwise the load is posted again with them.
+#[utoipa::path(put, path = "/v1/loads/{reference}/terms", params(LoadPath, Waiting, Naming), responses(PostingAnswer),
+    request_body(content = Object, description = "All of the poster's own inputs, by name"))]
+async fn change_terms(
+    State(context): Shared,
+    change: Change,
+    Path(LoadPath { reference }): Path<LoadPath>,
+    Query(Waiting { wait_ms }): Query<Waiting>,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let arrival = context.arrivals.add(change.position);
+    let inputs: Map<String, Value> = serde_json::from_slice(&body)
+        .map_err(|error| Problem::invalid(format!("expected your inputs by name: {error}")))?;
+    let bidder = context.poster().await?;
+    let references = [reference_in(&reference)?].into();
+    let load = context.loads(&references, true).await?.remove(0);
+    let changing = bidder.change_terms(arrival, change.name, load, inputs, patience(wait_ms));
+    respond(changing.await?)
+}
+
+/// Cancels all of these or none, and gives them as they then are.
+async fn cancel(
+    context: &AgentContext,
+    change: Change,
+    references: BTreeSet<Reference>,
+    wait_ms: Option<u32>,
+) -> Result<Vec<Load>, Problem> {
+    let arrival = context.arrivals.add(change.position);
+    let bidder = context.poster().await?;
+    let request = Request::cancelling(references.iter().cloned());
+    let posted = bidder.post(arrival, None, request, patience(wait_ms)).await?;
+    status_of(&posted.sent)?;
+    // Nobody may take the freight for being on its way back, while the request can still be lost.
+    if posted.sent.status != BidStatus::Saved {
+        let reason = "the cancellation is not saved yet, so the load may go on running; send it again";
+        return Err(Problem::new(Kind::Unavailable, reason));
+    }
+    context.loads(&references, false).await
 }
 
 /// Cancel a load
 ///
-/// It is posted no more, and withdrawn from the next listing. An auction that is open may still award it,
-/// so it is free only once its state is `cancelled` or `expired`.
-#[utoipa::path(delete, path = "/v1/loads/{reference}", params(("reference" = u64, Path)), responses(
+/// An auction that is open may still award it, so it is free only once its state is `cancelled` or `expired`.
+#[utoipa::path(delete, path = "/v1/loads/{reference}", params(LoadPath, Waiting), responses(
     (status = OK, description = "It has ended without an award", body = Load),
-    (status = ACCEPTED, description = "The request is on disk", body = Load),
+    (status = ACCEPTED, description = "The cancellation is saved, and takes effect with the next round", body = Load),
     (status = NOT_FOUND, description = "There is no such load", body = Problem),
     (status = CONFLICT, description = "It is awarded, or may be", body = Problem),
 ))]
 async fn cancel_load(
     State(context): Shared,
-    Path(reference): Path<u64>,
+    change: Change,
+    Path(LoadPath { reference }): Path<LoadPath>,
+    Query(Waiting { wait_ms }): Query<Waiting>,
 ) -> Result<(StatusCode, Json<Load>), Problem> {
-    let references = [LoadReference(reference)].into();
-    let load = cancel(&context, references).await?.remove(0);
-    let status = match load.life.state {
-        LoadState::Cancelled | LoadState::Expired => StatusCode::OK,
-        LoadState::Waiting | LoadState::Open | LoadState::Held => StatusCode::ACCEPTED,
-        LoadState::Awarded | LoadState::Unknown => {
+    let references = [reference_in(&reference)?].into();
+    let load = cancel(&context, change, references, wait_ms).await?.remove(0);
+    let status = match load.state {
+        LoadState::Cancelled | LoadState::Expired | LoadState::Refused => StatusCode::OK,
+        LoadState::Draft | LoadState::Waiting | LoadState::Open => StatusCode::ACCEPTED,
+        LoadState::Awarded | LoadState::Ran | LoadState::Unknown => {
             let reason = "it is too late to cancel this load; look among your awards";
-            return Err(Problem::new(StatusCode::CONFLICT, reason));
+            return Err(Problem::new(Kind::Conflict, reason));
         }
     };
     Ok((status, Json(load)))
@@ -239,55 +379,35 @@ async fn cancel_load(
 /// Cancel many loads
 ///
 /// Those that have ended stay as they are.
-#[utoipa::path(post, path = "/v1/loads/cancel", request_body = Vec<LoadReference>, responses(
-    (status = OK, description = "The requests are on disk. Each load is free only once its state is `cancelled` or `expired`", body = Vec<Load>),
+#[utoipa::path(post, path = "/v1/loads/cancel", params(Waiting), request_body = Vec<GivenReference>, responses(
+    (status = OK, description = "The cancellations are saved. Each load is free only once its state is `cancelled` or `expired`", body = Vec<Load>),
     (status = NOT_FOUND, description = "One is no load, so none is cancelled", body = Problem),
 ))]
-async fn cancel_loads(State(context): Shared, body: Bytes) -> Result<Json<Vec<Load>>, Problem> {
-    Ok(Json(cancel(&context, references_in(&body)?).await?))
+async fn cancel_loads(
+    State(context): Shared,
+    change: Change,
+    Query(Waiting { wait_ms }): Query<Waiting>,
+    body: Bytes,
+) -> Answer<Vec<Load>> {
+    let references = references_in(&body)?;
+    Ok(Json(cancel(&context, change, references, wait_ms).await?))
 }
 
-/// Let held loads run again
+/// Post drafts
 ///
-/// The caller vouches that none was cancelled from another folder, or since this one's backup. Those that are not held stay as they are.
-#[utoipa::path(post, path = "/v1/loads/resume", params(Resumption), request_body = Vec<LoadReference>, responses(
-    (status = OK, description = "It is on disk", body = Vec<Load>),
-    (status = NOT_FOUND, description = "One is no load, so none is resumed", body = Problem),
-    (status = CONFLICT, description = "One may have been awarded in a lost round, so none is resumed", body = Problem),
-))]
+/// A draft is a load that an earlier release left in this folder. The caller vouches that none was cancelled on another
+/// device. References that are no drafts stay as they are.
+#[utoipa::path(post, path = "/v1/loads/resume", params(Waiting), request_body = Vec<GivenReference>, responses(PostingAnswer))]
 async fn resume_loads(
     State(context): Shared,
-    Query(resumption): Query<Resumption>,
+    change: Change,
+    Query(Waiting { wait_ms }): Query<Waiting>,
     body: Bytes,
-) -> Result<Json<Vec<Load>>, Problem> {
+) -> Result<Response, Problem> {
+    let arrival = context.arrivals.add(change.position);
     let references = references_in(&body)?;
-    let bidder = context.bidder().await?;
-    let waiting = context.host.timeout(TIMEOUT, bidder.await_current_loads());
-    waiting.await.ok_or_else(|| {
-        let reason =
-            "nothing was resumed, because the agent has not yet read the rounds that it missed";
-        Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
-    })??;
-    let resuming = context.loads.change(|contents, change| {
-        let mut loads = Vec::new();
-        for LoadReference(reference) in references {
-            let entry = find(contents, reference)?;
-            let life = change.edit(entry, Life::resume);
-            if let Some(round) = entry.unrecorded_round.filter(|_| life.state.is_live()) {
-                if !resumption.unrecorded {
-                    let reason = format!(
-                        "nothing was resumed, because the operators have lost round {round} of a version of the rule, in which another folder may have had load {reference} awarded"
-                    );
-                    return Err(Problem::in_doubt(&reason, [Doubt::Unrecorded].into(), Vec::new()));
-                }
-                change.revise(entry, |entry| {
-                    entry.load.life = life;
-                    entry.unrecorded_round = None;
-                });
-            }
-            loads.push(Load { life, ..entry.load.clone() });
-        }
-        Ok(loads)
-    });
-    Ok(Json(resuming.await?))
+    let bidder = context.poster().await?;
+    let loads = context.loads(&references, true).await?;
+    let request = bidder.request_for_drafts(&loads)?;
+    respond(bidder.post(arrival, None, request, patience(wait_ms)).await?)
 }

@@ -1,43 +1,53 @@
-//! The JSON API. These handlers' comments and types are its OpenAPI description.
-//!
-//! Auctions are numbered afresh in each round, so every bid names its round. One that is late is
-//! refused, and never slides into the next round's auction of the same number.
+//! The JSON API, and the ways to reach it. Only this part knows HTTP. The handlers' comments and types are the API's
+//! OpenAPI description.
+
+mod account;
+mod awards;
+mod bids;
+mod caller;
+mod confirming;
+mod events;
+#[cfg(target_family = "wasm")]
+pub mod in_page;
+mod loads;
+#[cfg(not(target_family = "wasm"))]
+pub mod local;
+mod page_request;
+mod preferences;
+mod problem;
+mod proofs;
+mod request_checks;
+mod results;
+#[cfg(not(target_family = "wasm"))]
+pub mod serve;
+mod standing;
+mod successor;
+mod tokens;
+
+pub use caller::Caller;
+pub use preferences::{NAMES_FILE, NamesFile};
+pub use tokens::Site;
+
+// In a page a request comes on no connection, so it has its position as a plain extension.
+#[cfg(target_family = "wasm")]
+use axum::Extension as ConnectInfo;
+#[cfg(not(target_family = "wasm"))]
+use axum::extract::ConnectInfo;
 
 use crate::{
-    arrivals::Position,
-    awards,
-    bidder::{AgentContext, ListSource, TIMEOUT},
-    bids::{Bid, BidStatus, Sent},
-    caller::{self, Caller},
-    digits,
-    orders::{self, NewBid},
-    platform::{self, ConnectInfo},
-    postings, preferences,
-    problem::{self, Problem},
-    program::{Auction, Description},
-    proofs, request_checks,
-    results::Results,
-    schemas,
-    sending::{BidRequest, Upload},
-    standing,
-    status::Status,
-    successor, tokens,
+    driver::{AgentContext, ListSource, TIMEOUT, arrivals::Position, status::Status},
+    model::{bids::{BidStatus, Sent}, problem::{Kind, Problem}, program::Description, schemas},
 };
 use axum::{
     Extension, Json, Router,
-    body::Bytes,
-    extract::{DefaultBodyLimit, FromRequestParts, Path, Query, State},
+    extract::{DefaultBodyLimit, FromRequestParts, State},
     http::{HeaderMap, StatusCode, header, request::Parts},
     middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state},
-    response::{IntoResponse, Response, sse::Event},
+    response::{IntoResponse, Response, sse::{Event, Sse}},
     routing::get,
 };
 use bulkhead_client::RequestName;
-use bulkhead_language::{
-    interface::{Input, Interface},
-    table::{AuctionDescription, Parsed},
-};
-use futures::{StreamExt, stream};
+use futures::Stream;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -48,7 +58,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 pub const BODY_BYTES_MAX: usize = 16 << 20;
 
 pub const IF_DEPLOYMENT: &str = "if-deployment";
-pub const IF_REFOUNDINGS: &str = "if-refoundings";
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 type Shared = State<Arc<AgentContext>>;
@@ -68,27 +77,19 @@ type Answer<T> = Result<Json<T>, Problem>;
 struct Outline;
 
 /// Each request needs a [`Caller`], and each change a [`Position`].
-pub fn api(context: Arc<AgentContext>) -> Router {
+pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
     let (api, description) = OpenApiRouter::with_openapi(Outline::openapi())
         .routes(routes!(status))
         .routes(routes!(program))
-        .routes(routes!(auctions))
-        .routes(routes!(bids))
-        .routes(routes!(send_bids))
-        .routes(routes!(put_bid, withdraw_bid))
-        .merge(postings::routes())
-        .routes(routes!(results))
-        .routes(routes!(stream_results))
-        .routes(routes!(proofs::prove_award))
-        .routes(routes!(proofs::prove_bids))
+        .merge(bids::routes())
+        .merge(loads::routes())
+        .merge(results::routes())
         .merge(standing::routes())
-        .merge(crate::following::routes())
         .merge(preferences::routes())
-        .merge(crate::profiles::routes())
-        .merge(crate::account::routes())
+        .merge(account::routes())
         .merge(awards::routes())
-        .merge(crate::confirming::routes())
-        .merge(crate::events::routes())
+        .merge(confirming::routes())
+        .merge(events::routes())
         .merge(successor::routes())
         .merge(tokens::routes())
         .route_layer(from_fn_with_state(
@@ -100,7 +101,7 @@ pub fn api(context: Arc<AgentContext>) -> Router {
     let description = Arc::new(json!(description));
     let refuse_unknown_options =
         from_fn_with_state(description.clone(), request_checks::refuse_unknown_options);
-    let tell_of_losses = map_response_with_state(context.clone(), crate::losses::add_header);
+    let tell_of_losses = map_response_with_state(context.clone(), request_checks::tell_of_losses);
     // The program's own types are known once the operators have welcomed the agent.
     let describe = async move || {
         let mut description = Value::clone(&description);
@@ -116,8 +117,9 @@ pub fn api(context: Arc<AgentContext>) -> Router {
         .layer(from_fn(caller::refuse_changes_by_readers))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
-        .layer(map_response(digits::keep))
+        .layer(map_response(request_checks::keep_digits))
         .layer(tell_of_losses)
+        .layer(Extension(names))
 }
 
 /// Whether the cluster answers, and which round takes bids
@@ -125,47 +127,22 @@ pub fn api(context: Arc<AgentContext>) -> Router {
 /// This never waits.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "How things stand", body = Status)))]
 async fn status(State(context): Shared, Extension(caller): Extension<Caller>) -> Json<Status> {
-    Json(context.status(caller))
+    Json(context.status(caller.colleague()))
 }
 
 /// The deployed program: its inputs, its outputs, and what it releases
 #[utoipa::path(get, path = "/v1/program", responses((status = OK, description = "The program", body = Description)))]
 async fn program(State(context): Shared) -> Answer<Description> {
-    Ok(Json(context.bidder().await?.description.clone()))
+    Ok(Json(Description::clone(&context.bidder().await?.description)))
 }
 
-/// An open round's auctions
-#[utoipa::path(get, path = "/v1/rounds/{round}/auctions", params(Round, Checking), responses(
-    (status = OK, description = "Those that are listed so far, by number", body = Vec<Auction>),
-    (status = CONFLICT, description = "The round is not open", body = Problem),
-))]
-async fn auctions(
-    State(context): Shared,
-    Path(Round { round }): Path<Round>,
-    Query(checking): Query<Checking>,
-) -> Answer<Vec<Auction>> {
-    let bidder = context.bidder().await?;
-    Ok(Json(bidder.auctions(round, checking.source()).await?))
-}
 
-/// This party's bids in a round, and what has become of each
-#[utoipa::path(get, path = "/v1/rounds/{round}/bids", params(Round, Checking), responses(
-    (status = OK, description = "By auction, input and slot", body = Vec<Bid>),
-))]
-async fn bids(
-    State(context): Shared,
-    Path(Round { round }): Path<Round>,
-    Query(checking): Query<Checking>,
-) -> Answer<Vec<Bid>> {
-    let bidder = context.bidder().await?;
-    Ok(Json(bidder.bids(round, checking.source()).await?))
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Checking {
-    /// Give what the agent has, without asking the operators. It may lack auctions, and show bids or postings
+    /// Give what the agent has, without asking the operators. It may lack auctions, and show bids or loads
     /// that another folder has replaced. Without this, the answer in an outage is 503.
     #[serde(default)]
     unchecked: bool,
@@ -187,35 +164,8 @@ pub struct Round {
     pub round: u64,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Path)]
-pub struct Target {
-    pub round: u64,
-    /// The program's name for this kind of bid.
-    pub input: String,
-}
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Path)]
-struct Slot {
-    auction: u32,
-    /// A party holds one bid in each slot. Use 0 unless you make several in one auction.
-    slot: u8,
-}
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct Options {
-    /// How long to wait for what is sent to be saved. The default is 20,000.
-    wait_ms: Option<u32>,
-    /// Send nothing, and answer with the rows as the agent has understood them.
-    #[serde(default)]
-    dry_run: bool,
-    /// Send a CSV file although it brings back bids that have been withdrawn.
-    #[serde(default)]
-    revive: bool,
-}
 
 /// Only [`IntoParams`] reads it.
 #[expect(dead_code)]
@@ -232,7 +182,7 @@ pub struct Naming {
 pub struct Change {
     pub position: Position,
     pub name: Option<RequestName>,
-    is_csv: bool,
+    pub is_csv: bool,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Change {
@@ -292,240 +242,33 @@ pub enum Sending {
     Unreachable(Problem),
 }
 
-pub async fn send(
-    context: &AgentContext,
-    change: Change,
-    Target { round, input }: Target,
-    options: Options,
-    read: impl FnOnce(&Interface, &Input) -> Result<Parsed<NewBid>, Problem>,
-) -> Result<Response, Problem> {
-    let arrival = context.arrivals.add(change.position);
-    let bidder = context.bidder().await?;
-    let input = bidder.input(&input)?;
-    let interface = bidder.interface();
-    let Parsed { rows, notes } = read(interface, &interface.inputs[usize::from(input)])?;
-    bidder.check_no_terms_of_loads(round, input, &rows).await?;
-    let upload = Upload {
-        home: &context.home,
-        may_revive: options.revive,
-    };
-    let request = BidRequest {
-        name: change.name,
-        round,
-        input,
-        rows,
-        upload: change.is_csv.then_some(upload),
-    };
-    if options.dry_run {
-        drop(arrival);
-        let rows = bidder.read_back(request).await?;
-        return Ok(Json(ReadBack { rows, notes }).into_response());
-    }
-    let sent = bidder
-        .send(arrival, request, patience(options.wait_ms))
-        .await?;
-    respond(sent, notes)
-}
 
-pub fn is_csv(headers: &HeaderMap) -> bool {
+fn is_csv(headers: &HeaderMap) -> bool {
     headers
         .get(header::CONTENT_TYPE)
         .is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"))
 }
 
-pub fn respond(mut sent: Sent, notes: Vec<String>) -> Result<Response, Problem> {
-    sent.notes = notes;
-    let status = match sent.status {
-        BidStatus::Saved => StatusCode::OK,
-        BidStatus::Pending => StatusCode::ACCEPTED,
-        BidStatus::Contested => {
-            return Err(Problem::new(
-                StatusCode::PRECONDITION_FAILED,
-                sent.failure(),
-            ));
-        }
-        BidStatus::Unknown | BidStatus::Refused => {
-            return Err(Problem::new(StatusCode::CONFLICT, sent.failure()));
-        }
-    };
-    Ok((status, Json(sent)).into_response())
-}
 
-/// Send, amend or withdraw many bids
-///
-/// A CSV file has the columns `auction`, `slot` if need be, and the input's fields, as the input's
-/// `csv_template` shows. A row whose fields are all empty withdraws. If any row is wrong, none is sent.
-/// A column `round`, or one that is named after a parameter, must agree with the auction. A file that has neither
-/// gets 409 if its rows were sent before, for other auctions.
-/// A repeat without an `Idempotency-Key` replaces the same bids, and counts against the quota again.
-#[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Options, Naming), responses(Sending),
-    request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
-async fn send_bids(
-    State(context): Shared,
-    change: Change,
-    Path(target): Path<Target>,
-    Query(options): Query<Options>,
-    body: Bytes,
-) -> Result<Response, Problem> {
-    let round = target.round;
-    let is_csv = change.is_csv;
-    let read = |interface: &Interface, input: &Input| {
-        if is_csv {
-            orders::from_csv(&body, interface, input, round)
-        } else {
-            Ok(orders::from_json(&body)?.into())
-        }
-    };
-    send(&context, change, target, options, read).await
-}
 
-/// Send or amend one bid
-#[utoipa::path(put, path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}", params(Target, Slot, Options, Naming),
-    request_body(content = Value, description = "As the input's schema says"), responses(Sending))]
-async fn put_bid(
-    State(context): Shared,
-    change: Change,
-    Path(target): Path<Target>,
-    Path(Slot { auction, slot }): Path<Slot>,
-    Query(options): Query<Options>,
-    body: Bytes,
-) -> Result<Response, Problem> {
-    let value = serde_json::from_slice(&body).map_err(|error| format!("it is not JSON: {error}"));
-    let bid = value.map(|value: Value| NewBid {
-        auction,
-        slot,
-        value: Some(value),
-        withdraw: false,
-        description: AuctionDescription::default(),
-    });
-    send(&context, change, target, options, |_, _| {
-        Ok(vec![(0, bid)].into())
-    })
-    .await
-}
 
-/// Withdraw one bid
-///
-/// Like a bid, a withdrawal counts once it is saved.
-#[utoipa::path(
-    delete,
-    path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}",
-    params(Target, Slot, Options, Naming),
-    responses(Sending)
-)]
-async fn withdraw_bid(
-    State(context): Shared,
-    change: Change,
-    Path(target): Path<Target>,
-    Path(Slot { auction, slot }): Path<Slot>,
-    Query(options): Query<Options>,
-) -> Result<Response, Problem> {
-    let bid = NewBid {
-        auction,
-        slot,
-        value: None,
-        withdraw: true,
-        description: AuctionDescription::default(),
-    };
-    send(&context, change, target, options, |_, _| {
-        Ok(vec![(0, Ok(bid))].into())
-    })
-    .await
-}
 
-/// A round's results so far
-#[utoipa::path(get, path = "/v1/rounds/{round}/results", params(Round), responses(
-    (status = OK, description = "One for each stage that the agent has seen published", body = Vec<Results>),
-))]
-async fn results(
-    State(context): Shared,
-    Path(Round { round }): Path<Round>,
-) -> Answer<Vec<Results>> {
-    let bidder = context.bidder().await?;
-    let mut stages = Vec::new();
-    for stage in 0..bidder.stages() {
-        let window = bidder.window(round, stage);
-        if window >= *bidder.awaited.borrow() {
-            break;
-        }
-        let results = bidder.host.timeout(TIMEOUT, bidder.results(window)).await;
-        stages.push(results.ok_or_else(Problem::unreachable)??);
+
+
+
+/// That of the answer to a request that has been signed.
+fn status_of(sent: &Sent) -> Result<StatusCode, Problem> {
+    match sent.status {
+        BidStatus::Saved => Ok(StatusCode::OK),
+        BidStatus::Pending => Ok(StatusCode::ACCEPTED),
+        BidStatus::Contested => Err(Problem::new(Kind::Outdated, sent.failure())),
+        BidStatus::Unknown | BidStatus::Refused => Err(Problem::new(Kind::Conflict, sent.failure())),
     }
-    Ok(Json(stages))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-struct Start {
-    /// The first round to send. The default is to send only what is published from now on.
-    from: Option<u64>,
-    /// Follow this version of the rule, such as an earlier one in which you still have bids.
-    deployment: Option<String>,
-}
-
-/// Results as they are published
-///
-/// Server-sent events, one for each window and in order. Each has its results on one `data:` line, and the id
-/// `ROUND-STAGE`, which more may follow. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
-/// The stream ends when the owner accepts a new version of the rule, and is resumed at that one's first round.
-/// If the old one has results that the reader lacks, it first gets those, in a stream that ends after them.
-/// It also ends at a refounding, and is resumed at the first void round. Those results replace the earlier ones.
-#[utoipa::path(get, path = "/v1/results", params(Start), responses(
-    (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
-))]
-async fn stream_results(
-    State(context): Shared,
-    Query(Start { from, deployment }): Query<Start>,
-    headers: HeaderMap,
-) -> Result<impl IntoResponse, Problem> {
-    let accepted = context.bidder().await?;
-    let mut bidder = accepted.clone();
-    if let Some(name) = deployment {
-        let versions = &accepted.awards.versions;
-        let found = context.host.timeout(TIMEOUT, versions.all()).await;
-        found.ok_or_else(Problem::unreachable)?;
-        let unknown = || Problem::new(StatusCode::NOT_FOUND, "the rule has no such version");
-        bidder = versions.named(&name).ok_or_else(unknown)?;
-    }
-    let mut end = None;
-    let start = if let Some(id) = headers.get("last-event-id") {
-        let id = id.to_str().unwrap_or_default();
-        let next = async {
-            let Some((old, next)) = bidder.unread_before_acceptance(id).await else {
-                return bidder.window_after(id).await;
-            };
-            end = Some(old.end_of_known_results());
-            bidder = old;
-            Some(next)
-        };
-        let next = context
-            .host
-            .timeout(TIMEOUT, next)
-            .await
-            .ok_or_else(Problem::unreachable)?;
-        next.ok_or_else(|| Problem::invalid("no event has that id"))?
-    } else if let Some(round) = from {
-        bidder.window(round, 0)
-    } else {
-        *bidder.awaited.borrow()
-    };
-    let mut current = context.bidder.subscribe();
-    let replaced = async move {
-        let is_followed = |it: &Arc<_>| Arc::ptr_eq(it, &accepted);
-        current
-            .wait_for(|it| !it.as_ref().is_some_and(is_followed))
-            .await
-            .ok();
-    };
-    let events = stream::try_unfold((bidder, start, end), async |(bidder, window, end)| {
-        if Some(window) == end {
-            return Ok(None);
-        }
-        let event = Event::default().id(bidder.id_of(window));
-        let event = event.data(digits::to_json(&bidder.results(window).await?)?);
-        let next = window.next(bidder.stages());
-        anyhow::Ok(Some((event, (bidder, next, end))))
-    });
-    Ok(platform::event_stream(events.take_until(replaced)))
+fn event_stream(events: impl Stream<Item = anyhow::Result<Event>> + Send + 'static) -> impl IntoResponse {
+    let stream = Sse::new(events);
+    #[cfg(not(target_family = "wasm"))]
+    let stream = stream.keep_alive(Default::default());
+    stream
 }

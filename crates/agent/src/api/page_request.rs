@@ -1,15 +1,11 @@
 //! What the page says of a request, beside its body. The page's half is `page/api.js`.
 
-use crate::{
-    arrivals::Click,
-    caller::Caller,
-    problem::Problem,
-    routes::{IDEMPOTENCY_KEY, IF_DEPLOYMENT, IF_REFOUNDINGS},
-};
+use super::{IDEMPOTENCY_KEY, IF_DEPLOYMENT, caller::Caller};
+use crate::{driver::arrivals::Click, model::problem::{Kind, Problem}};
 use axum::{
     body::Body,
     extract::Request,
-    http::{StatusCode, header},
+    http::header,
 };
 use serde::Deserialize;
 
@@ -24,8 +20,6 @@ pub struct Head {
     pub click: Option<Click>,
     /// The header `If-Deployment`.
     deployment: Option<String>,
-    /// The header `If-Refoundings`.
-    refoundings: Option<usize>,
     /// The header `Idempotency-Key`.
     idempotency_key: Option<String>,
 }
@@ -40,14 +34,11 @@ impl Head {
         if let Some(deployment) = &self.deployment {
             request = request.header(IF_DEPLOYMENT, deployment);
         }
-        if let Some(refoundings) = self.refoundings {
-            request = request.header(IF_REFOUNDINGS, refoundings);
-        }
         if let Some(key) = &self.idempotency_key {
             request = request.header(IDEMPOTENCY_KEY, key);
         }
         request
             .body(body)
-            .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))
+            .map_err(|error| Problem::new(Kind::Malformed, error.to_string()))
     }
 }

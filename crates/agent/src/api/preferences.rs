@@ -1,30 +1,33 @@
-//! What a party keeps for its own convenience: what it calls other parties, and the page's settings.
+//! What a party keeps for its own convenience: what it follows, what it calls other parties, and the page's settings.
 //!
 //! A browser's own storage will not do, since it is tied to a port and to one device.
 
-use crate::{bidder::AgentContext, files, platform, problem::Problem};
+use super::Shared;
+use crate::{driver::AgentContext, model::{problem::Problem, results::Profile, state::Change}};
 use anyhow::{Context, Result};
-use axum::{
-    Json,
-    body::Bytes,
-    extract::{DefaultBodyLimit, State},
-};
+use axum::{Extension, Json, body::Bytes, extract::{DefaultBodyLimit, Path, State}};
+use bulkhead_client::Followed;
 use serde_json::{Map, Value};
-use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
+use std::{collections::BTreeMap, fs, io::ErrorKind, path::PathBuf, sync::Arc};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// In the party's folder, if it likes: a JSON object such as `{"shipper-3": "Alder Paper"}`.
 pub const NAMES_FILE: &str = "names.json";
-const PREFERENCES_FILE: &str = "preferences.json";
 const PREFERENCES_BYTES_MAX: usize = 256 << 10;
 
-type Shared = State<Arc<AgentContext>>;
 
-impl AgentContext {
-    /// A person writes this file, so it has no checksum.
-    pub async fn names(&self) -> Result<BTreeMap<String, String>> {
-        let file = self.home.join(NAMES_FILE);
-        let parse = |bytes: std::io::Result<Vec<u8>>| match bytes {
+
+/// A person writes this file, so it is not in the store. A page has none.
+#[derive(Clone, Default)]
+pub struct NamesFile(pub Option<PathBuf>);
+
+impl NamesFile {
+    pub async fn read(self, context: &AgentContext) -> Result<BTreeMap<String, String>> {
+        let Some(file) = self.0 else {
+            return Ok(BTreeMap::new());
+        };
+        let failure = format!("cannot read {}", file.display());
+        let reading = move || match fs::read(file) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
             bytes => {
                 let bytes = bytes?;
@@ -32,8 +35,7 @@ impl AgentContext {
                 anyhow::Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
             }
         };
-        parse(platform::read(&file).await)
-            .with_context(|| format!("cannot read {}", file.display()))
+        context.host.compute(reading).await.context(failure)
     }
 }
 
@@ -42,6 +44,8 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
         .routes(routes!(names))
         .routes(routes!(preferences, put_preferences))
         .layer(DefaultBodyLimit::max(PREFERENCES_BYTES_MAX))
+.routes(routes!(following, put_following))
+.routes(routes!(profiles))
 }
 
 /// What this party calls the others
@@ -50,21 +54,16 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
 #[utoipa::path(get, path = "/v1/names", responses(
     (status = OK, description = "By party", body = BTreeMap<String, String>),
 ))]
-async fn names(State(context): Shared) -> Result<Json<BTreeMap<String, String>>, Problem> {
-    Ok(Json(context.names().await?))
+async fn names(State(context): Shared, Extension(file): Extension<NamesFile>) -> Result<Json<BTreeMap<String, String>>, Problem> {
+    Ok(Json(file.read(&context).await?))
 }
 
 /// The page's settings, such as its kept searches
 #[utoipa::path(get, path = "/v1/preferences", responses(
     (status = OK, description = "As they were last put", body = Object),
 ))]
-async fn preferences(State(context): Shared) -> Result<Json<Map<String, Value>>, Problem> {
-    let file = context.party_folder.join(PREFERENCES_FILE);
-    // Nothing is bid on them, so the page can start without.
-    let preferences = files::read_checked(&file)
-        .await
-        .inspect_err(|error| tracing::warn!(%error, "the page's settings are lost"));
-    Ok(Json(preferences.ok().flatten().unwrap_or_default()))
+async fn preferences(State(context): Shared) -> Json<Map<String, Value>> {
+    Json(context.store.state().preferences.clone())
 }
 
 /// Replace the page's settings
@@ -77,7 +76,48 @@ async fn put_preferences(
 ) -> Result<Json<Map<String, Value>>, Problem> {
     let preferences: Map<_, _> = serde_json::from_slice(&body)
         .map_err(|error| Problem::invalid(format!("expected a JSON object: {error}")))?;
-    let file = context.party_folder.join(PREFERENCES_FILE);
-    files::write_checked(file, &preferences).await?;
+    context.store.make(Change::Preferences(preferences.clone())).await?;
     Ok(Json(preferences))
+}
+
+/// Who is behind an open round's auctions
+///
+/// This party's profile, and those of all whom the parameters of the followed auctions name. A party that was admitted by a bare key has none.
+#[utoipa::path(get, path = "/v1/rounds/{round}/profiles", params(("round" = u64, Path)), responses(
+    (status = OK, description = "By party", body = BTreeMap<String, Profile>),
+    (status = CONFLICT, description = "The round is not open", body = Problem),
+))]
+async fn profiles(
+    State(context): State<Arc<AgentContext>>,
+    Path(round): Path<u64>,
+) -> Result<Json<BTreeMap<String, Profile>>, Problem> {
+    let bidder = context.bidder_in(round).await?;
+    Ok(Json(bidder.profiles_in(round).await?))
+}
+
+/// Which auctions this party follows
+#[utoipa::path(get, path = "/v1/following", responses(
+    (status = OK, description = "As it was last put. An empty object follows all", body = Object),
+))]
+async fn following(State(context): Shared) -> Result<Json<Followed>, Problem> {
+    let bidder = context.bidder().await?;
+    Ok(Json(bidder.following()))
+}
+
+/// Follow only some auctions
+///
+/// Give a list of values for some of the rule's parameters, as in `{"origin": ["Norfolk, VA"], "equipment": ["Van", "Reefer"]}`.
+/// An auction is followed if it has one of the values in each. The operators see what a party follows.
+#[utoipa::path(put, path = "/v1/following", request_body = Object, responses(
+    (status = OK, description = "It is on disk", body = Object),
+))]
+async fn put_following(State(context): Shared, body: Bytes) -> Result<Json<Followed>, Problem> {
+    let bidder = context.bidder().await?;
+    let followed: Followed = serde_json::from_slice(&body).map_err(|error| {
+        Problem::invalid(format!(
+            "expected a list of values for each parameter: {error}"
+        ))
+    })?;
+    bidder.follow_only(followed.clone()).await?;
+    Ok(Json(followed))
 }

@@ -1,12 +1,9 @@
 //! Proofs to download, which `bulkhead verify` checks.
 
-use crate::{
-    bidder::{AgentContext, Bidder, TIMEOUT},
-    problem::Problem,
-};
+use crate::{driver::{AgentContext, Bidder, TIMEOUT}, model::problem::{Kind, Problem}};
 use axum::{
     extract::{Path, Query, State},
-    http::{StatusCode, header},
+    http::header,
     response::{IntoResponse, Response},
 };
 use bulkhead_client::{Error, proof::Proof};
@@ -42,11 +39,11 @@ pub async fn prove_award(
     Path(AuctionPath { round, auction }): Path<AuctionPath>,
     Query(Stage { stage }): Query<Stage>,
 ) -> Result<Response, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let window = bidder.window(round, stage.unwrap_or(bidder.stages() - 1));
     if window.stage >= bidder.stages() || window >= bidder.calendar().open {
         let error = "that stage of that round has not closed";
-        return Err(Problem::new(StatusCode::NOT_FOUND, error));
+        return Err(Problem::new(Kind::NotFound, error));
     }
     let name = format!("award-round-{round}-auction-{auction}.json");
     download(&bidder, &name, bidder.client.prove_award(window, auction)).await
@@ -64,7 +61,7 @@ pub async fn prove_bids(
     State(context): State<Arc<AgentContext>>,
     Path(AuctionPath { round, auction }): Path<AuctionPath>,
 ) -> Result<Response, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let name = format!("bids-round-{round}-auction-{auction}.json");
     download(&bidder, &name, bidder.client.prove_bids(round, auction)).await
 }
@@ -78,14 +75,14 @@ pub async fn download(
     let proof = match proved.ok_or_else(Problem::unreachable)? {
         Ok(proof) => proof,
         Err(
-            error @ (Error::NoSuchAuction(_)
+            error @ (Error::Unknown | Error::NoSuchAuction(_)
             | Error::NoSavedBid(_)
             | Error::NoReceipts(_)
             | Error::NoVoucher
             | Error::Lost(_)
             | Error::Expired(_)),
         ) => {
-            return Err(Problem::new(StatusCode::NOT_FOUND, error.to_string()));
+            return Err(Problem::new(Kind::NotFound, error.to_string()));
         }
         Err(error) => return Err(anyhow::Error::from(error).into()),
     };

@@ -1,10 +1,10 @@
-//! What every request must pass before its route sees it, so that no route can forget to ask.
+//! What every request and every answer passes through, so that no route can forget it.
 
-use crate::{orders, problem::Problem};
+use crate::model::{digits, orders, problem::{Kind, Problem}};
 use axum::{
-    body::Bytes,
+    body::{Body, Bytes, to_bytes},
     extract::{FromRequest, MatchedPath, Query, Request, State},
-    http::{Method, StatusCode},
+    http::{Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -39,7 +39,7 @@ pub async fn refuse_unknown_options(
     let reason = format!(
         "nothing was done, because this request has no option `{unknown:.64}`; it takes {advice}"
     );
-    Problem::new(StatusCode::BAD_REQUEST, reason).into_response()
+    Problem::new(Kind::Malformed, reason).into_response()
 }
 
 pub async fn refuse_too_many_values(request: Request, next: Next) -> Response {
@@ -52,4 +52,30 @@ pub async fn refuse_too_many_values(request: Request, next: Next) -> Response {
         return problem.into_response();
     }
     next.run(Request::from_parts(head, body.into())).await
+}
+
+/// For every answer: see [`digits`].
+pub async fn keep_digits(response: Response) -> Response {
+    let kind = response.headers().get(header::CONTENT_TYPE);
+    // A proof is passed on byte for byte.
+    let is_file = response.headers().contains_key(header::CONTENT_DISPOSITION);
+    if is_file || kind.is_none_or(|kind| kind != "application/json") {
+        return response;
+    }
+    let (mut head, body) = response.into_parts();
+    let Ok(json) = to_bytes(body, usize::MAX).await else {
+        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+    };
+    head.headers.remove(header::CONTENT_LENGTH);
+    Response::from_parts(head, Body::from(digits::quote_large_integers(&json)))
+}
+
+
+/// Any list may lack what a lost round had, and a list has no field in which to say so.
+pub async fn tell_of_losses(State(context): super::Shared, mut response: Response) -> Response {
+    let count = context.store.state().market.history.lost().len();
+    if count > 0 {
+        response.headers_mut().insert("lost-rounds", count.into());
+    }
+    response
 }

@@ -12,9 +12,9 @@
 //! that the click came after the last answer that the page had. So it is refused if somebody else's
 //! request for one of its slots has come since.
 
-use crate::problem::Problem;
+use crate::model::problem::Problem;
 use bulkhead_primitives::{AuctionId, Window};
-use bulkhead_protocol::ledger::OPEN_ROUNDS;
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference};
 use serde::Deserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,10 +31,7 @@ pub enum SlotId {
         auction: AuctionId,
         slot: u8,
     },
-    /// It spans rounds, so that two requests cannot each find that no other round has the reference.
-    Posting {
-        reference: u64,
-    },
+    Load(Reference),
     StandingBid {
         name: String,
     },
@@ -199,7 +196,7 @@ impl Requests {
         };
         // It would outrank a request that was sent after it.
         let mut signed = slots.iter().filter_map(|slot| self.latest.get(slot));
-        if signed.any(|(other, _)| position.may_precede(*other)) {
+        if signed.any(|(other, _)| *other != position && position.may_precede(*other)) {
             return Err(Problem::overtaken());
         }
         let taken = slots.iter().map(|slot| (slot.clone(), (position, window)));

@@ -3,7 +3,7 @@
 //! A drop is a sealed `false`, so that nobody sees it before the close. Operators therefore count it as a bid. If the
 //! quota has no room for that, the confirmation is withdrawn instead. No answer drops too, but everybody can see it.
 
-use super::Confirming;
+use crate::model::confirming::Confirming;
 use bulkhead_client::{Client, Error, Order, RequestName, Ticket};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Window, codec};

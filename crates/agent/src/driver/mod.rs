@@ -1,51 +1,49 @@
-//! The agent's side of the cluster: getting admitted, following the calendar, and knowing what is
-//! listed.
+//! The agent's side of the cluster: the only reader of rounds, and the only signer.
+//!
+//! This file gets the party admitted, and keeps its tasks running. [`reading`] and [`news`] bring the exchange's facts
+//! into the store. [`sending`], [`loads`] and [`standing`] sign.
+
+pub mod account;
+pub mod arrivals;
+mod bids;
+pub mod dropping;
+mod feed;
+mod listing;
+pub mod loads;
+mod news;
+mod profiles;
+mod reading;
+pub mod sending;
+pub mod standing;
+pub mod status;
+pub mod versions;
 
 use crate::{
-    account::OwnAccount,
-    archive::Archive,
-    arrivals::Arrivals,
-    awards::{AWARDS_FOLDER, Awards},
-    consent::Rule,
-    events::{Events, Webhook},
-    files,
-    following::Following,
-    platform,
-    postings::{PostingCache, loads::Loads},
-    problem::Problem,
-    profiles::ListedProfiles,
-    program::Description,
-    results,
-    standing::StandingBids,
-    successor::{MEANT, Upgrade},
-    tokens::{Site, TOKENS_FILE, Tokens},
+    model::{events::Event as Told, history::Summary, page::Page, problem::{Kind, Problem}, program::Description, results::Results, state::Change},
+    store::Store,
 };
-use anyhow::{Context, Result};
-use axum::http::StatusCode;
-use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
+use account::OwnAccount;
+use anyhow::Result;
+use arrivals::Arrivals;
+use bulkhead_client::{Client, Config, Error, Event, Focus};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, Instant, Window};
+use bulkhead_primitives::{Instant, Time, Window};
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
-use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use profiles::ListedProfiles;
+use standing::StandingBids;
 use std::{
-    collections::BTreeSet,
-    convert::Infallible,
-    fmt,
-    path::{Path, PathBuf},
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    collections::BTreeMap,
+    convert::Infallible, ops::Deref,
+    sync::{Arc, OnceLock, atomic::{AtomicBool, AtomicU64, Ordering::Relaxed}},
     time::Duration,
 };
 use tokio::sync::{RwLock, watch};
+use versions::Upgrade;
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Between attempts to join a successor that has not admitted this party yet.
-const ADMISSION_RETRY: Duration = Duration::from_secs(10);
 
 /// Whose word a list is. The caller chooses, and the agent never gives one for the other.
 #[derive(Clone, Copy)]
@@ -56,100 +54,136 @@ pub enum ListSource {
     Unchecked,
 }
 
+/// For how long the agent runs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Duty {
+    /// Until it is stopped. It bids by itself, and keeps ready to bid in an outage.
+    Standing,
+    /// For one command, which must sign nothing but what it is asked to.
+    Errand,
+}
+
+/// The events of a page, by its market and its summary.
+type DecodedPage = ((String, Summary), Arc<[Told]>);
+
 /// What the agent has from its first moment.
 pub struct AgentContext {
     pub host: Host,
-    pub home: PathBuf,
-    /// In `home`. It has what belongs to this key under every version of the rule.
-    pub party_folder: PathBuf,
-    pub operators: usize,
-    pub started: Instant,
-    /// Whether a quorum has said that it does not know the key.
-    pub is_unknown: AtomicBool,
-    /// Counts whatever changes a bid's status, and new links, since we may have missed such a thing.
-    pub bids_revision: Arc<AtomicU64>,
+    pub store: Store,
+    pub config: Config,
     pub arrivals: Arrivals,
-    /// Under the latest version of the rule that the owner has accepted.
-    pub bidder: watch::Sender<Option<Arc<Bidder>>>,
-    pub awards: Arc<Awards>,
-    pub events: Arc<Events>,
-    pub webhook: Webhook,
-    pub loads: Arc<Loads>,
-    pub tokens: Tokens,
     pub account: Option<OwnAccount>,
-    /// Set if other machines can reach the agent.
-    pub site: OnceLock<Site>,
+    pub bidder: watch::Sender<Option<Arc<Bidder>>>,
+    /// Tells whether the disk has room for all that a start writes. It blocks.
+    pub could_start: OnceLock<Arc<dyn Fn() -> bool + Send + Sync>>,
+    /// Why the webhook's last attempt has failed.
+    pub webhook_failure: Mutex<Option<String>>,
+    started: Instant,
+    /// Whether a quorum has said that it does not know the key.
+    is_unknown: AtomicBool,
+    /// Counts whatever changes a bid's status, and new links, since we may have missed such a thing.
+    bids_revision: Arc<AtomicU64>,
+    /// The earliest round whose events a reader has asked for.
+    events_wanted_from: watch::Sender<u64>,
+    last_page: Mutex<Option<DecodedPage>>,
+    /// Held while a second client runs, since two for one market would open the same journals.
+    other_market: tokio::sync::Mutex<()>,
 }
 
-/// What it has once the operators have welcomed it.
+/// What it has once the operators have welcomed it, as one version of the rule sees it.
 pub struct Bidder {
-    pub host: Host,
     pub client: Client,
-    pub awards: Arc<Awards>,
-    pub loads: Arc<Loads>,
-    pub upgrade: Upgrade,
-    pub description: Description,
-    pub archive: Archive,
-    pub focus: Focus,
-    /// The first window whose results the agent is still waiting for. Those of earlier ones are in
-    /// the archive, or are fetched when they are asked for.
-    pub awaited: watch::Sender<Window>,
-    pub start: results::Start,
-    pub standing: StandingBids,
-    pub following: Following,
-    /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
-    pub signing: RwLock<()>,
-    pub posting_cache: PostingCache,
-    pub listed_profiles: ListedProfiles,
-    pub events: Arc<Events>,
+    pub description: Arc<Description>,
+    /// That of this version. It names the owner's orders for it.
+    first_round: u64,
+    standing: Arc<StandingBids>,
+    membership: Arc<Membership>,
 }
 
-/// The agent's stay in one cluster, until that is refounded.
-struct Attendance<'a> {
-    context: &'a AgentContext,
-    config: &'a Config,
-    home: &'a Path,
-    focus: &'a Focus,
-    /// One for each version of the rule.
-    clients: parking_lot::Mutex<Vec<Client>>,
+/// What belongs to one version.
+#[derive(Clone)]
+struct Version {
+    client: Client,
+    description: Arc<Description>,
+    standing: Arc<StandingBids>,
+}
+
+/// What all versions share: one party in one market.
+pub struct Membership {
+    pub host: Host,
+    pub store: Store,
+    pub upgrade: Upgrade,
+    /// Those that have been needed so far, by their first rounds.
+    versions: Mutex<BTreeMap<u64, Version>>,
+    /// The first window whose results the agent is still waiting for. Those of earlier ones are in
+    /// the store, or are fetched when they are asked for.
+    pub awaited: watch::Sender<Window>,
+    /// Names the cluster, the market and the party.
+    market: String,
+    focus: Focus,
+    /// The window that took bids when the operators welcomed it.
+    joined: Window,
+    events_wanted_from: watch::Sender<u64>,
+    empty_results: Mutex<BTreeMap<Window, Results>>,
+    /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
+    signing: RwLock<()>,
+    listed_profiles: ListedProfiles,
+}
+
+impl Deref for Bidder {
+    type Target = Membership;
+
+    fn deref(&self) -> &Membership {
+        &self.membership
+    }
+}
+
+tokio::task_local! {
+    /// The version that a request has named.
+    pub static MEANT: String;
+}
+
+pub fn other_version() -> Problem {
+    Problem::new(Kind::Outdated, "nothing was done, because that runs another version of the rule")
+}
+
+/// Fails if the request has named another version than this.
+fn check_meant(bidder: &Bidder) -> Result<(), Problem> {
+    match MEANT.try_get() {
+        Ok(meant) if meant != bidder.description.deployment => Err(other_version()),
+        _ => Ok(()),
+    }
+}
+
+/// In UTC, as RFC 3339 writes it.
+fn format_time(time: Time) -> Result<String> {
+    let time = jiff::Timestamp::from_microsecond(time.unix_micros.try_into()?)?;
+    Ok(time.to_string())
 }
 
 impl AgentContext {
-    pub fn open(host: Host, config: &Config, home: &Path) -> Result<Self> {
-        let operators = config.cluster.operators.len();
-        let started = host.now();
-        // One folder may serve with several parties in turn. Each goes by its first key.
+    pub async fn open(host: Host, config: Config) -> Result<Self> {
         let first_key = config.former_keys.last().unwrap_or(&config.key);
-        let key = first_key.public().to_string();
-        let party_folder = home.join(format!("party-{}", &key[..16]));
-        files::list_private_folder(&party_folder)?;
-        let awards = Arc::new(Awards::open(party_folder.join(AWARDS_FOLDER))?);
-        let events = Arc::new(Events::open(&party_folder, awards.clone())?);
         Ok(Self {
-            account: OwnAccount::of(&host, config),
+            store: Store::open(&host, first_key.public()).await?,
+            account: OwnAccount::of(&host, &config),
+            started: host.now(),
             host,
-            home: home.into(),
-            operators,
-            started,
-            is_unknown: AtomicBool::new(false),
-            bids_revision: Arc::default(),
+            config,
             arrivals: Arrivals::default(),
             bidder: watch::Sender::new(None),
-            awards,
-            loads: Arc::new(Loads::open(&party_folder, first_key, events.clone())?),
-            webhook: Webhook::open(&party_folder, events.latest())?,
-            events,
-            tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
-            party_folder,
-            site: OnceLock::new(),
+            is_unknown: AtomicBool::new(false),
+            bids_revision: Arc::default(),
+            events_wanted_from: watch::Sender::new(u64::MAX),
+            last_page: Mutex::default(),
+could_start: OnceLock::new(),
+other_market: Default::default(),
+webhook_failure: Mutex::default(),
         })
     }
 
     /// Waits a little for the welcome, so that a script may be started together with the agent.
-    pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
-        if let Ok(meant) = MEANT.try_get() {
-            return Ok(meant);
-        }
+    pub async fn welcomed(&self) -> Result<Arc<Bidder>, Problem> {
         let mut bidder = self.bidder.subscribe();
         let welcomed = async { bidder.wait_for(Option::is_some).await.ok()?.clone() };
         if let Some(Some(bidder)) = self.host.timeout(TIMEOUT, welcomed).await {
@@ -160,280 +194,161 @@ impl AgentContext {
         }
         if self.is_unknown.load(Relaxed) {
             return Err(Problem::new(
-                StatusCode::SERVICE_UNAVAILABLE,
+                Kind::Unavailable,
                 Error::Unknown.to_string(),
             ));
         }
         Err(Problem::unreachable())
     }
 
-    pub async fn attend(&self, config: Config, home: &Path, focus: Focus) -> Result<Infallible> {
+    /// Under the version of the earliest round that is open.
+    pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
+        let bidder = self.welcomed().await?;
+        check_meant(&bidder)?;
+        Ok(bidder)
+    }
+
+    /// Under the version of this round.
+    pub async fn bidder_in(&self, round: u64) -> Result<Arc<Bidder>, Problem> {
+        let present = self.welcomed().await?;
+        let bidder = self.host.timeout(TIMEOUT, present.under(round)).await;
+        let bidder = bidder.ok_or_else(Problem::unreachable)??;
+        // Nothing can be signed in a round that is over, so the present version may read any.
+        let is_over = bidder.first_round < present.first_round;
+        if !is_over || check_meant(&present).is_err() {
+            check_meant(&bidder)?;
+        }
+        Ok(bidder)
+    }
+
+    /// Ends only if it cannot go on: the disk has failed, the account has replaced its keys, or the operators have
+    /// certified two histories.
+    pub async fn attend(&self, focus: Focus, duty: Duty) -> Result<Infallible> {
+        loop {
+            let client = self.join_when_admitted().await?;
+            let Err(error) = tokio::select! {
+                biased;
+                error = self.restart_would_help(&client) => Err(error),
+                outcome = end_with_key(&client) => outcome,
+                outcome = Box::pin(self.serve(client.clone(), focus.clone(), duty)) => outcome,
+            };
+            // If the owner has removed a device from here, it must hear that this is done.
+            if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account) {
+                self.bidder.send_replace(None);
+                account.at_rest().await;
+            }
+            // A new client can go on after a retired key. That ends each call under way with an error of its own.
+            if !client.may_be_misled() {
+                return Err(error);
+            }
+            self.bidder.send_replace(None);
+            self.bids_revision.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// The key may be admitted at any time, so this keeps asking.
+    async fn join_when_admitted(&self) -> Result<Client> {
         let revision = self.bids_revision.clone();
         let observer = Arc::new(move |_, event: Event| {
             if !matches!(event, Event::Resent { .. } | Event::Excerpt { .. }) {
                 revision.fetch_add(1, Relaxed);
             }
         });
-        let config = Config {
-            observer: Some(observer),
-            ..config
-        };
+        let config = Config { observer: Some(observer), ..self.config.clone() };
         loop {
-            let attendance = Attendance {
-                context: self,
-                config: &config,
-                home,
-                focus: &focus,
-                clients: Default::default(),
-            };
-            let Err(error) = attendance.run().await;
-            let needs_new_clients = attendance.end();
-            // If the owner has removed a device from here, it must hear that this is done.
-            if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account)
-            {
-                self.bidder.send_replace(None);
-                account.at_rest().await;
+            let outcome = Client::start(self.host.clone(), config.clone()).await;
+            let is_unknown = matches!(outcome, Err(Error::Unknown));
+            let was_unknown = self.is_unknown.swap(is_unknown, Relaxed);
+            if !is_unknown {
+                return Ok(outcome?);
             }
-            if !needs_new_clients {
-                return Err(error);
+            if !was_unknown {
+                tracing::warn!(
+                    "waiting for the registrar or the administrators to admit this party to `{}`: {}",
+                    config.deployment,
+                    Error::Unknown
+                );
             }
-            self.bidder.send_replace(None);
-            self.awards.versions.clear();
-            self.bids_revision.fetch_add(1, Relaxed);
-        }
-    }
-
-    /// Gives the successor's name, once the owner has accepted it.
-    async fn serve(&self, bidder: &Arc<Bidder>) -> Result<String> {
-        self.bidder.send_replace(Some(bidder.clone()));
-        tokio::select! {
-            biased;
-            never = bidder.client.keep_time() => match never {},
-            never = bidder.client.stay_ready() => match never {},
-            name = bidder.offer_successor() => Ok(name),
-            Err(error) = bidder.place_standing_bids() => Err(error),
-        }
-    }
-
-    /// Ends once the journal has failed and a new agent could start. Until then only this one can
-    /// resend the sheets that are pending.
-    async fn restart_would_help(&self, client: &Client, home: &Path) -> Error {
-        let error = client.stopped().await;
-        loop {
-            let home = home.to_owned();
-            if self
-                .host
-                .compute(move || platform::could_start(&home))
-                .await
-            {
-                return error;
+            if let Some(account) = &self.account {
+                account.look_for_lost_key(&config).await?;
             }
             self.host.sleep(timing::HEARTBEAT).await;
         }
     }
-}
 
-impl Attendance<'_> {
-    async fn run(&self) -> Result<Infallible> {
-        let configured = self.join_when_admitted(&self.config.deployment).await?;
-        let (found, others) = mpsc::unbounded();
-        let mut reading = others.map(|it| self.read(it)).buffer_unordered(usize::MAX);
+
+
+    async fn serve(&self, client: Client, focus: Focus, duty: Duty) -> Result<Infallible> {
+        let bidder = self.enter(&client, focus).await?;
         tokio::select! {
             biased;
-            outcome = self.read(configured.clone()) => outcome,
-            Some(outcome) = reading.next() => outcome,
-            outcome = self.bid_from(configured.clone()) => outcome,
-            outcome = self.join_others(&configured, found) => outcome,
+            outcome = self.bid_under_each_version(bidder.clone(), duty) => outcome,
+            outcome = bidder.follow() => outcome,
+            never = client.keep_time() => match never {},
+            never = client.stay_ready(), if duty == Duty::Standing => match never {},
+            outcome = bidder.follow_listings() => outcome,
+            outcome = bidder.fill() => outcome,
         }
     }
 
-    /// Says whether new clients can go on, after a refounding or a retired key. Either ends each call
-    /// under way with an error of its own, so the first error does not show it.
-    fn end(self) -> bool {
-        let clients = self.clients.into_inner();
-        clients
-            .iter()
-            .any(|it| it.is_refounded() || it.may_be_misled())
-    }
-
-    /// Follows one version's results, whether or not the owner bids under it.
-    async fn read(&self, bidder: Arc<Bidder>) -> Result<Infallible> {
-        tokio::select! {
-            biased;
-            error = self.context.restart_would_help(&bidder.client, self.home) => Err(error.into()),
-            outcome = end_with_key(&bidder.client) => outcome,
-            outcome = bidder.follow_results() => outcome,
-            outcome = bidder.follow_postings() => outcome,
-            Err(error) = bidder.read_missed_rounds() => Err(error),
-        }
-    }
-
-    /// Bids under one version of the rule until the owner accepts the next, and then under that.
-    async fn bid_from(&self, mut bidder: Arc<Bidder>) -> Result<Infallible> {
+    async fn bid_under_each_version(&self, mut bidder: Arc<Bidder>, duty: Duty) -> Result<Infallible> {
         loop {
-            bidder.review_acceptance().await?;
-            let name = match bidder.certain_successor()? {
-                Some(name) => name,
-                None => self.context.serve(&bidder).await?,
+            self.bidder.send_replace(Some(bidder.clone()));
+            let round = tokio::select! {
+                biased;
+                round = bidder.await_next_version() => round,
+                Err(error) = bidder.offer_successors() => return Err(error),
+                Err(error) = bidder.place_standing_bids(), if duty == Duty::Standing => return Err(error),
             };
-            bidder = self.context.awards.versions.await_named(&name).await;
+            bidder = bidder.under(round).await?;
         }
     }
 
-    /// Joins each other version that admits the party, now or later.
-    async fn join_others(
-        &self,
-        configured: &Bidder,
-        found: mpsc::UnboundedSender<Arc<Bidder>>,
-    ) -> Result<Infallible> {
-        let versions = &self.context.awards.versions;
-        let mut accepted = configured.certain_successor()?;
-        while let Some(name) = accepted {
-            let bidder = self.join_when_admitted(&name).await?;
-            accepted = bidder.certain_successor()?;
-            found.unbounded_send(bidder)?;
-        }
-
-        let mut names = BTreeSet::from_iter(configured.client.other_versions().await);
-        let mut unusable = BTreeSet::new();
-        loop {
-            for name in &names {
-                if versions.named(name).is_some() || unusable.contains(name) {
-                    continue;
-                }
-                match self.join(name).await {
-                    Ok(bidder) => {
-                        bidder.cancel_loads_if_before(configured).await?;
-                        found.unbounded_send(bidder)?;
-                    }
-                    Err(error) if matches!(error.downcast_ref(), Some(Error::Unknown)) => {}
-                    // Whatever is wrong with another version's rule, the present one goes on.
-                    Err(error)
-                        if error.is::<Undescribed>()
-                            || matches!(error.downcast_ref(), Some(Error::Program(_))) =>
-                    {
-                        tracing::error!("{name}: {error:#}; it may need a newer release");
-                        unusable.insert(name.clone());
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-            versions.note_complete();
-
-            let attended = versions.so_far();
-            let mut successors = FuturesUnordered::new();
-            for bidder in &attended {
-                successors.push(bidder.await_successor());
-            }
-            let unjoined = loop {
-                match successors.next().await {
-                    Some(name) if versions.named(&name).is_some() || unusable.contains(&name) => {}
-                    Some(name) => break name,
-                    None => std::future::pending().await,
-                }
-            };
-            if names.insert(unjoined) {
-                continue;
-            }
-            // A version that leaves the party out does not tell it of its own successor.
-            let known = names.len();
-            names.extend(configured.client.other_versions().await);
-            if names.len() == known {
-                self.context.host.sleep(ADMISSION_RETRY).await;
-            }
-        }
-    }
-
-    /// The key may be admitted at any time, so this keeps asking.
-    async fn join_when_admitted(&self, name: &str) -> Result<Arc<Bidder>> {
-        loop {
-            let outcome = self.join(name).await;
-            let is_unknown = outcome
-                .as_ref()
-                .is_err_and(|it| matches!(it.downcast_ref(), Some(Error::Unknown)));
-            let was_unknown = self.context.is_unknown.swap(is_unknown, Relaxed);
-            if !is_unknown {
-                return outcome;
-            }
-            if !was_unknown {
-                tracing::warn!(
-                    "waiting for the registrar or the administrators to admit this party to `{name}`: {}",
-                    Error::Unknown
-                );
-            }
-            if let Some(account) = &self.context.account {
-                account.look_for_lost_key(self.config).await?;
-            }
-            self.context.host.sleep(timing::HEARTBEAT).await;
-        }
-    }
-
-    async fn join(&self, name: &str) -> Result<Arc<Bidder>> {
-        let config = Config {
-            deployment: name.into(),
-            ..self.config.clone()
-        };
-        let client = Client::start(self.context.host.clone(), config).await?;
-        self.clients.lock().push(client.clone());
-        let opening = Box::pin(self.open_bidder(client.clone()));
-        tokio::select! {
-            biased;
-            Err(error) = end_with_key(&client) => Err(error),
-            outcome = opening => outcome,
-        }
-    }
-
-    async fn open_bidder(&self, client: Client) -> Result<Arc<Bidder>> {
-        let Self {
-            context,
-            home,
-            focus,
-            ..
-        } = *self;
-        // One folder may serve in several deployments and clusters in turn, and with several keys.
+    async fn enter(&self, client: &Client, focus: Focus) -> Result<Arc<Bidder>> {
+        let joined = client.calendar().await.open;
         let cluster = client.roster().origin().to_string();
-        let deployment = client.welcome().deployment;
         let party = client.party().to_word();
-        let archive = Archive::open(
-            home.join(format!("archive-{}-d{deployment}-p{party}", &cluster[..16])),
-            deployment,
-            focus,
-            client.roster().clone(),
-        )?;
-        let host = context.host.clone();
-        let subject = client.clone();
-        let description = host
-            .compute(move || Description::of(&subject))
-            .await
-            .context(Undescribed)?;
-        let former_rule = Rule::displace_in(&archive, &client).await?;
-        let standing = StandingBids::open(archive.standing_bids_file())?;
-        let following = Following::open(archive.following_file(), &client)?;
-        let start = results::Start::find(&client, &archive).await?;
-        let posting_cache = PostingCache::open(self.home, &client).await?;
-        let bidder = Arc::new(Bidder {
-            host,
-            client,
-            awards: context.awards.clone(),
-            loads: context.loads.clone(),
+        let market = format!("{cluster:.16}-d{}-p{party}", joined.deployment);
+        let entering = Change::Enter {
+            market: market.clone(),
+            first_round: client.welcome().since.round,
+            position: Page::listing(joined.round).start(),
+        };
+        self.store.make(entering).await?;
+        let (round, stage) = self.store.state().market.history.next_stage();
+        let unread = Window { round, stage, ..joined };
+        let membership = Arc::new(Membership {
+            host: self.host.clone(),
+            store: self.store.clone(),
             upgrade: Upgrade::default(),
-            description,
-            archive,
-            focus: focus.clone(),
-            awaited: watch::Sender::new(start.awaited),
-            start,
-            standing,
-            following,
+            versions: Mutex::default(),
+            awaited: watch::Sender::new(reading::resume_at(unread, joined)),
+            market,
+            focus,
+            joined,
+            events_wanted_from: self.events_wanted_from.clone(),
+            empty_results: Mutex::default(),
             signing: RwLock::default(),
-            posting_cache,
             listed_profiles: ListedProfiles::default(),
-            events: context.events.clone(),
         });
-        bidder.take_up_awards().await?;
-        bidder.void_for_loads().await?;
-        bidder.take_archive_from(former_rule).await?;
-        context.awards.versions.add(&bidder);
-        Ok(bidder)
+        membership.under(client, joined.round).await
+    }
+
+    /// Ends once a write has failed and a new agent could start. Until then only this one can resend the sheets
+    /// that are pending.
+    async fn restart_would_help(&self, client: &Client) -> anyhow::Error {
+        let error = tokio::select! {
+            biased;
+            error = client.stopped() => error.into(),
+            error = self.store.failed() => error,
+        };
+        while let Some(could_start) = self.could_start.get().cloned()
+            && !client.may_be_misled()
+            && !self.host.compute(move || could_start()).await
+        {
+            self.host.sleep(timing::HEARTBEAT).await;
+        }
+        error
     }
 }
 
@@ -442,16 +357,6 @@ async fn end_with_key(client: &Client) -> Result<Infallible> {
     client.key_replaced().await;
     client.flush().await?;
     Err(Error::KeyReplaced.into())
-}
-
-/// A rule that this release can run, but not explain to its owner.
-#[derive(Debug)]
-struct Undescribed;
-
-impl fmt::Display for Undescribed {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("cannot describe the rule")
-    }
 }
 
 impl Bidder {
@@ -485,18 +390,26 @@ impl Bidder {
 
     /// How much later than by the schedule a window closes, because of an outage.
     pub fn delay_of(&self, window: Window) -> Duration {
-        self.calendar().delay_of(window, self.client.program())
+        self.calendar().delay_of(window)
+    }
+
+    /// When a window is due to close. One that is closed by hand has no time, and may close now.
+    pub fn due_close(&self, window: Window) -> Time {
+        match self.calendar().close_of(window) {
+            Time::NEVER => self.client.exchange_time(),
+            close => close,
+        }
     }
 
     /// A revoked party gets no more receipts, so whatever it signed would stay pending until the close.
     pub fn check_admitted(&self) -> Result<(), Problem> {
         if self.client.is_revoked() {
             let reason = "nothing was sent, because the exchange has revoked this party; ask its administrators";
-            return Err(Problem::new(StatusCode::FORBIDDEN, reason));
+            return Err(Problem::new(Kind::Forbidden, reason));
         }
         let accepted = self.client.check_rule_accepted();
         accepted
-            .map_err(|why| Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {why}")))
+            .map_err(|why| Problem::new(Kind::Conflict, format!("nothing was sent: {why}")))
     }
 
     /// As [`Self::check_open`], for a window in which something is to be signed.
@@ -504,7 +417,7 @@ impl Bidder {
         self.check_open(window).await?;
         let asking = self.client.check_key_signs_in(window.round);
         let answer = self.host.timeout(TIMEOUT, asking).await;
-        let refusal = |it| Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {it}"));
+        let refusal = |it| Problem::new(Kind::Conflict, format!("nothing was sent: {it}"));
         answer.ok_or_else(Problem::unreachable)?.map_err(refusal)
     }
 
@@ -522,7 +435,7 @@ impl Bidder {
         if let Some(last) = self.calendar().retired_before(round) {
             let reason =
                 format!("round {round} will never open: the rule is retired after round {last}");
-            return Err(Problem::new(StatusCode::CONFLICT, reason));
+            return Err(Problem::new(Kind::Conflict, reason));
         }
         let open = open();
         let reason = if round < open.round {
@@ -534,7 +447,7 @@ impl Bidder {
         } else {
             return Ok(());
         };
-        Err(Problem::new(StatusCode::CONFLICT, reason))
+        Err(Problem::new(Kind::Conflict, reason))
     }
 
     /// Waits for a fresh calendar. If `round` is due to be open by the clock, that is one in which the
@@ -552,21 +465,6 @@ impl Bidder {
         }
     }
 
-    /// An open round's followed auctions, as the operators list them now.
-    pub async fn listing(&self, round: u64) -> Result<Listing, Problem> {
-        let listing = self.client.followed_auctions(round);
-        let listing = self.host.timeout(TIMEOUT, listing).await;
-        listing.ok_or_else(Problem::unreachable)
-    }
 
-    /// Those of these auctions that are listed. It needs the operators only if it does not know them all.
-    pub async fn listed_among(
-        &self,
-        round: u64,
-        auctions: &[AuctionId],
-    ) -> Result<Listing, Problem> {
-        let listing = self.client.listed_among(round, auctions);
-        let listing = self.host.timeout(TIMEOUT, listing).await;
-        listing.ok_or_else(Problem::unreachable)
-    }
 }
+

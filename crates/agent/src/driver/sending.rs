@@ -1,19 +1,11 @@
 //! Checking a request's bids, signing them, and waiting for them to be saved.
 
-use crate::{
-    arrivals::{Arrival, SlotId},
-    bid_files::{self, BidFile},
-    bidder::{Bidder, TIMEOUT},
-    bids::{BidStatus, canonical_value, judge},
-    confirming,
-    orders::{self, Rows},
-    problem::{Complaint, Doubt, Problem},
-};
+use super::{Bidder, TIMEOUT, arrivals::{Arrival, SlotId}, dropping};
+use crate::{bid_files::{self, BidFile}, model::{bids::{BidStatus, Sent, canonical_value, judge}, orders::{self, Rows}, problem::{Complaint, Doubt, Kind, Problem}}};
 use anyhow::{Result, anyhow};
-use axum::http::StatusCode;
 use bulkhead_client::{Error, Fate, Order, Origin, RequestName, SheetWithValues, Ticket};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::sheet::SheetId;
+use bulkhead_protocol::sheet::{Refusal, SheetId};
 use futures::{FutureExt, future::join_all};
 use serde::Serialize;
 use serde_json::Value;
@@ -62,49 +54,10 @@ pub struct ReadBid {
     value: Option<Value>,
 }
 
-/// What became of the bids or postings of one request. They may travel apart, and then the round's list tells of each.
-#[derive(Serialize, ToSchema)]
-pub struct Sent {
-    /// The worst among them.
-    pub status: BidStatus,
-    /// How many bids the request had, if it had bids.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub bids: Option<usize>,
-    /// How many postings it had, if it had postings.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub postings: Option<usize>,
-    saved: usize,
-    /// Set if an earlier request had the same `Idempotency-Key`. This answer is about that one's values, and nothing was sent.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    repeat: bool,
-    /// What was passed over in a CSV file.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub notes: Vec<String>,
-    #[serde(skip)]
-    reason: Option<String>,
-}
 
-impl Sent {
-    pub fn failure(&self) -> String {
-        let reason = self
-            .reason
-            .as_deref()
-            .unwrap_or("only the public record can tell whether the rest counted");
-        let sent = match self.postings {
-            Some(postings) => format!("{postings} postings"),
-            None => format!("{} bids", self.bids.unwrap_or(0)),
-        };
-        let advice = if self.repeat {
-            " (to send it anew, give it another Idempotency-Key)"
-        } else {
-            ""
-        };
-        format!("{} of {sent} were saved: {reason}{advice}", self.saved)
-    }
-}
 
-/// `what` is `bid` or `posting`, and `numbers` has each order's row.
-fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
+/// `what` is `bid` or `load`, and `numbers` has each order's row.
+pub(super) fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
     match error {
         Error::Orders(wrong) => {
             let complaint = |(index, error): (usize, String)| Complaint {
@@ -125,7 +78,7 @@ impl Bidder {
     pub fn input(&self, name: &str) -> Result<u8, Problem> {
         self.interface()
             .input_named(name)
-            .map_err(|advice| Problem::new(StatusCode::NOT_FOUND, advice))
+            .map_err(|advice| Problem::new(Kind::NotFound, advice))
     }
 
     fn window_of(&self, round: u64, input: u8) -> Window {
@@ -207,7 +160,7 @@ impl Bidder {
         if bids.all(|bid| bid.description.fits_any_round()) {
             let checked = file.check_not_old(home).await;
             checked.map_err(|why| {
-                Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {why}"))
+                Problem::new(Kind::Conflict, format!("nothing was sent: {why}"))
             })?;
         }
         if run == Run::Real {
@@ -260,7 +213,7 @@ impl Bidder {
             // A repeat signs nothing, and is refused if its slots differ.
             let repeated = self.client.submit_named(window, name, orders.clone()).await;
             repeated.map(|_| orders)
-        } else if confirming::are_drops(&self.client, &orders) {
+        } else if dropping::are_drops(&self.client, &orders) {
             Ok(orders)
         } else {
             let checked = self.client.check_quota(window, &orders).await;
@@ -314,7 +267,7 @@ impl Bidder {
                 let can_win = orders.iter().any(|it| it.value.is_some());
                 if can_win && !arrival.let_pass(|slot| self.may_limit(slot, round)).await {
                     let reason = "nothing was sent, because what you gave for a group just before could not be sent, and may have limited this; send both again";
-                    return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason));
+                    return Err(Problem::new(Kind::Unavailable, reason));
                 }
                 self.prepare_to_sign(window).await?;
                 if let Some(seen) = seen {
@@ -331,7 +284,7 @@ impl Bidder {
         let orders = checked?;
         let signing = self.signing.read().await;
         let submitted =
-            confirming::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
+            dropping::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
         if matches!(submitted, Err(Error::Unanswered)) {
             arrival.note_outage();
         }
@@ -417,10 +370,12 @@ impl Bidder {
         };
         let mut saved = 0;
         let mut worst = None;
+        let mut is_all_late = true;
         for (fate, bids) in join_all(fates.into_iter().map(await_fate)).await {
             if fate == Some(Fate::Saved) {
                 saved += bids;
             }
+            is_all_late &= fate == Some(Fate::Refused(Refusal::Late));
             worst = worst.max(Some(judge(fate)));
         }
         let (status, reason) = worst.unwrap_or(judge(None));
@@ -432,12 +387,9 @@ impl Bidder {
         }
         Ok(Sent {
             status,
-            bids: None,
-            postings: None,
             saved,
             repeat,
-            notes: Vec::new(),
-            reason,
+reason, is_all_late, ..Sent::of_nothing()
         })
     }
 

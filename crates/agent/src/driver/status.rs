@@ -1,13 +1,9 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
-use crate::{
-    bidder::{AgentContext, Bidder},
-    caller::Caller,
-    losses::LostRound,
-    tokens::Colleague,
-};
+use super::{AgentContext, Bidder};
+use crate::model::{events::LostRound, history::Feed, state::Market, tokens::Colleague};
 use bulkhead_primitives::{Committee, Time, Window};
-use bulkhead_protocol::{ledger::OPEN_ROUNDS, timing};
+use bulkhead_protocol::timing;
 use serde::Serialize;
 use std::sync::atomic::Ordering::Relaxed;
 use utoipa::ToSchema;
@@ -18,8 +14,7 @@ pub struct Status {
     operators: Operators,
     /// Null until the operators have first answered, and again once a retired rule's last round is over.
     window: Option<OpenWindow>,
-    /// The first round for which auctions can still be posted. Null if this party may not post, or no such round will open.
-    /// If postings come with inputs, it is null in a round's later stages too.
+    /// The first round in which a load that is posted now can run. Null if this party may not post, or no such round will open.
     posting_round: Option<u64>,
     /// The party can send nothing before this round, since a device was removed from its account. It is 0 from protocol 13 on.
     sends_from_round: u64,
@@ -27,12 +22,6 @@ pub struct Status {
     key_from_round: u64,
     /// Null unless the rule is retired. No round after this one will open.
     last_round: Option<u64>,
-    /// Null unless the operators have just refounded their cluster after losing disks. Whatever was bid, posted or
-    /// awarded before that for this round or a later one is void, and must be sent again.
-    void_from_round: Option<u64>,
-    /// How often they have done so. A request with the header `If-Refoundings` gets 412 if that has another number.
-    /// Null until the operators have answered.
-    refoundings: Option<usize>,
     /// The latest round in which this folder has signed. Null if all of that was settled before the agent started.
     last_signed_round: Option<u64>,
     /// The last window whose results can be asked for.
@@ -42,7 +31,7 @@ pub struct Status {
     bids_revision: u64,
     /// Changes whenever the party follows other auctions.
     following_revision: u64,
-    /// It changes whenever a load does.
+    /// It changes whenever a load may have.
     loads_revision: u64,
     /// The id of the latest award, or 0.
     latest_award: u64,
@@ -52,9 +41,9 @@ pub struct Status {
     lost_rounds: Vec<LostRound>,
     /// The id of the latest event, or 0.
     latest_event: u64,
-    /// The version of the rule under which the agent bids. Null until the operators have answered.
+    /// The version of the rule that the earliest open round runs. Null until the operators have answered.
     deployment: Option<String>,
-    /// A new version that waits for the owner's acceptance.
+    /// A version that waits for the owner's acceptance. If it is the present one, nothing is sent until then.
     successor: Option<String>,
     /// The hash of the present rule, if it has taken the name of one that a refounding lost. Nothing is sent until the
     /// owner accepts it like a successor.
@@ -105,7 +94,7 @@ struct PastWindow {
 }
 
 impl AgentContext {
-    pub fn status(&self, caller: Caller) -> Status {
+    pub fn status(&self, colleague: Option<Colleague>) -> Status {
         let bidder = self.bidder.borrow().clone();
         let bidder = bidder.as_deref();
         let cluster = match bidder {
@@ -115,56 +104,51 @@ impl AgentContext {
             None if self.host.now().since(self.started) < timing::STEP_TIMEOUT => Reach::Connecting,
             _ => Reach::Unreachable,
         };
+        let has_all_awards = self.has_all_awards();
+        let following_revision = bidder.map_or(0, Bidder::following_revision);
+        let bids_revision = self.bids_revision.load(Relaxed);
+        let operators = self.config.cluster.operators.len();
+        let state = self.store.state();
+        let Market { history, loads, .. } = &state.market;
         Status {
             cluster,
             operators: Operators {
-                total: self.operators,
+                total: operators,
                 connected: bidder.map_or(0, |bidder| bidder.client.reachable().len()),
-                needed: Committee::of_size(self.operators).map_or(0, Committee::quorum),
+                needed: Committee::of_size(operators).map_or(0, Committee::quorum),
             },
             window: bidder.and_then(Bidder::open_window),
             posting_round: bidder.and_then(Bidder::posting_round),
             sends_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_to_sign()),
             key_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_of_key()),
             last_round: bidder.and_then(Bidder::last_round),
-            void_from_round: bidder.and_then(Bidder::void_from_round),
-            refoundings: bidder.map(Bidder::refoundings),
             last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),
             latest_results: bidder
-                .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
+                .and_then(|bidder| bidder.awaited.borrow().previous(&*bidder.client.rules()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
-            bids_revision: self.bids_revision.load(Relaxed),
-            following_revision: bidder.map_or(0, |bidder| bidder.following.revision()),
-            loads_revision: self.loads.revision(),
-            latest_award: self.awards.latest(),
-            has_all_awards: self.awards.versions.have_caught_up(),
-            lost_rounds: self.awards.progress.lost(),
-            latest_event: self.events.latest(),
+            bids_revision,
+            following_revision,
+            // A load changes by a listing, or by a row in a sheet.
+            loads_revision: loads.listed + bids_revision,
+            latest_award: history.latest(Feed::Awards),
+            has_all_awards,
+            lost_rounds: history.lost().iter().cloned().collect(),
+            latest_event: history.latest(Feed::Events),
             deployment: bidder.map(|bidder| bidder.description.deployment.clone()),
             successor: bidder
                 .and_then(|bidder| bidder.upgrade.offer())
                 .map(|offer| offer.deployment.clone()),
             unaccepted_rule: bidder
-                .filter(|bidder| bidder.client.check_rule_accepted().is_err())
+                .filter(|bidder| bidder.client.check_rule_accepted().is_err() && bidder.upgrade.offer().is_none())
                 .map(|bidder| bidder.description.hash.clone()),
             has_account: self.account.is_some(),
-            colleague: match caller {
-                Caller::Owner => None,
-                Caller::Colleague(colleague) => Some(colleague),
-            },
+            colleague,
         }
     }
 }
 
 impl Bidder {
-    pub fn refoundings(&self) -> usize {
-        self.client.roster().lineage().0.len()
-    }
 
-    fn void_from_round(&self) -> Option<u64> {
-        let round = self.client.first_void_round()?;
-        (self.calendar().open.round < round + OPEN_ROUNDS).then_some(round)
-    }
 
     fn open_window(&self) -> Option<OpenWindow> {
         let (window, close) = self.client.current_window()?;

@@ -1,20 +1,9 @@
 //! A party's bids, and what has become of them.
 
-pub use crate::sending::Sent;
-
-use crate::{
-    bidder::{Bidder, ListSource, TIMEOUT},
-    postings::OwnAuctions,
-    problem::Problem,
-};
-use anyhow::Result;
-use bulkhead_client::{Fate, Origin, Progress, SheetWithValues};
+use bulkhead_client::{Fate, Progress, SheetWithValues};
 use bulkhead_language::interface::Interface;
-use bulkhead_protocol::{
-    sheet::{self, Refusal, SheetId},
-    terms::{TERMS_VERSION, Terms},
-    timing,
-};
+use bulkhead_primitives::AuctionId;
+use bulkhead_protocol::sheet::{Refusal, SheetId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -30,7 +19,7 @@ pub struct Bid {
     pub slot: u8,
     /// If this party has posted the auction: under what reference.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    reference: Option<u64>,
+    reference: Option<String>,
     #[serde(flatten)]
     content: Content,
     status: BidStatus,
@@ -197,7 +186,7 @@ impl Bid {
     }
 
     /// For a bid whose window is over.
-    fn give_up(&mut self) {
+    pub fn give_up(&mut self) {
         let undecided = self.undecided.iter_mut().map(|bid| &mut bid.status);
         for status in undecided.chain([&mut self.status]) {
             status.give_up();
@@ -215,128 +204,21 @@ pub fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
     }
 }
 
-impl Bidder {
-    /// The folder may be old, and another process may have bid, so only the operators can say which
-    /// bids stand. The archive has what they said once that could no longer change.
-    pub async fn bids(&self, round: u64, source: ListSource) -> Result<Vec<Bid>, Problem> {
-        if let Some(archived) = self.archive.bids(round).await {
-            return Ok(archived);
-        }
-        if let ListSource::Unchecked = source {
-            return Ok(self.bids_in_folder(round).await?);
-        }
-        if round < self.awaited.borrow().round {
-            let bids = self.archive_bids(round).await?;
-            return bids.ok_or_else(Problem::unreachable);
-        }
-        self.open_bids(round).await
-    }
 
-    /// The bids of a round that is not published yet.
-    pub async fn open_bids(&self, round: u64) -> Result<Vec<Bid>, Problem> {
-        let caught_up = self.host.timeout(TIMEOUT, self.catch_up(round)).await;
-        caught_up.ok_or_else(Problem::unreachable)??;
-        let own = self.own_auctions(round, ListSource::Operators).await?;
-        Ok(self.bids_with(round, &own).await?)
-    }
-
-    pub async fn bids_in_folder(&self, round: u64) -> Result<Vec<Bid>> {
-        self.bids_with(round, &self.known_own_auctions(round).await)
-            .await
-    }
-
-    async fn bids_with(&self, round: u64, own: &OwnAuctions) -> Result<Vec<Bid>> {
-        let sheets = self.client.sheets(round).await?;
-        // The next process on this folder must not judge anew what this one has told.
-        self.client.flush().await?;
-        Ok(self.latest_bids(&sheets, own))
-    }
-
-    /// Takes back the sheets of other folders. Most were saved long ago, so it waits a little for
-    /// their receipts.
-    pub async fn catch_up(&self, round: u64) -> Result<()> {
-        self.client.catch_up(round).await?;
-        let give_up = self.host.now() + timing::HEARTBEAT;
-        let is_due = |it: &Progress| {
-            it.sheet.origin == Origin::TakenBack && it.fate.is_none() && it.objection.is_none()
-        };
-        while self.client.sheets(round).await?.iter().any(is_due) && self.host.now() < give_up {
-            self.host.sleep(timing::BACKOFF_MIN).await;
-        }
-        Ok(())
-    }
-
-    /// The bids of a round that is published, or `None` if too few operators answer. They are
-    /// archived only if they can no longer change.
-    pub async fn archive_bids(&self, round: u64) -> Result<Option<Vec<Bid>>> {
-        let give_up = self.host.now() + TIMEOUT;
-        let catching_up = self.client.catch_up(round);
-        let Some(outcome) = self.host.timeout(TIMEOUT, catching_up).await else {
-            return Ok(None);
-        };
-        outcome?;
-        let Ok(own) = self.own_auctions(round, ListSource::Operators).await else {
-            return Ok(None);
-        };
-
-        // A sheet that was on its way at the close learns its fate a moment after the results.
-        let is_unsettled = |sheets: &[Progress]| sheets.iter().any(|sheet| sheet.fate.is_none());
-        let mut sheets = self.client.sheets(round).await?;
-        while is_unsettled(&sheets) && self.host.now() < give_up {
-            self.host.sleep(timing::BACKOFF_MIN).await;
-            sheets = self.client.sheets(round).await?;
-        }
-        let mut bids = self.latest_bids(&sheets, &own);
-        if is_unsettled(&sheets) {
-            for bid in &mut bids {
-                bid.give_up();
-            }
-        } else {
-            self.archive.keep_bids(round, &bids).await?;
-        }
-        Ok(Some(bids))
-    }
-
-    fn author_of(&self, sheet: &SheetWithValues) -> Author {
-        match (sheet.origin, self.client.is_standing(&sheet.sheet)) {
-            (Origin::TakenBack, true) => Author::OtherStandingBid,
-            (Origin::TakenBack, false) => Author::OtherHand,
-            (_, true) => Author::StandingBid,
-            (_, false) => Author::Hand,
-        }
-    }
-
-    /// Inputs that were saved with a posting are among them, once that very version is listed.
-    pub fn latest_bids(&self, sheets: &[Progress], own: &OwnAuctions) -> Vec<Bid> {
-        let by_posting = own
-            .iter()
-            .map(|(auction, it)| ((it.reference, it.version), *auction));
-        let by_posting: BTreeMap<_, _> = by_posting.collect();
-        let bid_of = |terms: &Terms| {
-            let auction = by_posting.get(&(terms.posting.reference, terms.posting.version))?;
-            Some(sheet::Bid {
-                auction: *auction,
-                input: terms.input,
-                slot: 0,
-                version: TERMS_VERSION,
-                withdrawn: false,
-            })
-        };
+/// The last word in each slot, by auction, input and slot.
+pub fn latest_bids(
+    interface: &Interface,
+    sheets: &[Progress],
+    author_of: impl Fn(&SheetWithValues) -> Author,
+    reference_of: impl Fn(AuctionId) -> Option<String>,
+) -> Vec<Bid> {
         let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for progress in sheets {
             let filled = &progress.sheet;
-            let header = &filled.sheet.header;
-            let rows = header
-                .bids
-                .iter()
-                .copied()
-                .map(Some)
-                .chain(header.terms.iter().map(bid_of));
-            for (bid, value) in rows.zip(&filled.values) {
-                let Some(bid) = bid else { continue };
+            for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
                 let value = value
                     .as_deref()
-                    .and_then(|text| canonical(self.interface(), bid.input, text));
+                    .and_then(|text| canonical(interface, bid.input, text));
                 let content = Content {
                     version: bid.version,
                     withdrawn: bid.withdrawn,
@@ -351,7 +233,7 @@ impl Bidder {
 
         let mut latest = Vec::new();
         for ((auction, input, slot), mut versions) in slots {
-            let Some(input) = self.interface().inputs.get(usize::from(input)) else {
+            let Some(input) = interface.inputs.get(usize::from(input)) else {
                 continue;
             };
             versions.sort_by_key(|(content, _)| content.version);
@@ -370,7 +252,7 @@ impl Bidder {
                 auction,
                 input: input.name.clone(),
                 slot,
-                reference: own.get(&auction).map(|posted| posted.reference),
+                reference: reference_of(auction),
                 content,
                 status,
                 receipts: progress.receipts,
@@ -378,10 +260,59 @@ impl Bidder {
                 earlier,
                 undecided,
                 sheet: Some(progress.sheet.id),
-                author: self.author_of(&progress.sheet),
+                author: author_of(&progress.sheet),
                 is_objected_to: progress.objection.is_some_and(Refusal::is_objection),
             });
         }
         latest
     }
+
+
+/// What became of the bids or loads of one request. They may travel apart, and then the round's list tells of each.
+#[derive(Serialize, ToSchema)]
+pub struct Sent {
+    /// The worst among them.
+    pub status: BidStatus,
+    /// How many bids the request had, if it had bids.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bids: Option<usize>,
+    /// How many loads it had, if it had loads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postings: Option<usize>,
+    pub saved: usize,
+    /// Set if an earlier request had the same `Idempotency-Key`. This answer is about that one's values, and nothing was sent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub repeat: bool,
+    /// What was passed over in a CSV file.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
+    #[serde(skip)]
+    pub reason: Option<String>,
+    /// Whether all of it came after its window had closed.
+    #[serde(skip)]
+    pub is_all_late: bool,
 }
+
+impl Sent {
+    pub fn of_nothing() -> Self {
+        Self { status: BidStatus::Saved, bids: None, postings: None, saved: 0, repeat: false, notes: Vec::new(), reason: None, is_all_late: false }
+    }
+
+    pub fn failure(&self) -> String {
+        let reason = self
+            .reason
+            .as_deref()
+            .unwrap_or("only the public record can tell whether the rest counted");
+        let sent = match self.postings {
+            Some(postings) => format!("{postings} loads"),
+            None => format!("{} bids", self.bids.unwrap_or(0)),
+        };
+        let advice = if self.repeat {
+            " (to send it anew, give it another Idempotency-Key)"
+        } else {
+            ""
+        };
+        format!("{} of {sent} were saved: {reason}{advice}", self.saved)
+    }
+}
+

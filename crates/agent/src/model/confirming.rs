@@ -3,35 +3,18 @@
 //! The answer is a bid in a later stage, and the rule gives the verdict, so both sides learn the same at the same
 //! close. The agent knows such a rule by three names, and keeps no state of its own for it.
 
-mod dropping;
-mod routes;
-
-pub use dropping::{are_drops, submit};
-pub(crate) use routes::routes;
-
-use crate::{
-    awards::Award,
-    bidder::Bidder,
-    events::{Event, News},
-    losses::LOST,
-    results::{AuctionResult, Results},
-};
-use anyhow::Result;
+use super::results::AuctionResult;
 use bulkhead_language::{
     interface::{Interface, Output, Shape},
     scalar::Scalar,
 };
-use bulkhead_primitives::Window;
-use std::collections::BTreeSet;
 
 /// The public output that names who is asked to confirm.
 pub const OFFERED: &str = "offered";
 /// The input that takes its answer. From any other bidder, `true` means that it stands by.
 pub const CONFIRM: &str = "confirm";
 /// The public output that names the final winner, in any rule.
-pub(crate) const WINNER: &str = "winner";
-/// Before the name of a window's awards, this makes the name of its events about offers.
-pub(crate) const OFFERS: &str = "offers-";
+pub const WINNER: &str = "winner";
 
 /// Where a rule has its three parts.
 #[derive(Clone, Copy)]
@@ -40,7 +23,7 @@ pub struct Confirming {
     pub input: u8,
     pub offer_stage: u8,
     pub answer_stage: u8,
-    winner_stage: u8,
+    pub winner_stage: u8,
 }
 
 impl Confirming {
@@ -62,7 +45,7 @@ impl Confirming {
 }
 
 /// The output of this name, if it is public and a party or none.
-pub(crate) fn public_party<'a>(interface: &'a Interface, name: &str) -> Option<&'a Output> {
+pub fn public_party<'a>(interface: &'a Interface, name: &str) -> Option<&'a Output> {
     let output = interface.outputs.iter().find(|it| it.name == name)?;
     let shape = match &output.shape {
         Shape::Optional(value) => value,
@@ -74,69 +57,8 @@ pub(crate) fn public_party<'a>(interface: &'a Interface, name: &str) -> Option<&
 
 impl AuctionResult {
     /// The party in a public output.
-    pub(crate) fn named_as(&self, output: &str) -> Option<&str> {
+    pub fn named_as(&self, output: &str) -> Option<&str> {
         self.public.as_ref()?.get(output)?.as_str()
     }
 }
 
-impl Bidder {
-    /// The offers that a window has made or seen dropped, to this party or in its own auctions. They have no ids yet.
-    pub(crate) async fn offer_events(
-        &self,
-        window: Window,
-        results: &Results,
-    ) -> Result<Vec<Event>> {
-        let Some(rule) = Confirming::of(self.interface()) else {
-            return Ok(Vec::new());
-        };
-        if window.stage == rule.offer_stage {
-            return self
-                .tell_of_offers(OFFERS, window, results, News::AwardOffered)
-                .await;
-        }
-        if window.stage != rule.winner_stage {
-            return Ok(Vec::new());
-        }
-        // Whatever does not end in a win is a drop, an abort too.
-        let verdicts = results.auctions.iter();
-        let won = BTreeSet::from_iter(verdicts.map(|it| (it.auction, it.named_as(WINNER))));
-        let mut offers =
-            Box::pin(self.results(self.window(window.round, rule.offer_stage))).await?;
-        let is_dropped = |it: &AuctionResult| !won.contains(&(it.auction, it.named_as(OFFERED)));
-        offers.auctions.retain(is_dropped);
-        self.tell_of_offers(OFFERS, window, &offers, News::AwardDropped)
-            .await
-    }
-
-    /// The same for those that a lost window would have decided.
-    pub(crate) async fn undecided_offers(&self, window: Window) -> Result<Vec<Event>> {
-        let rule = Confirming::of(self.interface());
-        let Some(rule) = rule.filter(|it| it.winner_stage == window.stage) else {
-            return Ok(Vec::new());
-        };
-        let offers = Box::pin(self.results(self.window(window.round, rule.offer_stage))).await?;
-        self.tell_of_offers(LOST, window, &offers, News::AwardUnknown)
-            .await
-    }
-
-    async fn tell_of_offers(
-        &self,
-        prefix: &str,
-        window: Window,
-        offers: &Results,
-        news: fn(Award) -> News,
-    ) -> Result<Vec<Event>> {
-        let party = &self.description.party;
-        let concerns_us = |result: &AuctionResult| {
-            let offered = result.named_as(OFFERED);
-            offered.is_some_and(|it| it == party || result.is_of(self.interface(), party))
-        };
-        let source = self.batch_name(window);
-        let event = |offer: Award| {
-            let subject = format!("{prefix}{source}/{}", offer.auction);
-            Event::new(party, &subject, news(offer))
-        };
-        let offers = self.as_awards(window, offers, concerns_us).await?;
-        Ok(offers.into_iter().map(event).collect())
-    }
-}

@@ -3,12 +3,7 @@
 //! The API writes an integer beyond ±(2^53 - 1) as a string of its digits, as RFC 7493 advises, and
 //! reads one in either form. That is done to whole answers, so no route can forget it.
 
-use axum::{
-    body::{Body, to_bytes},
-    http::{StatusCode, header},
-    response::{IntoResponse, Response},
-};
-use serde::{Deserialize, Deserializer, Serialize, de::Error};
+use serde::Serialize;
 use serde_json::{Value, json};
 
 const SAFE_MAX: i128 = (1 << f64::MANTISSA_DIGITS) - 1;
@@ -29,30 +24,15 @@ pub fn integer_schema(lowest: i128, highest: i128) -> Value {
     })
 }
 
-/// For an event of a stream, which [`keep`] does not see.
+/// For an event of a stream.
 pub fn to_json(value: &impl Serialize) -> anyhow::Result<String> {
     let json = quote_large_integers(&serde_json::to_vec(value)?);
     Ok(String::from_utf8(json)?)
 }
 
-/// For every answer.
-pub async fn keep(response: Response) -> Response {
-    let kind = response.headers().get(header::CONTENT_TYPE);
-    // A proof is passed on byte for byte.
-    let is_file = response.headers().contains_key(header::CONTENT_DISPOSITION);
-    if is_file || kind.is_none_or(|kind| kind != "application/json") {
-        return response;
-    }
-    let (mut head, body) = response.into_parts();
-    let Ok(json) = to_bytes(body, usize::MAX).await else {
-        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
-    };
-    head.headers.remove(header::CONTENT_LENGTH);
-    Response::from_parts(head, Body::from(quote_large_integers(&json)))
-}
 
 /// It works on the text, since a tree of 200,000 bids would take ten times the memory.
-fn quote_large_integers(json: &[u8]) -> Vec<u8> {
+pub fn quote_large_integers(json: &[u8]) -> Vec<u8> {
     let mut quoted = Vec::with_capacity(json.len());
     let mut rest = json;
     while !rest.is_empty() {
@@ -85,14 +65,6 @@ fn token_length(json: &[u8]) -> usize {
     json.len().min(end + 1)
 }
 
-/// For `deserialize_with`.
-pub fn number_or_string<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
-    let number = match Value::deserialize(from)? {
-        Value::String(digits) => digits.parse().ok(),
-        other => other.as_u64(),
-    };
-    number.ok_or_else(|| D::Error::custom(format!("expected a whole number up to {}", u64::MAX)))
-}
 
 #[cfg(test)]
 mod tests {

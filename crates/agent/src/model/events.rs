@@ -1,47 +1,34 @@
-//! One durable, ordered feed of what happens to a party, for other systems to follow.
-//!
-//! Whatever an event tells of is on disk first. Its events are then added as a [batch](crate::batches),
-//! and added again at each start, so a crash in between neither loses nor repeats one.
+//! What has happened to a party, as it follows from its own results and from the ends of its loads.
 
-#[cfg(not(target_family = "wasm"))]
-mod delivery;
-mod routes;
-#[cfg(test)]
-mod tests;
-mod webhook;
-
-pub use routes::routes;
-pub use webhook::Webhook;
-
-use crate::{
-    awards::{Award, Awards, LatestIds, References},
-    batches::{Batch, Batches, Numbered},
-    bidder::TIMEOUT,
-    confirming::OFFERS,
-    files,
-    losses::LostRound,
-    postings::{DroppedPosting, loads::Load},
+use super::{
+    awards::Award,
+    confirming::{Confirming, OFFERED, WINNER},
+    export,
+    loads::{Load, LoadState, Loads},
+    page::Page,
+    program::Description,
+    recognition::is_award_under,
+    results::{AuctionResult, Results},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use bulkhead_language::interface::Interface;
 use serde::{Deserialize, Serialize};
-use std::{path::Path, sync::Arc};
+use serde_json::{Map, Value};
+use std::collections::{BTreeMap, BTreeSet};
 use utoipa::ToSchema;
 
-/// Before the name of a batch of awards or offers, this makes the name of the events that declare them void.
-const VOIDED: &str = "voided-";
-
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// Counts from 1 in this party's folder, without gaps.
-    id: u64,
-    /// Names what has happened. Unlike the id, it is the same from a restored folder, and differs between parties.
-    key: String,
+    /// Ids rise, with gaps. Every folder of the party gives an event the same one.
+    pub id: u64,
+    /// Names what has happened. Unlike the id, it differs between parties.
+    pub key: String,
     #[serde(flatten)]
-    news: News,
+    pub news: News,
 }
 
 /// Later releases may have more types.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", content = "data")]
 pub enum News {
     /// An auction is offered to a carrier, which has yet to confirm it.
@@ -52,259 +39,186 @@ pub enum News {
     AwardDropped(Award),
     #[serde(rename = "award.made")]
     AwardMade(Award),
-    /// The operators have lost disks, and declared the round of an earlier award void.
-    #[serde(rename = "award.voided")]
-    AwardVoided(Award),
     /// The stage that would have decided an offer is lost.
     #[serde(rename = "award.unknown")]
     AwardUnknown(Award),
-    #[serde(rename = "load.held")]
-    LoadHeld(Load),
     #[serde(rename = "load.awarded")]
     LoadAwarded(Load),
     #[serde(rename = "load.expired")]
     LoadExpired(Load),
     #[serde(rename = "load.cancelled")]
     LoadCancelled(Load),
+    /// What was posted has made no load, and has changed none.
+    #[serde(rename = "load.refused")]
+    LoadRefused(Load),
+    #[serde(rename = "load.ran")]
+    LoadRan(Load),
     #[serde(rename = "load.unknown")]
     LoadUnknown(Load),
-    /// It will not run, since the rule is retired or a refounding has voided its round.
-    #[serde(rename = "posting.dropped")]
-    PostingDropped(DroppedPosting),
     #[serde(rename = "round.lost")]
     RoundLost(LostRound),
+    /// Only an earlier release has made these: a refounding undid the round of an award or an offer.
+    #[serde(rename = "award.voided")]
+    AwardVoided(Award),
+    /// Only an earlier release has made these: a load waited for its owner's word.
+    #[serde(rename = "load.held")]
+    LoadHeld(Load),
 }
 
-pub struct Events {
-    pub batches: Batches,
-    awards: Arc<Awards>,
-    /// What was read for the last page and did not fit. Without it, each page would decode a whole batch again.
-    leftover: parking_lot::Mutex<Vec<Event>>,
+/// A stage of a round that this folder has no results of, and that the operators cannot give. It may have had awards.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct LostRound {
+    pub deployment: String,
+    pub round: u64,
+    pub stage: u8,
+}
+
+/// One stage of one round, with all that its events follow from.
+pub struct Stage<'a> {
+    pub rule: &'a Description,
+    pub interface: &'a Interface,
+    /// Tells it from the stages of every cluster and market.
+    pub name: String,
+    /// Of its close.
+    pub time: String,
+    pub results: &'a Results,
+    /// If this stage decides offers: the results that made them.
+    pub offers: Option<&'a Results>,
+    pub loads: &'a Loads,
 }
 
 impl Event {
-    /// The offer or award that it tells of.
-    pub fn award(&self) -> Option<&Award> {
-        match &self.news {
-            News::AwardOffered(it) | News::AwardDropped(it) | News::AwardMade(it) => Some(it),
-            _ => None,
-        }
-    }
-
     /// `subject` tells it from every other event of the party. It has no id yet.
     pub fn new(party: &str, subject: &str, news: News) -> Self {
         let hash = blake3::hash(format!("{party}/{subject}").as_bytes());
         let key = format!("evt_{:.32}", hash.to_string());
         Self { id: 0, key, news }
     }
-}
 
-impl Numbered for Event {
-    fn set_id(&mut self, id: u64) {
-        self.id = id;
+    /// `None` unless the load has ended.
+    pub fn of_load(market: &str, load: &Load) -> Option<Self> {
+        let news = match load.state {
+            // That would be an event for each load in each round, and awards would wait behind them.
+            LoadState::Draft | LoadState::Waiting | LoadState::Open => return None,
+            LoadState::Awarded => News::LoadAwarded,
+            LoadState::Cancelled => News::LoadCancelled,
+            LoadState::Expired => News::LoadExpired,
+            LoadState::Refused => News::LoadRefused,
+            LoadState::Ran => News::LoadRan,
+            LoadState::Unknown => News::LoadUnknown,
+        };
+        let subject = format!("load/{}", load.id?);
+        Some(Self::new(market, &subject, news(load.clone())))
+    }
+
+    /// The award that it makes.
+    pub fn award(&self) -> Option<&Award> {
+        match &self.news {
+            News::AwardMade(award) => Some(award),
+            _ => None,
+        }
     }
 }
 
-impl Events {
-    pub fn open(party_folder: &Path, awards: Arc<Awards>) -> Result<Self> {
-        let batches = Batches::open(party_folder.join("events"))?;
-        // This is how awards stay void while no operator answers.
-        for batch in batches.all().iter() {
-            if let Some(window) = batch.source.strip_prefix(VOIDED) {
-                awards.note_void(window);
-            }
+/// Gives a page's events their ids.
+pub fn number(page: Page, mut events: Vec<Event>) -> Result<Vec<Event>> {
+    ensure!(
+        events.len() <= Page::EVENTS_MAX,
+        "a party can have {} events in one stage",
+        Page::EVENTS_MAX
+    );
+    for (id, event) in (page.start() + 1..).zip(&mut events) {
+        event.id = id;
+        if let News::AwardMade(award) = &mut event.news {
+            award.id = id;
         }
-        // One of the two folders may have been lost alone.
-        for (list, other) in [(&batches, &awards.batches), (&awards.batches, &batches)] {
-            if !list.lineage.had_file && other.lineage.had_file {
-                list.lineage.note_predecessor()?;
-            }
+    }
+    Ok(events)
+}
+
+/// An event that has been told keeps its words, although a profile or a schedule has changed since.
+pub fn as_first_told(events: Vec<Event>, told: Vec<Event>) -> Vec<Event> {
+    let mut told = BTreeMap::from_iter(told.into_iter().map(|it| (it.key.clone(), it)));
+    let first_told = |event: Event| told.remove(&event.key).unwrap_or(event);
+    events.into_iter().map(first_told).collect()
+}
+
+impl Stage<'_> {
+    /// Offers and drops come before awards. They have no ids yet.
+    pub fn events(&self) -> Vec<Event> {
+        let party = &self.rule.party;
+        let offers = self.offers.iter().flat_map(|it| &it.auctions);
+        let offers = offers.filter(|it| self.is_our_offer(it));
+        if self.results.is_lost() {
+            let news = News::RoundLost(self.as_lost());
+            let mut events = vec![Event::new(party, &format!("lost-{}", self.name), news)];
+            events.extend(self.tell("lost-", offers, News::AwardUnknown));
+            return events;
         }
-        let events = Self {
-            batches,
-            awards,
-            leftover: Default::default(),
+        let results = self.results.auctions.iter();
+        let rule = Confirming::of(self.interface);
+        let mut events = if rule.is_some_and(|it| it.offer_stage == self.results.stage) {
+            let made = results.clone().filter(|it| self.is_our_offer(it));
+            self.tell("offers-", made, News::AwardOffered)
+        } else {
+            // Whatever does not end in a win is a drop, an abort too.
+            let won = results.clone().map(|it| (it.auction, it.named_as(WINNER)));
+            let won = BTreeSet::from_iter(won);
+            let dropped = offers.filter(|it| !won.contains(&(it.auction, it.named_as(OFFERED))));
+            self.tell("offers-", dropped, News::AwardDropped)
         };
+        let awards = results.filter(|it| is_award_under(self.interface, self.rule, it));
+        events.extend(self.tell("", awards, News::AwardMade));
         events
-            .awards
-            .progress
-            .discard_unless_backed_by(events.latest_ids());
-        Ok(events)
     }
 
-    pub fn latest_ids(&self) -> LatestIds {
-        LatestIds {
-            award: self.awards.latest(),
-            event: self.latest(),
+    pub fn as_lost(&self) -> LostRound {
+        LostRound {
+            deployment: self.rule.deployment.clone(),
+            round: self.results.round,
+            stage: self.results.stage,
         }
     }
 
-    /// Zero if there is none.
-    pub fn latest(&self) -> u64 {
-        self.batches.latest()
+    fn is_our_offer(&self, result: &AuctionResult) -> bool {
+        let party = &self.rule.party;
+        let offered = result.named_as(OFFERED);
+        offered.is_some_and(|it| it == party || result.is_of(self.interface, party))
     }
 
-    /// Does nothing if this source's events have been added before.
-    pub async fn add(&self, source: &str, events: Vec<Event>) -> Result<()> {
-        self.batches.add(source.into(), events).await
-    }
-
-    /// Waits until there are events after this id, and gives the earliest of them.
-    async fn after(&self, id: u64) -> Result<Vec<Event>> {
-        let batch = self.batches.after(id).await?;
-        let last_gone = batch.first - 1;
-        ensure!(
-            last_gone <= id,
-            "the file of event {} is gone; to skip it, go on after {last_gone}",
-            id + 1
-        );
-        let file = self.batches.file_of(&batch);
-        let mut events = match files::read_checked(&file).await {
-            Ok(Some(events)) => events,
-            _ => self.remake(&batch).await.with_context(|| {
-                let file = file.display();
-                format!(
-                    "{file} is damaged or gone; to skip it, go on after {}",
-                    batch.last
-                )
-            })?,
-        };
-        events.retain(|event| event.id > id);
-        Ok(events)
-    }
-
-    /// Up to so many of those that there are after this id.
-    async fn page(&self, after: u64, length: usize) -> Result<Vec<Event>> {
-        let mut page = std::mem::take(&mut *self.leftover.lock());
-        if page.first().is_some_and(|event| event.id != after + 1) {
-            page.clear();
-        }
-        while page.len() < length {
-            let last = page.last().map_or(after, |event| event.id);
-            if last >= self.latest() {
-                return Ok(page);
-            }
-            match self.after(last).await {
-                Ok(events) => page.extend(events),
-                Err(error) if page.is_empty() => return Err(error),
-                // The advice to skip the damage must not reach a reader that lacks the events before it.
-                Err(_) => return Ok(page),
-            }
-        }
-        let full = page.drain(..length).collect();
-        *self.leftover.lock() = page;
-        Ok(full)
-    }
-
-    async fn remake(&self, batch: &Batch) -> Result<Vec<Event>> {
-        let mut events = match batch.source.strip_prefix(OFFERS) {
-            Some(window) => self.of_offers(window).await?,
-            None => {
-                let version = self.awards.version_of(&batch.source);
-                let version = version.context("nothing in reach has what it held")?;
-                self.of_awards(&version.description.party, &batch.source)
-                    .await?
-            }
-        };
-        let is_whole = events.len() as u64 == batch.last + 1 - batch.first;
-        ensure!(is_whole, "its awards have changed");
-        batch.number(&mut events);
-        files::write_checked(self.batches.file_of(batch), &events).await?;
-        Ok(events)
-    }
-
-    /// Tells of a window's awards, and if they are void of that too, unless it has before. `party` is the
-    /// party's name under the window's version of the rule.
-    pub async fn announce_awards(&self, party: &str, window: &str) -> Result<()> {
-        if self.awards.batches.of_source(window).is_none() {
-            return Ok(());
-        }
-        let voided = self
-            .awards
-            .is_void(window)
-            .then(|| format!("{VOIDED}{window}"));
-        for source in [window.to_owned()].into_iter().chain(voided) {
-            if self.batches.of_source(&source).is_some() {
-                continue;
-            }
-            match self.of_awards(party, &source).await {
-                Ok(events) => self.add(&source, events).await?,
-                // An old, damaged file must not stop the agent. The next start tries again.
-                Err(error) => tracing::warn!(%error, "some awards have no events yet"),
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives a window's events the references that they lack.
-    pub async fn add_references(&self, window: &str, references: &References) -> Result<()> {
-        let add = |event: &mut Event| match &mut event.news {
-            News::AwardOffered(it) | News::AwardDropped(it) | News::AwardMade(it) => {
-                it.add_reference(references)
-            }
-            _ => false,
-        };
-        self.batches.amend(window, add).await?;
-        self.batches.amend(&format!("{OFFERS}{window}"), add).await
-    }
-
-    /// Ends each offer whose window a refounding has undone. It must be done before that round makes another.
-    pub async fn void_offers(&self, party: &str, is_void: impl Fn(&str) -> bool) -> Result<()> {
-        let is_void = |batch: &&Batch| batch.source.strip_prefix(OFFERS).is_some_and(&is_void);
-        let void = Vec::from_iter(self.batches.all().iter().filter(is_void).cloned());
-        for batch in void {
-            let source = format!("{VOIDED}{}", batch.source);
-            let voided = |event: Event| {
-                let News::AwardOffered(offer) = event.news else {
-                    return None;
-                };
-                let subject = format!("{source}/{}", offer.auction);
-                Some(Event::new(
-                    party,
-                    &subject,
-                    News::AwardVoided(offer.voided()),
-                ))
-            };
-            match self.after(batch.first - 1).await {
-                Ok(offers) => {
-                    let events = offers.into_iter().filter_map(voided).collect();
-                    self.add(&source, events).await?;
+    fn tell<'a>(
+        &self,
+        prefix: &str,
+        results: impl Iterator<Item = &'a AuctionResult>,
+        news: fn(Award) -> News,
+    ) -> Vec<Event> {
+        let units = export::units_of(self.rule);
+        let mut events = Vec::new();
+        for result in results {
+            let mut outputs = Map::new();
+            for some in [&result.public, &result.private] {
+                if let Some(Value::Object(some)) = some {
+                    outputs.extend(some.clone());
                 }
-                Err(error) => tracing::warn!(%error, "some void offers have no events"),
             }
+            let reference = result.load.and_then(|id| self.loads.reference_of(id));
+            let award = Award {
+                id: 0,
+                time: self.time.clone(),
+                deployment: self.rule.deployment.clone(),
+                round: self.results.round,
+                stage: self.results.stage,
+                auction: result.auction,
+                load: result.load,
+                reference: reference.map(String::from),
+                parameters: result.parameters.clone(),
+                outputs,
+                units: units.clone(),
+                profiles: result.profiles.clone(),
+            };
+            let subject = format!("{prefix}{}/{}", self.name, result.auction);
+            events.push(Event::new(&self.rule.party, &subject, news(award)));
         }
-        Ok(())
-    }
-
-    async fn of_offers(&self, window: &str) -> Result<Vec<Event>> {
-        let origin = self.awards.origin_of(window);
-        let (bidder, window) = origin.context("nothing else has what it held")?;
-        let making = async {
-            bidder
-                .offer_events(window, &bidder.results(window).await?)
-                .await
-        };
-        let made = bidder.host.timeout(TIMEOUT, making).await;
-        made.context("too few operators answer")?
-    }
-
-    async fn of_awards(&self, party: &str, source: &str) -> Result<Vec<Event>> {
-        let (window, news): (_, fn(Award) -> News) = match source.strip_prefix(VOIDED) {
-            Some(window) => (window, News::AwardVoided),
-            None => (source, News::AwardMade),
-        };
-        let batch = self.awards.batches.of_source(window);
-        let batch = batch.context("nothing else has what it held")?;
-        let event = |award: Award| {
-            let subject = format!("{source}/{}", award.auction);
-            Event::new(party, &subject, news(award))
-        };
-        Ok(self
-            .awards
-            .read(&batch)
-            .await?
-            .into_iter()
-            .map(event)
-            .collect())
+        events
     }
 }

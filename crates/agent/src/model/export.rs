@@ -1,11 +1,6 @@
 //! An award as a row of named cells, for searching and for spreadsheets.
 
-use super::Award;
-use crate::{
-    profiles::Profile,
-    program::Description,
-    spreadsheet::{self, flatten},
-};
+use super::{awards::Award, program::Description, results::Profile, spreadsheet::{self, flatten}};
 use anyhow::Result;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -29,8 +24,7 @@ impl Award {
             .zip(first)
             .collect();
         cells.extend(
-            self.reference
-                .map(|it| ("reference".into(), it.to_string())),
+            self.reference.clone().map(|it| ("reference".into(), it)),
         );
         flatten("parameters".into(), &self.parameters, &mut cells);
         for (name, value) in &self.outputs {
@@ -65,7 +59,7 @@ impl Award {
     }
 
     /// Whether each of these lower-case words is in some cell, or in the name or profile of a party there.
-    pub(super) fn has_words(&self, words: &[String], names: &BTreeMap<String, String>) -> bool {
+    pub fn has_words(&self, words: &[String], names: &BTreeMap<String, String>) -> bool {
         let mut texts = Vec::new();
         for (_, text) in self.cells() {
             texts.extend(names.get(&text).map(|name| name.to_lowercase()));

@@ -1,127 +1,360 @@
-//! Reading postings from JSON and CSV, and finding every row that is wrong before any is signed.
+//! A request to post or cancel loads: reading its rows, and finding every one that is wrong before any is signed.
 
-use crate::{orders, problem::Problem};
-use bulkhead_client::Post;
+use super::{
+    bids::canonical_value,
+    loads::{Effect, Load, LoadState, Loads, Span, UnlistedRows},
+    orders,
+    problem::{Complaint, Doubt, Kind, Problem},
+};
+use bulkhead_client::{NewLoad as Offer, Post};
 use bulkhead_language::{
-    interface::Interface,
+    interface::{Interface, Shape},
     table::{self, Parsed, Rows},
 };
-use bulkhead_primitives::Party;
-use serde::Deserialize;
+use bulkhead_primitives::{Party, Time};
+use bulkhead_protocol::load::Reference;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use utoipa::ToSchema;
 
-/// An auction, a change to it, or its withdrawal.
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+
+/// A load, a change to it, or its cancellation.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct NewPosting {
-    /// A number of the poster's own. A later posting with the same one, for the same round, replaces this.
-    #[serde(deserialize_with = "crate::digits::number_or_string")]
-    reference: u64,
+pub struct NewLoad {
+    reference: GivenReference,
     /// As the program's `posted_parameters` says.
     parameters: Option<Value>,
-    /// The poster's own inputs by name, such as its secret terms. They are saved with this version of the posting
-    /// alone, so a change must give them again.
+    /// The poster's own inputs by name, such as its secret terms. A change must give them again.
     #[serde(default)]
     #[schema(value_type = Object)]
     inputs: Map<String, Value>,
-    /// Instead of parameters. Leaving those out is not enough, lest a slip take a posting back.
+    /// Instead of parameters. Leaving those out is not enough, lest a slip cancel a load.
     #[serde(default)]
     withdraw: bool,
+}
+
+/// The poster's own name for a load, such as `PO-4711`. A number stands for its digits.
+#[derive(Deserialize, ToSchema)]
+#[serde(untagged, expecting = "expected text or a whole number as the reference")]
+pub enum GivenReference {
+    Text(String),
+    Number(u64),
 }
 
 /// What is posted under one reference.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct PostingBody {
+pub struct LoadBody {
     /// As the program's `posted_parameters` says.
     pub parameters: Value,
-    /// The poster's own inputs by name, such as its secret terms. They are saved with this version of the posting
-    /// alone, so a change must give them again.
+    /// The poster's own inputs by name, such as its secret terms. A change must give them again.
     #[serde(default)]
     #[schema(value_type = Object)]
     pub inputs: Map<String, Value>,
 }
 
-/// The rows as posts of `party`, or each row that is wrong and why.
-pub fn check(
-    rows: Rows<table::Posting>,
-    interface: &Interface,
-    party: Party,
-) -> Result<Vec<Post>, Vec<(usize, String)>> {
-    let mut taken = BTreeMap::new();
-    let mut read = |row, posting: table::Posting| {
-        if let Some(earlier) = taken.insert(posting.reference, row) {
-            return Err(format!("row {earlier} has the same reference"));
+/// One row of a request, as the agent has understood it.
+#[derive(Clone, Serialize)]
+pub struct Row {
+    row: usize,
+    reference: Reference,
+    /// `None` cancels.
+    parameters: Option<Value>,
+    inputs: Map<String, Value>,
+    #[serde(skip)]
+    post: Post,
+}
+
+/// What the caller has said that it means.
+#[derive(Default)]
+pub struct Intent {
+    /// The ids of the ended loads to tender again.
+    pub again: BTreeSet<u64>,
+    /// A date in the past or an amount of zero is no slip.
+    pub is_unusual: bool,
+    /// The request is about one load alone. To post that undoes a cancellation that is not listed yet.
+    pub is_single: bool,
+}
+
+pub struct Request {
+    pub rows: Vec<Row>,
+    intent: Intent,
+}
+
+/// What to sign for a request.
+#[derive(Default)]
+pub struct Plan {
+    pub posts: Vec<Post>,
+    /// The number of each one's row.
+    pub rows: Vec<usize>,
+    /// The last listing that has been allowed for.
+    pub seen: u64,
+    /// How many of the references have no live load.
+    pub new: usize,
+    /// The references that are passed over.
+    pub ended: Vec<Reference>,
+    pub notes: Vec<String>,
+}
+
+impl From<GivenReference> for String {
+    fn from(reference: GivenReference) -> Self {
+        match reference {
+            GivenReference::Text(text) => text,
+            GivenReference::Number(number) => number.to_string(),
         }
-        let mut post = Post::withdrawal(posting.reference);
-        let mut flaws = Vec::new();
-        if let Some(parameters) = posting.parameters {
-            match interface.posted_from_json(party, &parameters) {
-                Ok(words) => post.parameters = Some(words),
-                Err(mismatch) => flaws.push(mismatch.to_string()),
-            }
-        }
-        for (name, value) in posting.inputs {
-            let index = interface.input_named(&name)?;
-            let shape = &interface.inputs[usize::from(index)].shape;
-            if let Err(mismatch) = interface.from_json(shape, &value) {
-                flaws.push(mismatch.within(name).to_string());
-            }
-            post.inputs.insert(index, value);
-        }
-        if flaws.is_empty() {
-            Ok(post)
-        } else {
-            Err(flaws.join("; "))
-        }
-    };
-    let mut posts = Vec::new();
-    let mut complaints = Vec::new();
-    for (row, posting) in rows {
-        match posting.and_then(|posting| read(row, posting)) {
-            Ok(post) => posts.push(post),
-            Err(error) => complaints.push((row, error)),
-        }
-    }
-    if complaints.is_empty() {
-        Ok(posts)
-    } else {
-        Err(complaints)
     }
 }
 
-pub fn read(
-    text: &[u8],
-    is_csv: bool,
-    interface: &Interface,
-) -> Result<Parsed<table::Posting>, Problem> {
+/// A spreadsheet or a form may add spaces, which must not make another load of the same freight.
+pub fn reference(text: &str) -> Result<Reference, String> {
+    Reference::new(text.trim()).map_err(|flaw| flaw.to_string())
+}
+
+pub fn read(text: &[u8], is_csv: bool, interface: &Interface) -> Result<Parsed<table::Posting>, Problem> {
     if is_csv {
-        from_csv(text, interface)
-    } else {
-        Ok(from_json(text)?.into())
+        orders::check_lines(text, "loads")?;
+        return table::postings(text, interface).map_err(Problem::invalid);
     }
-}
-
-pub fn from_json(text: &[u8]) -> Result<Rows<table::Posting>, Problem> {
-    let read = |posting: NewPosting| {
-        if posting.withdraw == posting.parameters.is_some() {
+    let read = |load: NewLoad| {
+        if load.withdraw == load.parameters.is_some() {
             return Err("give either `parameters` or `\"withdraw\": true`".into());
         }
-        Ok(table::Posting {
-            reference: posting.reference,
-            parameters: posting.parameters,
-            inputs: posting.inputs,
-        })
+        Ok(table::Posting { reference: load.reference.into(), parameters: load.parameters, inputs: load.inputs })
     };
-    let rows = orders::json_rows(text, "postings")?.into_iter();
-    Ok(rows
-        .map(|(row, posting)| (row, posting.and_then(read)))
-        .collect())
+    let rows = orders::json_rows(text, "loads")?.into_iter();
+    Ok(Vec::from_iter(rows.map(|(row, load)| (row, load.and_then(read)))).into())
 }
 
-pub fn from_csv(text: &[u8], interface: &Interface) -> Result<Parsed<table::Posting>, Problem> {
-    orders::check_lines(text, "postings")?;
-    table::postings(text, interface).map_err(Problem::invalid)
+impl Load {
+    /// The row that would post it again, with these inputs.
+    pub fn row_with(&self, inputs: Map<String, Value>) -> (table::Posting, Span) {
+        let posting = table::Posting { reference: self.reference.to_string(), parameters: Some(self.parameters.clone()), inputs };
+        (posting, self.span.clone())
+    }
 }
+
+impl Span {
+    fn expiry(&self) -> Result<Option<Time>, String> {
+        let Some(text) = &self.expires else {
+            return Ok(None);
+        };
+        let time = text.parse::<jiff::Timestamp>().ok();
+        let micros = time.and_then(|it| it.as_microsecond().try_into().ok());
+        let advice = "`expires` must be a time with its zone, such as 2027-01-12T18:00:00Z";
+        Ok(Some(Time { unix_micros: micros.ok_or(advice)? }))
+    }
+
+    pub fn check(&self) -> Result<(), String> {
+        if self.last_round.is_some() && self.first_round > self.last_round {
+            return Err("`first_round` is after `last_round`".into());
+        }
+        if self.every == Some(0) {
+            return Err("`every` must be 1 or more".into());
+        }
+        self.expiry().map(drop)
+    }
+}
+
+impl Row {
+    fn cancelling(row: usize, reference: Reference) -> Self {
+        Self { row, post: Post::cancel(reference.clone()), reference, parameters: None, inputs: Map::new() }
+    }
+
+    fn of(row: usize, posting: table::Posting, span: &Span, interface: &Interface, party: Party) -> Result<Self, String> {
+        let mut read = Self::cancelling(row, reference(&posting.reference)?);
+        let Some(parameters) = posting.parameters else {
+            return Ok(read);
+        };
+        let mut flaws = Vec::new();
+        let words = interface.posted_from_json(party, &parameters);
+        let words = words.map_err(|mismatch| flaws.push(mismatch.to_string()));
+        let mut inputs = BTreeMap::new();
+        for (name, value) in posting.inputs {
+            let index = interface.input_named(&name)?;
+            if let Err(mismatch) = interface.from_json(&interface.inputs[usize::from(index)].shape, &value) {
+                flaws.push(mismatch.within(name).to_string());
+            } else if !interface.posted_inputs().any(|it| it.name == name) {
+                flaws.push(format!("`{name}` cannot go with a load, so give it in the load's auction"));
+            } else {
+                let canonical = canonical_value(interface, index, &value);
+                read.inputs.insert(name, canonical.unwrap_or_default());
+                inputs.insert(index, value);
+            }
+        }
+        let (Ok(parameters), true) = (words, flaws.is_empty()) else {
+            return Err(flaws.join("; "));
+        };
+        read.parameters = Some(interface.posted_to_json(&parameters));
+        read.post.load = Some(Offer {
+            parameters,
+            inputs,
+            first_round: span.first_round,
+            every: span.every,
+            last_round: span.last_round,
+            expires: span.expiry()?,
+        });
+        Ok(read)
+    }
+
+    fn complaint(&self, error: String) -> Complaint {
+        Complaint { row: self.row, error }
+    }
+
+    /// What is well formed, and yet often a slip.
+    fn oddities(&self, interface: &Interface, yesterday: &str) -> Vec<Complaint> {
+        let Some(parameters) = &self.parameters else {
+            return Vec::new();
+        };
+        let mut found = oddities("", &interface.posted_shape(), parameters, yesterday);
+        for input in interface.posted_inputs() {
+            if let Some(value) = self.inputs.get(&input.name) {
+                found.extend(oddities(&input.name, &input.shape, value, yesterday));
+            }
+        }
+        let complain = |oddity| self.complaint(format!("in load {}, {oddity}", self.reference));
+        found.into_iter().map(complain).collect()
+    }
+}
+
+impl Request {
+    /// Or else each row that is wrong, and why. That needs no operator.
+    pub fn of(rows: Rows<(table::Posting, Span)>, intent: Intent, interface: &Interface, party: Party) -> Result<Self, Problem> {
+        let mut taken = BTreeMap::new();
+        let mut checked = Vec::new();
+        let mut complaints = Vec::new();
+        for (row, posting) in rows {
+            let read = posting.and_then(|(posting, span)| Row::of(row, posting, &span, interface, party));
+            let read = read.and_then(|it| match taken.insert(it.reference.clone(), row) {
+                Some(earlier) => Err(format!("row {earlier} has the same reference")),
+                None => Ok(it),
+            });
+            match read {
+                Ok(read) => checked.push(read),
+                Err(error) => complaints.push(Complaint { row, error }),
+            }
+        }
+        if !complaints.is_empty() {
+            return Err(Problem::in_rows("load", complaints));
+        }
+        Ok(Self { rows: checked, intent })
+    }
+
+    pub fn cancelling(references: impl Iterator<Item = Reference>) -> Self {
+        let rows = references.enumerate().map(|(row, it)| Row::cancelling(row, it));
+        Self { rows: rows.collect(), intent: Intent::default() }
+    }
+
+    pub fn references(&self) -> impl Iterator<Item = &Reference> {
+        self.rows.iter().map(|it| &it.reference)
+    }
+
+    pub fn cancelled(&self) -> BTreeSet<&Reference> {
+        let cancelling = self.rows.iter().filter(|it| it.parameters.is_none());
+        cancelling.map(|it| &it.reference).collect()
+    }
+
+    /// A row for a live load is signed even if nothing in it is new, since nobody may learn whether its terms are.
+    pub fn plan(&self, loads: &Loads, unlisted: &UnlistedRows, interface: &Interface, now: Time) -> Result<Plan, Problem> {
+        let mut plan = Plan { seen: loads.listed, ..Plan::default() };
+        let mut wrong = Vec::new();
+        let mut odd = Vec::new();
+        let yesterday = yesterday(now);
+        for row in &self.rows {
+            if row.parameters.is_none() {
+                let load = loads.find(&row.reference, unlisted)?;
+                if !load.state.is_live() && load.state != LoadState::Draft {
+                    plan.pass_over(row, format!("load {} has ended as `{}`", row.reference, load.state));
+                    continue;
+                }
+            } else if let Some(load) = loads.get(&row.reference, unlisted) {
+                let is_undone = self.intent.is_single && load.state.is_live();
+                match load.effect_of_posting(&self.intent.again) {
+                    Effect::New => plan.new += 1,
+                    Effect::Replaces => {}
+                    Effect::TendersAgain(_) if is_undone => {}
+                    Effect::TendersAgain(reason) if self.intent.is_single => {
+                        return Err(Problem::new(Kind::Conflict, format!("nothing was sent: {reason}")));
+                    }
+                    // This is a file that is sent once more.
+                    Effect::TendersAgain(reason) if row.parameters.as_ref() == Some(&load.parameters) => {
+                        plan.pass_over(row, reason);
+                        continue;
+                    }
+                    Effect::TendersAgain(reason) => {
+                        wrong.push(row.complaint(format!("{reason}. If this is other freight, use another reference")));
+                    }
+                }
+            } else {
+                plan.new += 1;
+            }
+            odd.extend(row.oddities(interface, &yesterday));
+            plan.posts.push(row.post.clone());
+            plan.rows.push(row.row);
+        }
+        if !wrong.is_empty() {
+            return Err(Problem::in_rows("load", wrong));
+        }
+        if !odd.is_empty() && !self.intent.is_unusual {
+            let reason = "nothing was sent, because a load may be a slip";
+            return Err(Problem::in_doubt(reason, [Doubt::Unusual].into(), odd));
+        }
+        if plan.ended.len() > 1 {
+            plan.notes.push(format!("so were {} more that have ended", plan.ended.len() - 1));
+        }
+        Ok(plan)
+    }
+}
+
+impl Plan {
+    fn pass_over(&mut self, row: &Row, reason: String) {
+        if self.ended.is_empty() {
+            self.notes.push(format!("a row was passed over, since {reason}"));
+        }
+        self.ended.push(row.reference.clone());
+    }
+
+    /// Refuses loads that could never run. `round` is the first in which any can, and is due to close at `close`.
+    pub fn check_spans(&self, round: u64, close: Time) -> Result<(), Problem> {
+        let mut complaints = Vec::new();
+        for (post, &row) in self.posts.iter().zip(&self.rows) {
+            let Some(load) = &post.load else { continue };
+            let last_round = load.last_round.or(load.first_round.filter(|_| load.expires.is_none()));
+            if last_round.is_some_and(|it| it < round) || load.expires.is_some_and(|it| it < close) {
+                let error = format!("load {} would expire before round {round} closes, which is the first that takes loads", post.reference);
+                complaints.push(Complaint { row, error });
+            }
+        }
+        if complaints.is_empty() { Ok(()) } else { Err(Problem::in_rows("load", complaints)) }
+    }
+}
+
+/// In UTC, as a date is written. Somewhere it is still that day.
+fn yesterday(now: Time) -> String {
+    let seconds = (now.unix_micros / 1_000_000).saturating_sub(DAY_SECONDS);
+    let time = jiff::Timestamp::from_second(seconds as i64).unwrap_or(jiff::Timestamp::MAX);
+    time.strftime("%Y-%m-%d").to_string()
+}
+
+/// The dates that are past, and the amounts with a unit that are zero. The agent knows no rule, so it
+/// cannot say that they are wrong.
+fn oddities(name: &str, shape: &Shape, value: &Value, yesterday: &str) -> Vec<String> {
+    let text = value.as_str();
+    let is_zero = *value == 0 || text.is_some_and(|it| it.chars().all(|it| "0.".contains(it)));
+    match (shape, table::unit_of(shape)) {
+        (Shape::Optional(inner), _) => oddities(name, inner, value, yesterday),
+        (Shape::Record(fields), _) => fields
+            .iter()
+            .flat_map(|it| oddities(&it.name, &it.shape, &value[&it.name], yesterday))
+            .collect(),
+        (Shape::Date, _) => {
+            let past = text.filter(|date| *date < yesterday);
+            Vec::from_iter(past.map(|date| format!("`{name}` is {date}, which is past")))
+        }
+        (_, Some(unit)) if is_zero => vec![format!("`{name}` is 0 {unit}")],
+        _ => Vec::new(),
+    }
+}
+

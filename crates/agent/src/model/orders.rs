@@ -1,7 +1,6 @@
 //! Reading bids from JSON and CSV, and finding every row that is wrong before any is signed.
 
-use crate::problem::{Complaint, Problem};
-use axum::http::StatusCode;
+use super::problem::{Complaint, Kind, Problem};
 use bulkhead_client::{Listing, Order};
 use bulkhead_language::interface::{Input, Interface};
 use bulkhead_language::table::{self, AuctionDescription, Parsed};
@@ -43,7 +42,7 @@ pub type Rows = table::Rows<NewBid>;
 fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
     if count > most {
         let advice = format!("a request may hold about {most} {what}; send them in parts");
-        return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice));
+        return Err(Problem::new(Kind::TooLarge, advice));
     }
     Ok(())
 }

@@ -1,11 +1,5 @@
 //! The one form that every error takes.
 
-use axum::{
-    Json,
-    body::to_bytes,
-    http::{StatusCode, header},
-    response::{IntoResponse, Response},
-};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use utoipa::ToSchema;
@@ -14,31 +8,43 @@ use utoipa::ToSchema;
 #[derive(Serialize, ToSchema)]
 pub struct Problem {
     #[serde(skip)]
-    status: StatusCode,
+    pub kind: Kind,
     error: String,
-    /// Every bid or posting that is wrong or in doubt.
+    /// Every bid or load that is wrong or in doubt.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rows: Vec<Complaint>,
-    /// If the request is meant as it stands, send it again with each of these in its query, as in `?replace=true`.
+    /// If the request is meant as it stands, send it again with each of these in its query, as in `?unusual=true`.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     confirm: BTreeSet<Doubt>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// It cannot be read as a request of its route.
+    Malformed,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    /// It is at odds with how things stand.
+    Conflict,
+    /// Something that the caller has counted on has changed behind its back.
+    Outdated,
+    TooLarge,
+    Invalid,
+    /// Nothing was done, and the same request may pass later.
+    Unavailable,
+    /// It may still be done.
+    Undecided,
+    Failure,
 }
 
 /// Why a request may not be what its caller means.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Doubt {
-    /// It would change a posting that stands.
-    Replace,
-    /// Another round has a posting with the same reference.
-    Repost,
-    /// An auction with the same reference has been awarded.
-    Reaward,
-    /// It would bring back a posting that was cancelled.
+    /// It would bring back a bid that was withdrawn.
     Revive,
-    /// The operators have lost a round in which the reference may have been awarded or cancelled.
-    Unrecorded,
-    /// A posting has a date in the past or an amount of zero, or withdraws what only another round has.
+    /// A load has a date in the past or an amount of zero.
     Unusual,
     /// A standing bid matches no auction that is open, so its price has not been seen in use.
     Unmatched,
@@ -48,11 +54,7 @@ impl Doubt {
     /// That of the option which answers it.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Replace => "replace",
-            Self::Repost => "repost",
-            Self::Reaward => "reaward",
             Self::Revive => "revive",
-            Self::Unrecorded => "unrecorded",
             Self::Unusual => "unusual",
             Self::Unmatched => "unmatched",
         }
@@ -67,9 +69,9 @@ pub struct Complaint {
 }
 
 impl Problem {
-    pub fn new(status: StatusCode, error: impl Into<String>) -> Self {
+    pub fn new(kind: Kind, error: impl Into<String>) -> Self {
         Self {
-            status,
+            kind,
             error: error.into(),
             rows: Vec::new(),
             confirm: BTreeSet::new(),
@@ -77,10 +79,10 @@ impl Problem {
     }
 
     pub fn invalid(error: impl Into<String>) -> Self {
-        Self::new(StatusCode::UNPROCESSABLE_ENTITY, error)
+        Self::new(Kind::Invalid, error)
     }
 
-    /// `what` is `bid` or `posting`.
+    /// `what` is `bid` or `load`.
     pub fn in_rows(what: &str, rows: Vec<Complaint>) -> Self {
         let wrong = if rows.len() == 1 {
             format!("a {what} is")
@@ -105,7 +107,7 @@ impl Problem {
         Self {
             rows,
             confirm,
-            ..Self::new(StatusCode::CONFLICT, error)
+            ..Self::new(Kind::Conflict, error)
         }
     }
 
@@ -120,11 +122,11 @@ impl Problem {
 
     /// Whether it is with how things stand, so that the same request may have passed earlier.
     pub fn is_conflict(&self) -> bool {
-        matches!(self.status, StatusCode::CONFLICT | StatusCode::FORBIDDEN)
+        matches!(self.kind, Kind::Conflict | Kind::Forbidden)
     }
 
     pub fn is_outage(&self) -> bool {
-        self.status == StatusCode::SERVICE_UNAVAILABLE
+        self.kind == Kind::Unavailable
     }
 
     pub fn with_advice(self, advice: &str) -> Self {
@@ -138,7 +140,7 @@ impl Problem {
 
     pub fn overtaken() -> Self {
         Self::new(
-            StatusCode::CONFLICT,
+            Kind::Conflict,
             "nothing was sent, because a later request came first; send it again if it should stand",
         )
     }
@@ -146,14 +148,14 @@ impl Problem {
     /// A browser or a relay may repeat a request that has been carried out, and pass on only this answer.
     pub fn stale() -> Self {
         Self::new(
-            StatusCode::CONFLICT,
+            Kind::Conflict,
             "this request came twice or late, so it is not known whether anything was sent; look at your bids, and send it again if it should stand",
         )
     }
 
     pub fn unreachable() -> Self {
         Self::new(
-            StatusCode::SERVICE_UNAVAILABLE,
+            Kind::Unavailable,
             "nothing was done, because too few operators answer",
         )
     }
@@ -161,37 +163,8 @@ impl Problem {
 
 impl From<anyhow::Error> for Problem {
     fn from(error: anyhow::Error) -> Self {
-        Self::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}"))
+        Self::new(Kind::Failure, format!("{error:#}"))
     }
 }
 
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
-        (self.status, Json(self)).into_response()
-    }
-}
 
-/// Gives the framework's own errors the same form.
-pub async fn restate(response: Response) -> Response {
-    const TEXT_BYTES_MAX: usize = 4 << 10;
-    let status = response.status();
-    let is_json = response
-        .headers()
-        .get(header::CONTENT_TYPE)
-        .is_some_and(|kind| kind == "application/json");
-    if is_json || !status.is_client_error() {
-        return response;
-    }
-    let text = to_bytes(response.into_body(), TEXT_BYTES_MAX)
-        .await
-        .unwrap_or_default();
-    let error = match String::from_utf8_lossy(&text) {
-        _ if status == StatusCode::PAYLOAD_TOO_LARGE => format!(
-            "nothing was done, because the request is too long; bids or postings may take {} MiB, so send them in parts",
-            crate::routes::BODY_BYTES_MAX >> 20
-        ),
-        text if text.is_empty() => format!("{status}; /openapi.json lists what can be asked"),
-        text => text.into(),
-    };
-    Problem::new(status, error).into_response()
-}

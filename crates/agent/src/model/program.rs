@@ -3,15 +3,11 @@
 //! What it releases is worked out here from its source, by this bidder's own compiler, and is
 //! nobody's claim.
 
-use crate::{
-    bidder::{Bidder, ListSource, TIMEOUT},
-    confirming::Confirming,
-    digits,
-    problem::Problem,
-    schemas::documented,
-};
+use super::{confirming::Confirming, digits, schemas::documented};
 use anyhow::Result;
-use bulkhead_client::{Client, Listing};
+use bulkhead_engine::Engine;
+use bulkhead_primitives::Party;
+use bulkhead_protocol::motion::Program;
 use bulkhead_compiler::{Split, explain::ReleaseKind};
 use bulkhead_language::{
     Source, date,
@@ -23,7 +19,6 @@ use bulkhead_language::{
 };
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use std::collections::{BTreeMap, BTreeSet};
 use utoipa::ToSchema;
 
 const UNEXPLAINED: &str =
@@ -115,9 +110,12 @@ pub struct Auction {
     pub parameters: Value,
     /// The inputs that this party may give in it.
     pub inputs: Vec<String>,
+    /// If it is a load's: the load's id, which is the same in each of its rounds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load: Option<u64>,
     /// If this party has posted it: under what reference.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub reference: Option<u64>,
+    pub reference: Option<String>,
     /// Some are listed although they are not, such as the first of a group.
     #[serde(skip)]
     pub is_followed: bool,
@@ -128,11 +126,9 @@ pub struct Auction {
 
 impl Description {
     /// This is heavy work.
-    pub fn of(client: &Client) -> Result<Self> {
-        let program = client.program();
-        let compiled = client.engine().program();
+    pub fn of(program: &Program, engine: &Engine, party: Party) -> Result<Self> {
+        let compiled = engine.program();
         let interface = compiled.interface();
-        let party = client.party();
         // A rule runs on although a later compiler refuses its source, and so must its agents.
         let split = Split::of(&program.source, compiled.options).ok();
         let explanation = split.map(|split| {
@@ -359,86 +355,3 @@ fn enum_schema(interface: &Interface, Enumeration { name, variants }: &Enumerati
     json!({"title": name, "oneOf": variants.iter().map(form).collect::<Vec<_>>()})
 }
 
-impl Bidder {
-    /// The round that takes bids now has all its postings a moment after it has opened. A later one
-    /// cannot have them yet, so there is nothing to wait for.
-    pub async fn listing_with_postings(&self, round: u64) -> Result<Listing, Problem> {
-        let current = self.client.current_window();
-        if current.is_some_and(|(window, _)| window.round >= round) {
-            let listed = self
-                .host
-                .timeout(TIMEOUT, self.client.await_postings(round));
-            listed.await.ok_or_else(Problem::unreachable)?;
-        }
-        self.listing(round).await
-    }
-
-    pub async fn auctions(&self, round: u64, source: ListSource) -> Result<Vec<Auction>, Problem> {
-        self.check_open(self.window(round, self.stages() - 1))
-            .await?;
-        let mut listing = match source {
-            ListSource::Operators => self.listing_with_postings(round).await?,
-            ListSource::Unchecked => self.client.known_followed_auctions(round),
-        };
-        let firsts = BTreeSet::from_iter(self.firsts_of_groups(&listing).into_values());
-        listing.append(&mut self.unfollowed_with_bids(round, &listing, source).await?);
-        let first_of_group = self.firsts_of_groups(&listing);
-        let own = self.own_auctions(round, source).await?;
-        let interface = self.interface();
-        let party = self.client.party();
-        let shape = interface.parameter_shape();
-        let describe = |auction, words: &[u64], is_first: bool| {
-            let inputs = interface
-                .inputs
-                .iter()
-                .filter(|input| is_first || !input.of_group)
-                .filter(|input| interface.may_give(input, party, 0, words));
-            let inputs = inputs.map(|input| input.name.clone()).collect();
-            Auction {
-                auction,
-                parameters: interface.words_to_json(&shape, words),
-                inputs,
-                reference: own.get(&auction).map(|posted| posted.reference),
-                is_followed: self.client.follows(words),
-                first_of_group: first_of_group[&auction],
-            }
-        };
-        Ok(listing
-            .iter()
-            .map(|(auction, words)| describe(*auction, words, firsts.contains(auction)))
-            .collect())
-    }
-
-    /// For each of these auctions, the first of them that is in its group.
-    fn firsts_of_groups(&self, listing: &Listing) -> BTreeMap<u32, u32> {
-        let numbers = Vec::from_iter(listing.keys().copied());
-        let mut firsts = BTreeMap::new();
-        for group in self.interface().groups(listing.values().map(|it| &it[..])) {
-            firsts.extend(group.iter().map(|&it| (numbers[it], numbers[group[0]])));
-        }
-        firsts
-    }
-
-    /// A bid stands wherever it was made, so its auction must stay in sight.
-    async fn unfollowed_with_bids(
-        &self,
-        round: u64,
-        followed: &Listing,
-        source: ListSource,
-    ) -> Result<Listing, Problem> {
-        if self.client.follows_all() {
-            return Ok(Listing::new());
-        }
-        let bids = self.bids_in_folder(round).await?;
-        let mut wanted = BTreeSet::from_iter(bids.iter().map(|bid| bid.auction));
-        wanted.retain(|auction| !followed.contains_key(auction));
-        match source {
-            ListSource::Operators => self.listed_among(round, &Vec::from_iter(wanted)).await,
-            ListSource::Unchecked => {
-                let mut known = self.client.known_auctions(round);
-                known.retain(|auction, _| wanted.contains(auction));
-                Ok(known)
-            }
-        }
-    }
-}

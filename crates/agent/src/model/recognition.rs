@@ -1,11 +1,8 @@
 //! Which results are awards. The agent knows no rule, so it goes by the outputs' types, and by the name `winner`.
 
-use crate::{
-    confirming::{Confirming, WINNER, public_party},
-    results::AuctionResult,
-};
+use super::{program::Description, confirming::{Confirming, WINNER, public_party}, results::AuctionResult};
 use bulkhead_client::account::{is_something, parties_named};
-use bulkhead_language::interface::{Interface, Shape};
+use bulkhead_language::interface::{Interface, Output, Shape};
 use serde_json::Value;
 
 /// A result is an award if any of these holds:
@@ -40,6 +37,37 @@ pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> b
         }
     }
     false
+}
+
+/// The output by which a bidder learns that it has won a load, if the operators learn that too.
+fn chained_output(interface: &Interface) -> Option<&Output> {
+    let award = &interface.outputs[interface.award_output()?];
+    if award.is_public() {
+        return award.is_party().then_some(award);
+    }
+    let winner = interface.outputs.iter().find(|it| it.name == WINNER)?;
+    (award.is_party() && winner.is_party()).then_some(winner)
+}
+
+/// Whether each award of a load to this party is in its chain of ends and wins. A party that neither posts nor bids,
+/// such as one that collects fees, has awards that the operators know nothing of.
+pub fn is_chained(interface: &Interface, rule: &Description) -> bool {
+    let takes_part = rule.posted_parameters.is_some() || rule.inputs.iter().any(|it| it.mine);
+    takes_part && interface.poster.is_some() && chained_output(interface).is_some()
+}
+
+/// As [`is_award`]. But where the chain has a bidder's wins of loads, nothing else is an award for it, so that a
+/// folder which has followed the chain lists the same as one which has read every round.
+pub fn is_award_under(interface: &Interface, rule: &Description, result: &AuctionResult) -> bool {
+    let party = &rule.party;
+    let is_of_others = result.load.is_some() && !result.is_of(interface, party);
+    match chained_output(interface).filter(|_| is_of_others && is_chained(interface, rule)) {
+        Some(winner) => {
+            let outputs = [&result.public, &result.private].into_iter().flatten();
+            outputs.filter_map(|it| it.get(&winner.name)).any(|it| it == party)
+        }
+        None => is_award(interface, party, result),
+    }
 }
 
 impl AuctionResult {

@@ -1,6 +1,6 @@
 //! The author's words in the JSON Schemas of a program's values, and those schemas in OpenAPI.
 
-use crate::{digits, program::Description};
+use super::{digits, program::Description};
 use bulkhead_language::documentation::Notes;
 use serde_json::{Value, json};
 
@@ -49,11 +49,9 @@ pub fn specialise(openapi: &mut Value, program: &Description) {
     };
     let mut inputs = Vec::new();
     let mut by_name = json!({"properties": {}, "additionalProperties": false});
-    let mut held_by_name = by_name.clone();
     for input in &program.inputs {
         let schema = add(format!("Input.{}", input.name), &input.schema);
         by_name["properties"][&input.name] = schema.clone();
-        held_by_name["properties"][&input.name] = or_null(&schema);
         inputs.push(schema);
     }
     let mut public = json!({"type": ["object", "null"], "properties": {}});
@@ -78,12 +76,10 @@ pub fn specialise(openapi: &mut Value, program: &Description) {
         (field("AuctionResult", "parameters"), &parameters),
         (field("AuctionResult", "public"), &public),
         (field("AuctionResult", "private"), &private),
-        (field("NewPosting", "parameters"), &posted),
-        (field("PostingBody", "parameters"), &posted),
-        (field("PostingContent", "parameters"), &or_null(&posted)),
-        (field("NewPosting", "inputs"), &by_name),
-        (field("PostingBody", "inputs"), &by_name),
-        (field("PostingContent", "inputs"), &held_by_name),
+        (field("NewLoad", "parameters"), &posted),
+        (field("LoadBody", "parameters"), &posted),
+        (field("NewLoad", "inputs"), &by_name),
+        (field("LoadBody", "inputs"), &by_name),
         (field("StandingTerms", "value"), &bid),
         (field("NewBid", "value"), &bid),
         (field("Content", "value"), &held_bid),
@@ -115,20 +111,12 @@ pub fn widen(openapi: &mut Value) {
         }
     };
     visit(openapi, &|part| {
-        for field in ["/properties/version", "/properties/reference"] {
-            if let Some(schema) = part.pointer_mut(field) {
-                widen(schema);
-            }
-        }
-        if part["name"] == "reference" && part["in"] == "path" {
-            widen(&mut part["schema"]);
+        if let Some(schema) = part.pointer_mut("/properties/version") {
+            widen(schema);
         }
     });
 }
 
-fn or_null(schema: &Value) -> Value {
-    json!({"anyOf": [schema, {"type": "null"}]})
-}
 
 /// Calls `change` on a value and on all that is inside it.
 fn visit(value: &mut Value, change: &impl Fn(&mut Value)) {

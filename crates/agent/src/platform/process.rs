@@ -113,14 +113,6 @@ pub fn read_synced_blocking(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path)
 }
 
-/// Writes as much as a start does, to a file that has no name.
-pub fn could_start(home: &Path) -> bool {
-    let write = |mut file: fs::File| {
-        file.write_all(page::as_one_file().as_bytes())?;
-        file.sync_all()
-    };
-    tempfile::tempfile_in(home).and_then(write).is_ok()
-}
 
 pub fn event_stream(
     events: impl Stream<Item = anyhow::Result<Event>> + Send + 'static,

@@ -34,7 +34,7 @@ pub(super) struct Change {
 
 fn refusal(reason: &str) -> Problem {
     let text = format!("the standing bid is as it was, because {reason}");
-    Problem::new(StatusCode::CONFLICT, text)
+    Problem::new(Kind::Conflict, text)
 }
 
 fn lowers_cap(before: &StandingBid, after: &StandingBid) -> bool {

@@ -230,12 +230,12 @@ fn with_standing_bid(
     };
     if must_be_new {
         let advice = "a standing bid has this name already; choose another";
-        return Err(Problem::new(StatusCode::CONFLICT, advice));
+        return Err(Problem::new(Kind::Conflict, advice));
     }
     if !earlier.terms.counts_the_same_as(&standing.terms) {
         let advice =
             "a standing bid with other limits has this name; remove it, or choose another name";
-        return Err(Problem::new(StatusCode::CONFLICT, advice));
+        return Err(Problem::new(Kind::Conflict, advice));
     }
     earlier.terms = standing.terms.clone();
     let changed = earlier.clone();

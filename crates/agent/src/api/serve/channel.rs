@@ -2,19 +2,13 @@
 //!
 //! Once the agent has gone, another user may listen there, at any moment. So each request and each
 //! answer is encrypted with AES-256-GCM, under a key that only the page's address holds. The page's
-//! half is `page/api.js`. A [colleague's](crate::colleagues) page talks in the same way, inside TLS.
+//! half is `page/api.js`. A [colleague's](super::colleagues) page talks in the same way, inside TLS.
 //!
 //! A message is a random nonce and a ciphertext. Its plaintext is a line of JSON, the *head*, and
 //! then the body. An answer's associated data is its request's nonce, so it passes for no other.
 
-use crate::{
-    arrivals::{Click, Position, next_serial},
-    caller::Caller,
-    page_request::Head,
-    problem::Problem,
-    routes::BODY_BYTES_MAX,
-    socket::Backlog,
-};
+use super::socket::Backlog;
+use crate::{api::{BODY_BYTES_MAX, Caller, page_request::Head}, driver::arrivals::{Click, Position, next_serial}, model::problem::{Kind, Problem}};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use axum::{
     Extension,
@@ -140,7 +134,7 @@ impl Channel {
         *last_change = after;
         if join_all(cleared).await.contains(&false) {
             return Err(Problem::new(
-                StatusCode::SERVICE_UNAVAILABLE,
+                Kind::Unavailable,
                 "nothing was sent, because the agent cannot accept its programs' connections, which may be earlier; try again",
             ));
         }
@@ -168,7 +162,7 @@ impl Channel {
         let kind = response.headers().get(header::CONTENT_TYPE);
         if kind.is_some_and(|kind| kind == "text/event-stream") {
             let reason = "streams are for programs";
-            return Err(Problem::new(StatusCode::NOT_FOUND, reason));
+            return Err(Problem::new(Kind::NotFound, reason));
         }
         Ok(response)
     }
@@ -183,7 +177,7 @@ pub async fn translate(
 ) -> Result<Vec<u8>, Problem> {
     let refusal = || {
         Problem::new(
-            StatusCode::BAD_REQUEST,
+            Kind::Malformed,
             "the agent's page did not make this",
         )
     };
@@ -205,7 +199,7 @@ pub async fn translate(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{connections::Connections, socket::Socket};
+    use crate::api::serve::{connections::Connections, socket::Socket};
     use axum::serve::Listener;
     use std::{
         net::{Ipv4Addr, TcpStream},

@@ -1,18 +1,11 @@
-//! Who may use the TLS port, where only [colleagues' tokens](crate::tokens) count.
+//! Who may use the TLS port, where only [colleagues' tokens](crate::model::tokens) count.
 //!
 //! The certificate shows who answers, so the page can be served there. A colleague's page talks
-//! through a [channel](crate::channel) as the owner's does, which keeps its clicks in order. It gets
+//! through a [channel](super::channel) as the owner's does, which keeps its clicks in order. It gets
 //! the channel's key for its token. A colleague's program sends plain requests with the token.
 
-use crate::{
-    bidder::AgentContext,
-    caller::Caller,
-    channel::{Channel, ChannelKey},
-    guard::{protect, token_in, unauthorized},
-    problem::Problem,
-    socket::Backlog,
-    tls::Visit,
-};
+use super::{channel::{Channel, ChannelKey}, guard::{protect, token_in, unauthorized}, socket::Backlog, tls::Visit};
+use crate::{api::Caller, driver::AgentContext, model::problem::{Kind, Problem}};
 use axum::{
     Extension, Json,
     body::Body,
@@ -66,7 +59,7 @@ pub async fn refuse_other_pages(request: Request, next: Next) -> Response {
     let mut origins = headers.get_all(header::ORIGIN).iter();
     if origins.any(|origin| *origin != own_origin) {
         let reason = "no other site's page may use the agent";
-        return protect(Problem::new(StatusCode::FORBIDDEN, reason).into_response());
+        return protect(Problem::new(Kind::Forbidden, reason).into_response());
     }
     protect(next.run(request).await)
 }

@@ -7,7 +7,7 @@
 //! theirs from the address that has the most, so one machine cannot keep the others out. An address
 //! that has shown a token keeps a few, so no number of machines keeps a colleague from coming back.
 
-use crate::arrivals::next_serial;
+use crate::driver::arrivals::next_serial;
 use bulkhead_host::open_file_limit;
 use parking_lot::Mutex;
 use std::{

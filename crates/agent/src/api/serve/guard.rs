@@ -1,5 +1,5 @@
 //! Who may use the agent's port, which is for its page. Programs have the socket, and
-//! [colleagues](crate::colleagues) a port of their own.
+//! [colleagues](super::colleagues) a port of their own.
 //!
 //! - Other machines cannot connect: it listens on the loopback interface only.
 //! - Other users of this machine can connect, but lack the token, which is new at each start.
@@ -8,9 +8,9 @@
 //!   of theirs here. The page is a file, and so has the origin `null`, which any site can take too.
 //!
 //! The token only keeps strangers from making the agent read and hold what they send. Whoever takes
-//! the port sees it. What lets a caller bid or read is the key of the [channel](crate::channel).
+//! the port sees it. What lets a caller bid or read is the key of the [channel](super::channel).
 
-use crate::problem::Problem;
+use crate::model::problem::{Kind, Problem};
 use axum::{
     extract::{Request, State},
     http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header},
@@ -78,7 +78,7 @@ pub fn token_in(headers: &HeaderMap) -> &[u8] {
 }
 
 pub fn unauthorized(advice: &str) -> Response {
-    let problem = Problem::new(StatusCode::UNAUTHORIZED, advice);
+    let problem = Problem::new(Kind::Unauthorized, advice);
     ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
 }
 
@@ -111,7 +111,7 @@ pub async fn refuse_strangers(
 ) -> Response {
     let headers = request.headers();
     let response = if !guard.is_for_us(headers) || !is_from_a_file(headers) {
-        Problem::new(StatusCode::FORBIDDEN, ADVICE).into_response()
+        Problem::new(Kind::Forbidden, ADVICE).into_response()
     } else if is_preflight(&request) {
         (FOR_THE_PAGE, StatusCode::NO_CONTENT).into_response()
     } else if guard.has_token(headers) {

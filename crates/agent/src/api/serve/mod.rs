@@ -1,20 +1,27 @@
 //! The agent as a process, which serves its API on a port, on a socket and perhaps over TLS.
 
-use crate::{
-    arrivals::Position,
-    bidder::AgentContext,
-    caller::Caller,
-    channel::{self, Channel, ChannelKey},
-    colleagues::{self, Colleagues},
-    connections::Connections,
-    guard::{self, Guard},
-    page,
-    port::HttpPort,
-    routes::api,
-    socket::{self, Backlog, Socket, Unix},
-    tls::{Remote, TlsPort, Visit},
-    tokens::Site,
-};
+mod channel;
+mod colleagues;
+mod connections;
+mod guard;
+pub mod loopback;
+mod page;
+mod port;
+mod socket;
+mod tls;
+mod webhook;
+
+pub use port::HttpPort;
+pub use tls::Remote;
+
+use super::{Caller, NAMES_FILE, NamesFile, Site, api};
+use crate::driver::{AgentContext, Duty, arrivals::Position};
+use channel::{Channel, ChannelKey};
+use colleagues::Colleagues;
+use connections::Connections;
+use guard::Guard;
+use socket::{Backlog, Socket, Unix};
+use tls::{TlsPort, Visit};
 use anyhow::{Context, Result};
 use axum::{
     Extension, Router,
@@ -49,7 +56,7 @@ const CONNECTIONS_MAX: usize = 512;
 
 pub struct Agent {
     context: Arc<AgentContext>,
-    config: Config,
+    site: Option<Site>,
     listener: TcpListener,
     socket: Option<Socket<Unix>>,
     tls: Option<(TlsPort, Backlog)>,
@@ -77,9 +84,12 @@ impl Agent {
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
             .ok()
             .unzip();
+        let context = Arc::new(AgentContext::open(host, config).await?);
+        let folder = home.to_owned();
+        context.could_start.get_or_init(|| Arc::new(move || could_start(&folder)));
         Ok(Self {
-            context: Arc::new(AgentContext::open(host, &config, home)?),
-            config,
+            context,
+            site: None,
             listener,
             socket,
             tls: None,
@@ -96,7 +106,7 @@ impl Agent {
         let connections = self.connections.clone();
         let (port, backlog, site) = TlsPort::open(remote, &self.notice.0, connections).await?;
         self.tls = Some((port, backlog));
-        Ok(self.context.site.get_or_init(|| site).clone())
+        Ok(self.site.insert(site).clone())
     }
 
     /// Puts the page into the bidder's folder, and gives its address there. The agent's own address and
@@ -132,15 +142,17 @@ impl Agent {
         let (tls, tls_backlog) = self.tls.unzip();
         let backlogs: Vec<_> = self.backlog.into_iter().chain(tls_backlog).collect();
         let channel = Channel::new(self.key, backlogs.clone());
-        let for_port = for_port(self.context.clone(), self.guard, channel);
+        let names = NamesFile(Some(self.notice.0.join(NAMES_FILE)));
+        let routes = api(self.context.clone(), names).layer(Extension(self.site));
+        let for_port = for_port(routes.clone(), self.guard, channel);
         let on_port = axum::serve(port, for_port);
         let socket = self.socket;
-        let context = self.context.clone();
+        let for_socket = for_socket(routes.clone());
         let on_socket = async move {
             let Some(socket) = socket else {
                 return std::future::pending().await;
             };
-            let api = for_socket(context).into_make_service_with_connect_info::<Position>();
+            let api = for_socket.into_make_service_with_connect_info::<Position>();
             axum::serve(socket, api).await
         };
         let context = self.context.clone();
@@ -148,19 +160,19 @@ impl Agent {
             let Some(port) = tls else {
                 return std::future::pending().await;
             };
-            let api = for_tls(context, backlogs);
+            let api = for_tls(context, routes, backlogs);
             axum::serve(port, api.into_make_service_with_connect_info::<Visit>()).await
         };
         // In a task of its own it runs beside its connection, so an event need not wake this thread too.
         let context = self.context.clone();
-        let delivering = async move { context.webhook.deliver(&context.events).await };
+        let delivering = async move { webhook::deliver(&context).await };
         let delivery = self.context.host.spawn(delivering);
         let serving = futures::future::try_join3(on_port.into_future(), on_socket, on_tls);
         // A bid by hand must not wait for whatever else the agent is working out.
         let serving = self.context.host.spawn(serving);
         tokio::select! {
             biased;
-            outcome = self.context.attend(self.config, &self.notice.0, focus) => outcome,
+            outcome = self.context.attend(focus, Duty::Standing) => outcome,
             outcome = delivery => outcome,
             outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
         }
@@ -168,21 +180,20 @@ impl Agent {
 }
 
 /// The API, for whoever passes the guard and has the channel's key.
-fn for_port(context: Arc<AgentContext>, guard: Arc<Guard>, channel: Channel) -> Router {
-    through_channel(api(context))
+fn for_port(api: Router, guard: Arc<Guard>, channel: Channel) -> Router {
+    through_channel(api)
         .layer(Extension(Arc::new(channel)))
         .layer(Extension(Caller::Owner))
         .layer(from_fn_with_state(guard, guard::refuse_strangers))
 }
 
 /// The socket's permissions are its guard, and no web page can reach one.
-fn for_socket(context: Arc<AgentContext>) -> Router {
-    for_programs(api(context)).layer(Extension(Caller::Owner))
+fn for_socket(api: Router) -> Router {
+    for_programs(api).layer(Extension(Caller::Owner))
 }
 
 /// Without a token, a caller gets only the page.
-fn for_tls(context: Arc<AgentContext>, backlogs: Vec<Backlog>) -> Router {
-    let api = api(context.clone());
+fn for_tls(context: Arc<AgentContext>, api: Router, backlogs: Vec<Backlog>) -> Router {
     let colleagues = Arc::new(Colleagues::new(context, backlogs));
     Router::new()
         .route("/", post_service(through_channel(api.clone())))
@@ -200,7 +211,7 @@ fn through_channel(api: Router) -> Router {
         .layer(from_fn(channel::translate))
 }
 
-/// Nothing would show when a second request on a connection was sent: see [`crate::arrivals`].
+/// Nothing would show when a second request on a connection was sent: see [`crate::driver::arrivals`].
 fn for_programs(api: Router) -> Router {
     let end_connection = async |response: Response| ([(header::CONNECTION, "close")], response);
     api.layer(map_response(end_connection))
@@ -225,6 +236,15 @@ fn listen_privately(home: &Path) -> io::Result<UnixListener> {
     fs::set_permissions(&draft, private(0o600))?;
     fs::rename(&draft, home.join(SOCKET_FILE))?;
     Ok(socket)
+}
+
+/// Writes as much as a start does, to a file that has no name.
+fn could_start(home: &Path) -> bool {
+    let write = |mut file: fs::File| {
+        file.write_all(page::as_one_file().as_bytes())?;
+        file.sync_all()
+    };
+    tempfile::tempfile_in(home).and_then(write).is_ok()
 }
 
 impl Drop for Notice {

@@ -11,12 +11,12 @@ use axum::{
 };
 use std::collections::BTreeMap;
 
-const PAGE: &str = include_str!("../page/index.html");
+const PAGE: &str = include_str!("../../../page/index.html");
 
 /// A file's name, and its text.
 macro_rules! page_file {
     ($name:literal) => {
-        ($name, include_str!(concat!("../page/", $name)))
+        ($name, include_str!(concat!("../../../page/", $name)))
     };
 }
 

@@ -3,10 +3,8 @@
 //! An event is sent until the receiver takes it, and that is on disk before the next is sent. So only
 //! the last one can come again, and none comes after a later one. No redirect or proxy is followed.
 
-pub(super) mod loopback;
-
-use super::{Event, Events, Webhook, webhook::Endpoint};
-use crate::digits;
+use super::loopback;
+use crate::{driver::AgentContext, model::{digits, events::Event, history::Feed, state::{Change, State}, webhook::Endpoint}};
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
 use axum::{
@@ -19,6 +17,7 @@ use hyper_util::{
     client::legacy::{Client, ResponseFuture, connect::HttpConnector},
     rt::TokioExecutor,
 };
+use parking_lot::Mutex;
 use std::{
     convert::Infallible,
     time::{Duration, UNIX_EPOCH},
@@ -34,7 +33,7 @@ const BODY_BYTES_MAX: usize = 64 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The value of the header `webhook-signature`.
-pub(super) fn signature(secret: &[u8], key: &str, seconds: u64, body: &str) -> String {
+fn signature(secret: &[u8], key: &str, seconds: u64, body: &str) -> String {
     let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
     let tag = hmac::sign(&secret, format!("{key}.{seconds}.{body}").as_bytes());
     format!("v1,{}", BASE64_STANDARD.encode(tag))
@@ -92,59 +91,72 @@ impl Sender {
     }
 }
 
-impl Webhook {
-    /// Ends only if the disk fails.
-    pub async fn deliver(&self, events: &Events) -> Result<Infallible> {
-        if self.has_gone_back
-            && let Some(mut endpoint) = self.endpoint().await
-        {
-            // By the next start, there may be as many events as before.
-            let delivered = endpoint.delivered;
-            self.advance(&mut endpoint, delivered).await?;
-        }
-        let mut changes = self.changed.subscribe();
-        loop {
-            tokio::select! {
-                biased;
-                _ = changes.changed() => {}
-                Err(error) = self.deliver_to_endpoint(events) => return Err(error),
-            }
-        }
-    }
 
-    async fn deliver_to_endpoint(&self, events: &Events) -> Result<Infallible> {
-        let Some(mut endpoint) = self.endpoint().await else {
-            return std::future::pending().await;
+/// Where to send, and after which id.
+fn task_of(state: &State) -> Option<(Endpoint, u64)> {
+    Some((state.webhook.clone()?, state.market.delivered?))
+}
+
+/// Ends only if the disk fails.
+pub async fn deliver(context: &AgentContext) -> Result<Infallible> {
+    loop {
+        let (endpoint, delivered) = context.store.until(task_of).await;
+        let expected = Mutex::new([delivered; 2]);
+        let is_changed = |state: &State| {
+            let is_ours = |(it, at)| it == endpoint && expected.lock().contains(&at);
+            (!task_of(state).is_some_and(is_ours)).then_some(())
         };
-        let mut sender = Sender::new(&endpoint);
-        let mut pause = PAUSE_MIN;
-        loop {
-            let due = match events.after(endpoint.delivered).await {
-                Ok(due) => due,
-                Err(error) => {
-                    self.back_off(error, &mut pause).await;
-                    continue;
-                }
-            };
-            for event in due {
-                while let Err(error) = sender.send(&endpoint, &event).await {
-                    self.back_off(error, &mut pause).await;
-                }
-                pause = PAUSE_MIN;
-                *self.failure.lock() = None;
-                self.advance(&mut endpoint, event.id).await?;
-            }
+        tokio::select! {
+            biased;
+            () = context.store.until(is_changed) => {}
+            outcome = deliver_to(context, &endpoint, &expected) => outcome?,
         }
     }
+}
 
-    async fn back_off(&self, error: anyhow::Error, pause: &mut Duration) {
-        let earlier = self.failure.lock().replace(format!("{error:#}"));
-        if earlier.is_none() {
-            tracing::warn!(%error, "a webhook has failed, and is sent until it is taken");
+/// `expected` has the positions that the state has, or is about to have, by this delivery's own doing. It ends if
+/// the state has another.
+async fn deliver_to(context: &AgentContext, endpoint: &Endpoint, expected: &Mutex<[u64; 2]>) -> Result<()> {
+    let mut sender = Sender::new(endpoint);
+    let mut pause = PAUSE_MIN;
+    let mut delivered = expected.lock()[0];
+    loop {
+        let due = match context.next_events(Feed::Events, delivered).await {
+            Ok(due) => due,
+            Err(error) => {
+                back_off(context, error, &mut pause).await;
+                continue;
+            }
+        };
+        for event in due {
+            while let Err(error) = sender.send(endpoint, &event).await {
+                back_off(context, error, &mut pause).await;
+            }
+            pause = PAUSE_MIN;
+            *context.webhook_failure.lock() = None;
+            *expected.lock() = [delivered, event.id];
+            let mut is_ours = false;
+            let advancing = context.store.change(|state| {
+                is_ours = task_of(state) == Some((endpoint.clone(), delivered));
+                anyhow::Ok(Vec::from_iter(is_ours.then_some(Change::Delivered(Some(event.id)))))
+            });
+            advancing.await?;
+            if !is_ours {
+                return Ok(());
+            }
+            delivered = event.id;
+            *expected.lock() = [delivered; 2];
         }
-        sleep(*pause).await;
-        *pause = PAUSE_MAX.min(*pause * 2);
     }
+}
+
+async fn back_off(context: &AgentContext, error: anyhow::Error, pause: &mut Duration) {
+    let earlier = context.webhook_failure.lock().replace(format!("{error:#}"));
+    if earlier.is_none() {
+        tracing::warn!(%error, "a webhook has failed, and is sent until it is taken");
+    }
+    sleep(*pause).await;
+    *pause = PAUSE_MAX.min(*pause * 2);
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -185,17 +197,7 @@ for _ in range(2):
         let mut lines = BufReader::new(receiver.stdout.take().unwrap()).lines();
         let mut next_line = || lines.next().unwrap().unwrap();
         let url = format!("http://127.0.0.1:{}/price", next_line());
-        let home = tempfile::tempdir().unwrap();
-        Webhook::open(home.path(), 0)
-            .unwrap()
-            .set(url.clone(), None, 0)
-            .await
-            .unwrap();
-        let chosen = Webhook::open(home.path(), 0)
-            .unwrap()
-            .endpoint()
-            .await
-            .unwrap();
+        let chosen = Endpoint { url: url.clone(), secret: [0; 32], user: loopback::listening_user(&url) };
         let send = async |endpoint: &Endpoint| {
             let request = Request::post(&url).body(String::new()).unwrap();
             Sender::new(endpoint).begin(request).unwrap().await.is_ok()

@@ -1,0 +1,240 @@
+//! Giving readers the events and awards that the folder has. This needs no operator, unless a page is damaged.
+
+use super::{AgentContext, Bidder, TIMEOUT};
+use bulkhead_client::{Client, Config, Error, proof::Proof};
+use bulkhead_primitives::Window;
+use crate::{
+    model::{
+        awards::Award,
+        events::Event,
+        history::Feed,
+        page::{self, Page, Source},
+        problem::{Kind, Problem},
+        state::State,
+    },
+    store::Shelf,
+};
+use anyhow::{Context, Result};
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, timing};
+use std::{sync::Arc, time::Duration};
+
+/// How often a request looks whether the agent has caught up.
+const CATCHING_UP_POLL: Duration = Duration::from_millis(20);
+
+fn next_page(state: &State, feed: Feed, after: u64) -> Option<Page> {
+    let market = &state.market;
+    market.history.next_page(feed, after, market.loads.listed)
+}
+
+impl Bidder {
+    /// The position of a reader that has wanted only what is new since the operators welcomed the agent.
+    pub fn joining_position(&self) -> u64 {
+        Page::listing(self.joined.round).start()
+    }
+}
+
+impl AgentContext {
+    /// To wait for a position that is not of this market would skip events.
+    pub fn check_position(&self, id: u64) -> Result<(), Problem> {
+        let open = self.bidder.borrow().as_ref().map(|it| it.calendar().open);
+        let is_ahead = open.is_some_and(|it| page::round_at(id) > it.round + OPEN_ROUNDS);
+        if is_ahead || !page::is_position(id) {
+            return Err(Problem::invalid(
+                "that id is from an earlier release or another market; start again from 0, and tell repeats by their keys",
+            ));
+        }
+        Ok(())
+    }
+
+    /// The position of a reader that wants only what comes from now on. `None` in a folder that the operators have
+    /// yet to answer.
+    pub fn present_position(&self) -> Option<u64> {
+        let awaited = self.bidder.borrow().as_ref().map(|it| *it.awaited.borrow());
+        let awaited = awaited.map_or(0, |it| Page::listing(it.round).start());
+        let market = &self.store.state().market;
+        (!market.name.is_empty()).then(|| market.history.end().max(awaited))
+    }
+
+    /// Waits until a page has something after this position, and gives its events from there on.
+    pub async fn next_events(&self, feed: Feed, after: u64) -> Result<Vec<Event>> {
+        if feed == Feed::Events {
+            self.want_events_after(after);
+        }
+        let page = self.store.until(|it| next_page(it, feed, after)).await;
+        let mut events = self.events_on(page).await?.to_vec();
+        events.retain(|event| event.id > after);
+        Ok(events)
+    }
+
+    /// Up to so many events after this position. If there are none yet, it waits so long for some.
+    pub async fn events(&self, after: u64, most: usize, wait: Duration) -> Result<Vec<Event>> {
+        self.want_events_after(after);
+        let deadline = self.host.now() + wait;
+        let next = |after| next_page(&self.store.state(), Feed::Events, after);
+        self.await_past(|| next(after).is_some() || !self.lacks_events_after(after))
+            .await;
+        let coming = self.store.until(|it| next_page(it, Feed::Events, after));
+        let left = deadline.since(self.host.now());
+        self.host.timeout(left, coming).await;
+        let mut found: Vec<Event> = Vec::new();
+        loop {
+            let last = found.last().map_or(after, |event| event.id);
+            let Some(page) = next(last).filter(|_| found.len() < most) else {
+                return Ok(found);
+            };
+            let events = match self.events_on(page).await {
+                Ok(events) => events,
+                Err(error) if found.is_empty() => return Err(error),
+                // The advice to skip the damage must not reach a reader that lacks the events before it.
+                Err(_) => return Ok(found),
+            };
+            let later = &events[events.partition_point(|it| it.id <= last)..];
+            found.extend(later.iter().take(most - found.len()).cloned());
+        }
+    }
+
+    fn want_events_after(&self, position: u64) {
+        let round = page::round_at(position);
+        self.events_wanted_from.send_if_modified(|first| {
+            let is_earlier = round < *first;
+            *first = round.min(*first);
+            is_earlier
+        });
+    }
+
+    fn lacks_events_after(&self, position: u64) -> bool {
+        let Some(bidder) = self.bidder.borrow().clone() else {
+            return true;
+        };
+        let rounds = page::round_at(position)..bidder.awaited.borrow().round;
+        let history = &self.store.state().market.history;
+        !history.missing(Feed::Events, rounds).is_empty()
+    }
+
+    /// Waits a while for the reading of the past, unless the operators are out of reach. Says whether it is done.
+    pub async fn await_past(&self, is_done: impl Fn() -> bool) -> bool {
+        let deadline = self.host.now() + TIMEOUT;
+        while !is_done() {
+            if self.host.now() > deadline || (self.is_cut_off() && !self.is_new()) {
+                return false;
+            }
+            self.host.sleep(CATCHING_UP_POLL).await;
+        }
+        true
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        match &*self.bidder.borrow() {
+            Some(bidder) => !bidder.client.is_in_touch(),
+            None => self.host.now().since(self.started) > timing::SUSPECT_AFTER,
+        }
+    }
+
+    /// Whether the operators have never answered this folder.
+    pub fn is_new(&self) -> bool {
+        self.store.state().market.name.is_empty()
+    }
+
+    pub fn has_all_awards(&self) -> bool {
+        let bidder = self.bidder.borrow().clone();
+        bidder.is_some_and(|it| it.has_all_awards())
+    }
+
+    /// Without the operators, the folder's awards will do unless it is new or is known to lack rounds.
+    pub async fn check_has_all_awards(&self) -> Result<(), Problem> {
+        if self.await_past(|| self.has_all_awards()).await {
+            return Ok(());
+        }
+        let is_old_enough = self.is_cut_off() && !self.is_new();
+        let history = &self.store.state().market.history;
+        let rounds = 0..history.next_stage().0;
+        if is_old_enough && history.missing(Feed::Awards, rounds).is_empty() {
+            return Ok(());
+        }
+        let reason = "the agent has yet to look through rounds that this folder has missed; \
+            with unchecked=true it gives the awards that it has so far";
+        Err(Problem::new(Kind::Unavailable, reason))
+    }
+
+    /// The latest so many that pass the test and have an id below `before`, newest first.
+    pub async fn find_awards(
+        &self,
+        mut before: u64,
+        most: usize,
+        is_wanted: impl Fn(&Award) -> bool,
+    ) -> Result<Vec<Award>> {
+        let mut found = Vec::new();
+        while found.len() < most {
+            let Some(page) = self.store.state().market.history.awards_before(before) else {
+                break;
+            };
+            let events = self.events_on(page).await?;
+            let awards = events.iter().rev().filter_map(Event::award);
+            let wanted = awards.filter(|it| it.id < before && is_wanted(it));
+            found.extend(wanted.take(most - found.len()).cloned());
+            before = page.start();
+        }
+        Ok(found)
+    }
+
+    pub async fn award(&self, id: u64) -> Result<Option<Award>> {
+        let latest = self.find_awards(id.saturating_add(1), 1, |_| true).await?;
+        Ok(latest.into_iter().find(|it| it.id == id))
+    }
+
+    /// An award that was imported may be of another market, which takes a client of its own.
+    pub async fn prove(&self, bidder: &Bidder, award: &Award) -> Result<Proof, Error> {
+        let _alone;
+        let mut client = bidder.client.clone();
+        if Page::of(award.id).source() == Source::Import {
+            _alone = self.other_market.lock().await;
+            let config = Config { deployment: award.deployment.clone(), ..self.config.clone() };
+            // The name may stand for this very market in a cluster that is gone.
+            let version = bidder.under(award.round).await;
+            if version.is_ok_and(|it| it.description.deployment == award.deployment) {
+                return Err(Error::NoSuchAuction(award.auction));
+            }
+            client = Client::start(self.host.clone(), config).await?;
+        }
+        let window = Window { deployment: client.welcome().deployment, round: award.round, stage: award.stage };
+        client.prove_award(window, award.auction).await
+    }
+
+    async fn events_on(&self, page: Page) -> Result<Arc<[Event]>> {
+        let (market, summary) = {
+            let market = &self.store.state().market;
+            (market.name.clone(), market.history.summary(page))
+        };
+        // A reader takes a long page in many requests, and must not have it decoded for each.
+        let key = (market, summary);
+        if let Some((_, events)) = self.last_page.lock().as_ref().filter(|it| it.0 == key) {
+            return Ok(events.clone());
+        }
+        let read = async || {
+            let events: Vec<Event> = self.store.read(&key.0, Shelf::Events, page).await?;
+            Some(events).filter(|it| summary.is_of(it))
+        };
+        let mut events = read().await;
+        if events.is_none() {
+            self.host.timeout(TIMEOUT, self.remake(page)).await;
+            events = read().await;
+        }
+        let events = Arc::<[Event]>::from(events.with_context(|| {
+            format!(
+                "the folder's page of some events is damaged or gone, and cannot be made again now; to skip them, go on after {}",
+                summary.last(Feed::Events)
+            )
+        })?);
+        *self.last_page.lock() = Some((key, events.clone()));
+        Ok(events)
+    }
+
+    async fn remake(&self, page: Page) -> Result<()> {
+        let bidder = self.bidder().await.map_err(Problem::into_error)?;
+        match page.source() {
+            Source::Import => Ok(()),
+            Source::Listing { round } => bidder.reread_news(round).await,
+            Source::Stage { round, stage } => bidder.reread(round, stage).await,
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! Posting, changing and cancelling loads. The agent signs only within a request: a load exists once its row is
+//! saved, and the operators do the rest.
+
+use super::{
+    AgentContext, Bidder, TIMEOUT,
+    arrivals::{Arrival, SlotId},
+    sending::not_sent,
+};
+use crate::model::{
+    bids::{BidStatus, Sent, judge},
+    load_rows::{Intent, Plan, Request},
+    loads::{Load, LoadState, UnlistedRows},
+    problem::{Kind, Problem},
+    state::Change,
+};
+use anyhow::Result;
+use serde_json::{Map, Value};
+use bulkhead_client::{Order, PostOptions, RequestName};
+use bulkhead_protocol::{bidder::Interest, ledger::OPEN_ROUNDS, load::Reference, timing};
+use serde::Serialize;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use utoipa::ToSchema;
+
+/// How long a request waits for a round's listing, which follows the results of the round before.
+const LISTING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What became of a request's loads.
+#[derive(Serialize, ToSchema)]
+pub struct Posted {
+    #[serde(flatten)]
+    pub sent: Sent,
+    /// How many of its references had no live load.
+    new: usize,
+    /// The references that were passed over, since their loads are awarded or cancelled.
+    #[schema(value_type = Vec<String>)]
+    ended: Vec<Reference>,
+}
+
+impl AgentContext {
+    pub async fn poster(&self) -> Result<Arc<Bidder>, Problem> {
+        let bidder = self.bidder().await?;
+        bidder.check_poster()?;
+        Ok(bidder)
+    }
+
+    /// The last load under each of these references.
+    pub async fn loads(&self, references: &BTreeSet<Reference>, is_checked: bool) -> Result<Vec<Load>, Problem> {
+        let unlisted = self.unlisted_rows(is_checked).await?;
+        let loads = &self.store.state().market.loads;
+        references.iter().map(|it| loads.find(it, &unlisted)).collect()
+    }
+
+    /// What the party has signed of its loads since the last listing, on any folder. Without the operators, this
+    /// folder's word will do unless it is new.
+    pub async fn unlisted_rows(&self, is_checked: bool) -> Result<UnlistedRows, Problem> {
+        let is_connected = || self.bidder.borrow().is_some();
+        if is_checked && !self.await_past(is_connected).await && self.is_new() {
+            return Err(Problem::unreachable());
+        }
+        let Some(bidder) = self.bidder.borrow().clone().filter(|it| it.may_post()) else {
+            return Ok(UnlistedRows::new());
+        };
+        if is_checked && !self.is_cut_off() {
+            bidder.catch_up_on_loads().await?;
+        }
+        Ok(bidder.unlisted_rows().await?)
+    }
+}
+
+impl Bidder {
+    fn check_poster(&self) -> Result<(), Problem> {
+        let checked = self.interface().check_poster(self.client.party());
+        checked.map_err(|reason| Problem::new(Kind::Forbidden, reason))
+    }
+
+    /// The first round in which a load that is posted now can run.
+    pub fn posting_round(&self) -> Option<u64> {
+        let (window, _) = self.client.current_window().filter(|_| self.may_post())?;
+        let round = window.round + 1;
+        let is_retired = self.calendar().retired_before(round).is_some();
+        // A load cannot cross into another version of the rule.
+        (!is_retired && !self.client.rules().begins_at(round)).then_some(round)
+    }
+
+    /// Reads the open round's listing if that comes soon, and other folders' rows since.
+    async fn catch_up_on_loads(&self) -> Result<(), Problem> {
+        let open = self.calendar().open.round;
+        let catching_up = async {
+            self.await_own_loads(open.saturating_sub(OPEN_ROUNDS)).await;
+            let listing = self.await_own_loads(open);
+            self.host.timeout(LISTING_PATIENCE, listing).await;
+            let listed = self.store.state().market.loads.listed;
+            for round in listed..=open {
+                self.catch_up(round).await?;
+            }
+            anyhow::Ok(())
+        };
+        let outcome = self.host.timeout(TIMEOUT, catching_up).await;
+        Ok(outcome.ok_or_else(Problem::unreachable)??)
+    }
+
+    async fn unlisted_rows(&self) -> Result<UnlistedRows> {
+        let listed = self.store.state().market.loads.listed;
+        let mut rows = self.client.pending_rows(listed).await?;
+        // The next process on this folder must not judge anew what this one has told.
+        self.client.flush().await?;
+        rows.sort_by_key(|it| (it.window, it.row.version));
+        let mut unlisted = UnlistedRows::new();
+        for pending in rows {
+            let (status, _) = judge(pending.progress.fate);
+            if status == BidStatus::Refused {
+                continue;
+            }
+            let reference = &pending.row.reference;
+            let rows = unlisted.entry(reference.clone()).or_default();
+            rows.round = pending.window.round;
+            rows.is_pending = status != BidStatus::Saved;
+            rows.is_cancelled = pending.row.offer.is_none();
+            if let Some(offer) = &pending.row.offer {
+                let version = self.under(pending.window.round).await?;
+let load = version.describe_load(reference, &offer.parameters, offer.span)?;
+                rows.posted = Some((load, offer.seen));
+            }
+        }
+        Ok(unlisted)
+    }
+
+    /// What a request would sign, or all that is wrong with it.
+    async fn plan(&self, request: &Request) -> Result<Plan, Problem> {
+        self.check_admitted()?;
+        // In an outage this folder's knowledge must do. The operators refuse a row that it has misled.
+        if self.client.is_in_touch() {
+            self.catch_up_on_loads().await?;
+        }
+        self.check_drafts(request).await?;
+        let unlisted = self.unlisted_rows().await?;
+        let loads = &self.store.state().market.loads;
+        let plan = request.plan(loads, &unlisted, self.interface(), self.client.exchange_time())?;
+        if plan.posts.iter().any(|it| it.load.is_some()) {
+            if loads.listed + OPEN_ROUNDS < self.calendar().open.round {
+                return Err(Problem::unreachable());
+            }
+            let retired = "nothing was sent, because this version of the rule has no round left for a load";
+            let round = self.posting_round();
+            let round = round.ok_or_else(|| Problem::new(Kind::Conflict, retired))?;
+            let last_window = self.window(round, self.stages() - 1);
+            plan.check_spans(round, self.due_close(last_window))?;
+        }
+        Ok(plan)
+    }
+
+    /// Takes the steps of [`Self::post`], but none that signs. Gives its notes.
+    pub async fn rehearse(&self, request: &Request) -> Result<Vec<String>, Problem> {
+        Ok(self.plan(request).await?.notes)
+    }
+
+    /// Terms are bids in a load's auction, which rest there for its later runs.
+    pub async fn change_terms(&self, arrival: Arrival, name: Option<RequestName>, load: Load, inputs: Map<String, Value>, wait: Duration) -> Result<Posted, Problem> {
+        if !load.state.is_live() || load.cancel_requested {
+            let reason = format!("nothing was sent, because load {} runs no more", load.reference);
+            return Err(Problem::new(Kind::Conflict, reason));
+        }
+        if inputs.is_empty() {
+            return Err(Problem::invalid("give your inputs by name"));
+        }
+        let intent = Intent { is_unusual: true, ..Intent::default() };
+        let rows = vec![(0, Ok(load.row_with(inputs.clone())))];
+        let request = Request::of(rows, intent, self.interface(), self.client.party())?;
+        let current = self.client.current_window().map(|(window, _)| window);
+        let Some(run) = load.run.filter(|it| current == Some(self.window(it.round, 0))) else {
+            return self.post(arrival, name, request, wait).await;
+        };
+        // A row that is not listed yet will replace the load, with the terms that it has.
+        let is_replaced = self.unlisted_rows().await?.contains_key(&load.reference);
+        let window = self.window(run.round, 0);
+        let order = |(input, value): (&String, &Value)| {
+            Ok(Order { auction: run.auction, input: self.input(input)?, slot: 0, version: None, value: Some(value.clone()) })
+        };
+        let orders = inputs.iter().map(order).collect::<Result<Vec<_>, Problem>>()?;
+        let rows = vec![0; orders.len()];
+        arrival.set_slots([SlotId::Load(load.reference.clone())].into());
+        self.check_admitted()?;
+        self.check_signable(window).await?;
+        self.prepare_to_sign(window).await?;
+        arrival.turn(Some(window)).await?;
+        let client = self.client.for_request();
+        let signing = client.unless_unanswered(TIMEOUT, client.submit_named(window, name, orders));
+        let sent = self.await_saved(window, signing.await, "load", &rows, wait).await?;
+        if is_replaced && sent.status == BidStatus::Saved {
+            return self.post(arrival, None, request, wait).await;
+        }
+        let saved = usize::from(sent.status == BidStatus::Saved);
+        let sent = Sent { postings: Some(1), saved, ..sent };
+        Ok(Posted { sent, new: 0, ended: Vec::new() })
+    }
+
+    /// The request that posts those of these loads that are drafts, as they were given to the earlier release.
+    pub fn request_for_drafts(&self, loads: &[Load]) -> Result<Request, Problem> {
+        let drafts = &self.store.state().market.loads.drafts;
+        let row = |(row, load): (usize, &Load)| {
+            let draft = drafts.get(&load.reference).filter(|_| load.state == LoadState::Draft)?;
+            Some((row, Ok(load.row_with(draft.inputs.clone()))))
+        };
+        let rows = loads.iter().enumerate().filter_map(row).collect();
+        let intent = Intent { is_unusual: true, ..Intent::default() };
+        Request::of(rows, intent, self.interface(), self.client.party())
+    }
+
+    /// Signs all the rows or none, and then waits so long for them to be saved.
+    pub async fn post(
+        &self,
+        arrival: Arrival,
+        name: Option<RequestName>,
+        request: Request,
+        wait: Duration,
+    ) -> Result<Posted, Problem> {
+        let slot = |reference: &Reference| SlotId::Load(reference.clone());
+        arrival.set_slots(request.references().map(slot).collect());
+        loop {
+            let client = self.client.for_request();
+            let calendar = self.calendar();
+            // In our turn, no other request for these references is signed between our look and our signing.
+            arrival.turn(Some(calendar.open)).await?;
+            let Plan { posts, rows, seen, new, ended, notes } = self.plan(&request).await?;
+            let count = posts.len();
+            let mut sent = Sent::of_nothing();
+            if count > 0 {
+                let signing = client.post(posts, PostOptions { seen, name });
+                let signed = client.unless_unanswered(TIMEOUT, signing).await;
+                let signed = signed.map_err(|error| not_sent(error, "load", &rows))?;
+                sent = self.await_saved(signed.window, Ok(signed.tickets), "load", &rows, wait).await?;
+            }
+            // Unlike a bid, a load is for no window in particular.
+            if sent.is_all_late && !sent.repeat {
+                let next = self.client.calendar_after(&calendar);
+                self.host.timeout(LISTING_PATIENCE, next).await;
+                continue;
+            }
+            if sent.status == BidStatus::Saved {
+                self.let_go_of_drafts(&request).await?;
+            }
+            let sent = Sent { postings: Some(count), notes, ..sent };
+            return Ok(Posted { sent, new, ended });
+        }
+    }
+
+    /// The exchange keeps a reference from two awards only among its loads. An earlier release ran a draft as plain
+    /// auctions, so the folder must have read all of those.
+    async fn check_drafts(&self, request: &Request) -> Result<(), Problem> {
+        let drafts = self.drafts_of(request);
+        if drafts.is_empty() {
+            return Ok(());
+        }
+        let looking = async {
+            while !self.has_all_awards() {
+                self.host.sleep(timing::BACKOFF_MIN).await;
+            }
+            let mut running = Vec::new();
+            let unread = self.awaited.borrow().round..self.calendar().open.round + OPEN_ROUNDS;
+            for round in unread {
+                for (auction, words) in self.client.auctions(round, Interest::NamingMe).await {
+                    if self.client.load_of(round, auction).is_none() {
+                        running.push((round, self.interface().posted_to_json(&words)));
+                    }
+                }
+            }
+            running
+        };
+        let running = self.host.timeout(TIMEOUT, looking).await.ok_or_else(|| {
+            let reason = "nothing was sent, because the agent has yet to read the rounds that it has missed";
+            Problem::new(Kind::Unavailable, reason)
+        })?;
+        for draft in drafts {
+            if let Some((round, _)) = running.iter().find(|it| it.1 == draft.parameters) {
+                let reason = format!(
+                    "nothing was sent, because load {} may be running in round {round}; wait for that result",
+                    draft.reference
+                );
+                return Err(Problem::new(Kind::Conflict, reason));
+            }
+        }
+        Ok(())
+    }
+
+    fn drafts_of(&self, request: &Request) -> Vec<Load> {
+        let drafts = &self.store.state().market.loads.drafts;
+        let draft = |reference| Some(drafts.get(reference)?.load.clone());
+        request.references().filter_map(draft).collect()
+    }
+
+    /// The exchange has the last word on them from here on, unless it never had them.
+    async fn let_go_of_drafts(&self, request: &Request) -> Result<()> {
+        let drafts = self.drafts_of(request);
+        if drafts.is_empty() {
+            return Ok(());
+        }
+        let unlisted = self.unlisted_rows().await?;
+        let cancels = request.cancelled();
+        let letting_go = self.store.change(|state| {
+            let mut posted = Vec::new();
+            let mut cancelled = Vec::new();
+            for draft in drafts {
+                let now = state.market.loads.get(&draft.reference, &unlisted);
+                if now.is_some_and(|it| it.state != LoadState::Draft) {
+                    posted.push(draft.reference);
+                } else if cancels.contains(&draft.reference) {
+                    let state = LoadState::Cancelled;
+                    cancelled.push(Load { state, ..draft });
+                }
+            }
+            Ok(vec![Change::DraftsPosted(posted), Change::DraftsEnded(cancelled)])
+        });
+        letting_go.await
+    }
+}

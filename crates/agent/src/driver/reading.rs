@@ -1,0 +1,331 @@
+//! The one reader of rounds.
+//!
+//! [`Bidder::follow`] reads each window as it is published, from the open round on. [`Bidder::fill`] reads the past
+//! beside it, so that no offer waits for that. It leaves out the rounds in which, by the party's
+//! [news](super::news), there was nothing for it.
+//!
+//! A window's pages are on disk before the state names them, and the state before anybody is shown them. So a crash
+//! can only make the agent read a window again, which gives the same events with the same ids.
+
+use super::{Bidder, TIMEOUT};
+use crate::{
+    model::{
+        confirming::Confirming,
+        events::{self, Event, Stage},
+        history::{Feed, Reading, Summary},
+        loads::Run,
+        page::{Page, ids_through},
+        results::Results,
+        state::Change,
+    },
+    store::Shelf,
+};
+use anyhow::Result;
+use bulkhead_client::{Error, Focus};
+use bulkhead_primitives::{Time, Window};
+use bulkhead_protocol::{ledger::BACKLOG_ROUNDS, results::Head, timing};
+use futures::{StreamExt, stream};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+
+/// An agent that is further behind than so many rounds goes on at the open one.
+const LAG_ROUNDS_MAX: u64 = 2 * BACKLOG_ROUNDS;
+/// How many past rounds are asked for at once.
+const ROUNDS_AT_ONCE: usize = 16;
+/// Results that have nothing for the party are not kept on disk. So many stay in memory.
+const EMPTY_WINDOWS_MAX: usize = 64;
+
+/// Where to read on, if `unread` follows the last window that was read.
+pub(super) fn resume_at(unread: Window, open: Window) -> Window {
+    if unread.round + LAG_ROUNDS_MAX < open.round {
+        return Window { stage: 0, ..open };
+    }
+    unread
+}
+
+impl Bidder {
+    /// Ends only if the disk fails, or results cannot be read.
+    pub(super) async fn follow(&self) -> Result<Infallible> {
+        loop {
+            let window = resume_at(*self.awaited.borrow(), self.calendar().open);
+            self.awaited
+                .send_if_modified(|it| std::mem::replace(it, window) != window);
+            let version = self.under_opened(window.round).await?;
+            let (results, head) = version.fetch_results(window).await?;
+            let reading = version.read(window, &results).await?;
+            self.store.make(Change::Read(reading)).await?;
+            let next = window.next(version.stages());
+            self.awaited.send_replace(next);
+            // Bids that are not archived now are when somebody asks for them.
+            if next.round > window.round && !self.client.sheets(window.round).await?.is_empty() {
+                version.archive_bids(window.round).await?;
+            }
+            self.client.mark_read(&head).await?;
+        }
+    }
+
+    /// Reads each past round that may have awards, and each that a reader of events is waiting for.
+    pub(super) async fn fill(&self) -> Result<Infallible> {
+        let mut awaited = self.awaited.subscribe();
+        let mut wanted = self.events_wanted_from.subscribe();
+        // An operator that was away may have brought what was lost.
+        let lost = self.store.state().market.history.lost().clone();
+        let lost = BTreeSet::from_iter(lost.iter().map(|it| it.round));
+        let mut has_asked_for_lost = false;
+        let mut patience = TIMEOUT;
+        loop {
+            let end = awaited.borrow_and_update().round;
+            if !self.missing(Feed::Awards, 0..end).is_empty() {
+                self.follow_chain(end.saturating_sub(BACKLOG_ROUNDS))
+                    .await?;
+            }
+            let first_wanted = *wanted.borrow_and_update();
+            let mut rounds = self.missing(Feed::Awards, 0..end);
+            rounds.extend(self.missing(Feed::Events, first_wanted..end));
+            if rounds.is_empty() && !std::mem::replace(&mut has_asked_for_lost, true) {
+                rounds.clone_from(&lost);
+            }
+            if rounds.is_empty() {
+                tokio::select! {
+                    biased;
+                    _ = awaited.changed() => {}
+                    _ = wanted.changed() => {}
+                }
+            } else if !self.read_rounds(rounds, patience).await? {
+                patience = patience.saturating_add(TIMEOUT);
+                self.host.sleep(timing::RESEND_MIN).await;
+            }
+        }
+    }
+
+    fn missing(&self, feed: Feed, rounds: std::ops::Range<u64>) -> BTreeSet<u64> {
+        let gaps = self.store.state().market.history.missing(feed, rounds);
+        gaps.into_iter().flatten().collect()
+    }
+
+    /// Says whether it has read them all. One that the operators cannot give now must not hide the later ones.
+    async fn read_rounds(&self, rounds: BTreeSet<u64>, patience: Duration) -> Result<bool> {
+        let read = async |round| {
+            let outcome = self.host.timeout(patience, self.read_round(round)).await?;
+            let warn = |error: &_| tracing::warn!("round {round} cannot be read for now: {error:#}");
+            outcome.inspect_err(warn).ok()
+        };
+        let readings = stream::iter(rounds).map(read);
+        let mut batches = readings
+            .buffer_unordered(ROUNDS_AT_ONCE)
+            .ready_chunks(ROUNDS_AT_ONCE);
+        let mut has_read_all = true;
+        while let Some(batch) = batches.next().await {
+            has_read_all &= batch.iter().all(Option::is_some);
+            let mut sum = Reading::default();
+            batch.into_iter().flatten().for_each(|it| sum.extend(it));
+            self.store.make(Change::Read(sum)).await?;
+        }
+        Ok(has_read_all)
+    }
+
+    /// Makes the page of a stage again.
+    pub(super) async fn reread(&self, round: u64, stage: u8) -> Result<()> {
+        let window = self.window(round, stage);
+        let version = self.under(round).await?;
+        version.read(window, &version.past_results(window).await?).await.map(drop)
+    }
+
+    async fn read_round(&self, round: u64) -> Result<Reading> {
+        let mut reading = Reading::default();
+        let version = self.under(round).await?;
+        for stage in 0..version.stages() {
+            let window = self.window(round, stage);
+            let (results, _) = version.fetch_results(window).await?;
+            reading.extend(version.read(window, &results).await?);
+        }
+        Ok(reading)
+    }
+
+    /// Puts a window's results and events on disk, and gives what the state is to say of them.
+    async fn read(&self, window: Window, results: &Results) -> Result<Reading> {
+        let Window { round, stage, .. } = window;
+        self.keep_results(window, results).await?;
+        // An award has its load's reference, and comes after the ends that its round's listing has brought.
+        self.await_own_loads(round).await;
+        let mut offers = None;
+        if let Some(rule) = Confirming::of(self.interface()).filter(|it| it.winner_stage == stage) {
+            offers = Some(self.past_results(self.window(round, rule.offer_stage)).await?);
+        }
+        let seconds = self.time_of(window).unix_micros / 1_000_000;
+        let mut reading = Reading::default();
+        let events = {
+            let state = self.store.state();
+            let told = Stage {
+                rule: &self.description,
+                interface: self.interface(),
+                name: self.name_of(window),
+                time: super::format_time(Time { unix_micros: seconds * 1_000_000 })?,
+                results,
+                offers: offers.as_ref(),
+                loads: &state.market.loads,
+            };
+            if results.is_lost() {
+                reading.lost.push(told.as_lost());
+            } else if state.market.history.lost().contains(&told.as_lost()) {
+                reading.found.push(told.as_lost());
+            }
+            told.events()
+        };
+        self.end_drafts_like(&events).await?;
+        let page = Page::stage(round, stage);
+        reading.pages.extend(self.keep_events(page, events).await?);
+        let ids = ids_through(round, stage, self.stages());
+        reading.with_all_events.push(ids);
+        Ok(reading)
+    }
+
+    /// `None` if the state need not change.
+    pub(super) async fn keep_events(
+        &self,
+        page: Page,
+        events: Vec<Event>,
+    ) -> Result<Option<(Page, Summary)>> {
+        if events.is_empty() && !self.store.state().market.history.has_page(page) {
+            return Ok(None);
+        }
+        let told: Vec<Event> = self.kept(Shelf::Events, page).await.unwrap_or_default();
+        let events = events::number(page, events::as_first_told(events, told.clone()))?;
+        if events != told {
+            self.keep(Shelf::Events, page, &events).await?;
+        }
+        Ok(Some((page, Summary::of(&events))))
+    }
+
+    /// An earlier release posted drafts as auctions without a load, so only their parameters show an award.
+    async fn end_drafts_like(&self, events: &[Event]) -> Result<()> {
+        let awards = events.iter().filter_map(Event::award);
+        let awards = Vec::from_iter(awards.filter(|it| it.load.is_none()));
+        if awards.is_empty() {
+            return Ok(());
+        }
+        let ending = self.store.change(|state| {
+            let mut ended = Vec::new();
+            for award in awards {
+                let run = Run {
+                    round: award.round,
+                    auction: award.auction,
+                };
+                ended.extend(state.market.loads.drafts_like(&award.parameters, run));
+            }
+            let change = (!ended.is_empty()).then_some(Change::DraftsEnded(ended));
+            Ok(Vec::from_iter(change))
+        });
+        ending.await
+    }
+
+    /// A window's results, once the agent has passed it. To ask for them makes no event.
+    pub async fn results(&self, window: Window) -> Result<Results> {
+        let mut awaited = self.awaited.subscribe();
+        awaited.wait_for(|awaited| *awaited > window).await?;
+        self.under(window.round).await?.past_results(window).await
+    }
+
+    async fn past_results(&self, window: Window) -> Result<Results> {
+        if let Some(results) = self.empty_results.lock().get(&window) {
+            return Ok(results.clone());
+        }
+        if let Some(results) = self.kept_results(window).await {
+            return Ok(results);
+        }
+        let (results, _) = self.fetch_results(window).await?;
+        self.keep_results(window, &results).await?;
+        Ok(results)
+    }
+
+    /// From the operators, with the head by which they are marked as read.
+    async fn fetch_results(&self, window: Window) -> Result<(Results, Head)> {
+        let published = match self.client.results(window, &self.focus).await {
+            // Only a disaster takes the keys to outputs.
+            Err(Error::Lost(_) | Error::Expired(_)) => {
+                // This folder may have the last copy.
+                let kept = self.kept_results(window).await;
+                let results = kept.unwrap_or(Results::lost(window));
+                return Ok((results, Head::superseded(window)));
+            }
+            outcome => outcome?,
+        };
+        let mut results = Results::of(self.client.engine(), window, &published)?;
+        let mut profiles = self.client.counterparties(&published).await?;
+        for result in &mut results.auctions {
+            result.profiles = self.by_name(profiles.remove(&result.auction).unwrap_or_default());
+        }
+        Ok((results, published.head.statement))
+    }
+
+    fn shelf_of_results(&self) -> Shelf {
+        if self.focus == Focus::EVERYTHING {
+            Shelf::AllResults
+        } else {
+            Shelf::Results
+        }
+    }
+
+    async fn kept_results(&self, window: Window) -> Option<Results> {
+        let page = Page::stage(window.round, window.stage);
+        self.kept(self.shelf_of_results(), page).await
+    }
+
+    async fn keep_results(&self, window: Window, results: &Results) -> Result<()> {
+        if results.auctions.is_empty() {
+            let mut empty = self.empty_results.lock();
+            empty.insert(window, results.clone());
+            if empty.len() > EMPTY_WINDOWS_MAX {
+                empty.pop_first();
+            }
+            return Ok(());
+        }
+        self.empty_results.lock().remove(&window);
+        if self.kept_results(window).await.is_some() {
+            return Ok(());
+        }
+        let page = Page::stage(window.round, window.stage);
+        self.keep(self.shelf_of_results(), page, results).await
+    }
+
+    pub(super) async fn kept<T: DeserializeOwned>(&self, shelf: Shelf, page: Page) -> Option<T> {
+        self.store.read(&self.market, shelf, page).await
+    }
+
+    pub(super) async fn keep(&self, shelf: Shelf, page: Page, value: &impl Serialize) -> Result<()> {
+        self.store.keep(&self.market, shelf, page, value).await
+    }
+
+    /// Among the windows of all clusters and markets. The keys of events follow from it, so it never changes.
+    fn name_of(&self, window: Window) -> String {
+        let roster = self.client.roster();
+        let cluster = roster.reopened_under(window).unwrap_or(roster.origin());
+        let Window {
+            deployment,
+            round,
+            stage,
+        } = window;
+        format!("{:.16}-d{deployment}-{round}-{stage}", cluster.to_string())
+    }
+
+    /// A result carries no time. An agent that was away for days must not date all by its return.
+    pub fn time_of(&self, window: Window) -> Time {
+        let schedule = self.calendar().schedule;
+        let now = self.client.exchange_time();
+        // An earlier round closed by some earlier schedule.
+        if window.round < schedule.round {
+            return now;
+        }
+        schedule.close_of(window, &*self.client.rules()).min(now)
+    }
+
+    /// Whether the folder has the awards of every window that was over when the agent joined, and of every round
+    /// since that the operators are sure to have computed.
+    pub fn has_all_awards(&self) -> bool {
+        let computed = self.calendar().open.round.saturating_sub(BACKLOG_ROUNDS);
+        let awaited = *self.awaited.borrow();
+        let due = 0..computed.max(awaited.round);
+        let history = &self.store.state().market.history;
+        awaited >= self.joined && history.missing(Feed::Awards, due).is_empty()
+    }
+}

@@ -1,0 +1,185 @@
+//! Which pages a folder has, and how far it can be sure that no other has anything for its party.
+
+use super::{
+    events::{Event, LostRound},
+    page::{Page, Source, ids_of_rounds, round_at},
+};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Bound, Range},
+};
+
+/// The party's chain of ends and wins shows which rounds have awards. An offer that was dropped is in no chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Feed {
+    Awards,
+    Events,
+}
+
+/// The last ids on a page, or 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    last_event: u64,
+    last_award: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct History {
+    /// Only those that have events.
+    pages: BTreeMap<Page, Summary>,
+    /// The ids among which no award is missing.
+    with_all_awards: RangeSet<u64>,
+    /// The ids among which no event is.
+    with_all_events: RangeSet<u64>,
+    /// These count as read, and are asked for once more at each start.
+    lost: BTreeSet<LostRound>,
+}
+
+/// What has been learnt of some rounds. Its pages are on disk by then.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Reading {
+    pub pages: Vec<(Page, Summary)>,
+    /// Ids among which the folder now has every award.
+    pub with_all_awards: Vec<Range<u64>>,
+    /// Ids among which it has every event, and so every award.
+    pub with_all_events: Vec<Range<u64>>,
+    pub lost: Vec<LostRound>,
+    pub found: Vec<LostRound>,
+}
+
+impl Summary {
+    pub fn of(events: &[Event]) -> Self {
+        let last_award = events.iter().rfind(|it| it.award().is_some());
+        Self {
+            last_event: events.last().map_or(0, |it| it.id),
+            last_award: last_award.map_or(0, |it| it.id),
+        }
+    }
+
+    /// Whether a page that has been read is the one that the state names.
+    pub fn is_of(self, events: &[Event]) -> bool {
+        Self::of(events) == self
+    }
+
+    pub fn last(self, feed: Feed) -> u64 {
+        match feed {
+            Feed::Awards => self.last_award,
+            Feed::Events => self.last_event,
+        }
+    }
+}
+
+impl Reading {
+    pub fn extend(&mut self, other: Self) {
+        self.pages.extend(other.pages);
+        self.with_all_awards.extend(other.with_all_awards);
+        self.with_all_events.extend(other.with_all_events);
+        self.lost.extend(other.lost);
+        self.found.extend(other.found);
+    }
+}
+
+impl History {
+    /// The rounds before have nothing for the party.
+    pub fn begin_at(&mut self, first_round: u64) {
+        self.take_in(Reading {
+            with_all_events: vec![0..Page::listing(first_round).start()],
+            ..Reading::default()
+        });
+    }
+
+    pub fn take_in(&mut self, reading: Reading) {
+        for (page, summary) in reading.pages {
+            if summary == Summary::default() {
+                self.pages.remove(&page);
+            } else {
+                self.pages.insert(page, summary);
+            }
+        }
+        let is_some = |ids: &Range<u64>| !ids.is_empty();
+        for ids in reading.with_all_events.into_iter().filter(is_some) {
+            self.with_all_awards.insert(ids.clone());
+            self.with_all_events.insert(ids);
+        }
+        for ids in reading.with_all_awards.into_iter().filter(is_some) {
+            self.with_all_awards.insert(ids);
+        }
+        self.lost.extend(reading.lost);
+        self.lost.retain(|it| !reading.found.contains(it));
+    }
+
+    fn whole(&self, feed: Feed) -> &RangeSet<u64> {
+        match feed {
+            Feed::Awards => &self.with_all_awards,
+            Feed::Events => &self.with_all_events,
+        }
+    }
+
+    pub fn lost(&self) -> &BTreeSet<LostRound> {
+        &self.lost
+    }
+
+    pub fn summary(&self, page: Page) -> Summary {
+        self.pages.get(&page).copied().unwrap_or_default()
+    }
+
+    pub fn has_page(&self, page: Page) -> bool {
+        self.pages.contains_key(&page)
+    }
+
+    /// The highest id that the folder has, or 0.
+    pub fn latest(&self, feed: Feed) -> u64 {
+        let mut ids = self.pages.values().rev().map(|it| it.last(feed));
+        ids.find(|id| *id > 0).unwrap_or(0)
+    }
+
+    /// The position after all that has been read.
+    pub fn end(&self) -> u64 {
+        let end = self.with_all_events.last().map_or(0, |ids| ids.end);
+        end.max(self.latest(Feed::Events))
+    }
+
+    /// The round and stage after the last that has been read.
+    pub fn next_stage(&self) -> (u64, u8) {
+        let end = self.with_all_events.last().map_or(0, |ids| ids.end);
+        match Page::of(end).source() {
+            Source::Import => (0, 0),
+            Source::Listing { round } => (round, 0),
+            Source::Stage { round, stage } => (round, stage),
+        }
+    }
+
+    /// The rounds among these of which the folder may lack something, rising.
+    pub fn missing(&self, feed: Feed, rounds: Range<u64>) -> Vec<Range<u64>> {
+        if rounds.is_empty() {
+            return Vec::new();
+        }
+        let ids = ids_of_rounds(rounds);
+        let gaps = self.whole(feed).gaps(&ids);
+        Vec::from_iter(gaps.map(|gap| round_at(gap.start)..round_at(gap.end - 1) + 1))
+    }
+
+    /// The next page with something for a reader at this position. Nothing is given past a round that is not read,
+    /// since the reader would never come back for that. `listed` is the last round whose listing has been read.
+    pub fn next_page(&self, feed: Feed, after: u64, listed: u64) -> Option<Page> {
+        let mut pages = self.pages.range(Page::of(after)..);
+        let (&page, _) = pages.find(|(_, summary)| summary.last(feed) > after)?;
+        let horizon = self.whole(feed).get(&after).map_or(after, |ids| ids.end);
+        let is_next = match page.source() {
+            // A listing is read before its round's results.
+            Source::Listing { round } if round <= listed => page.start() <= horizon,
+            _ => page.start() < horizon && self.whole(feed).contains(&page.start()),
+        };
+        is_next.then_some(page)
+    }
+
+    /// The last page that has an award, and may have one with a lower id than this.
+    pub fn awards_before(&self, id: u64) -> Option<Page> {
+        let earlier = (Bound::Unbounded, Bound::Included(Page::of(id.checked_sub(2)?)));
+        let mut pages = self.pages.range(earlier);
+        let (&page, _) = pages.rfind(|(_, summary)| summary.last_award > 0)?;
+        Some(page)
+    }
+}

@@ -1,0 +1,131 @@
+//! All that a folder keeps but its pages, and each way in which that changes.
+
+use super::{
+    history::{History, Reading},
+    loads::{Listings, Load, Loads},
+    standing::StandingBid,
+    tokens::Tokens,
+    webhook::Endpoint,
+};
+use bulkhead_client::Followed;
+use bulkhead_protocol::load::Reference;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct State {
+    pub tokens: Tokens,
+    pub webhook: Option<Endpoint>,
+    /// The page's.
+    pub preferences: Map<String, Value>,
+    /// The one that the folder was last used in.
+    pub market: Market,
+    /// By name. One folder may serve in several markets and clusters in turn.
+    pub other_markets: BTreeMap<String, Market>,
+}
+
+/// What belongs to one party in one market of one cluster.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Market {
+    /// Empty until the operators have first answered.
+    pub name: String,
+    pub history: History,
+    pub loads: Loads,
+    /// By the first round of the version of the rule that they are for.
+    pub orders: BTreeMap<u64, Orders>,
+    /// The webhook's position. `None` stands for the moment at which the folder enters the market.
+    pub delivered: Option<u64>,
+}
+
+/// What the owner has left running under one version of the rule.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Orders {
+    /// The oldest first.
+    pub standing: Vec<StandingBid>,
+    pub following: Followed,
+    /// How often that has changed.
+    pub following_revision: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    /// The operators have welcomed the party, in a round.
+    Enter {
+        market: String,
+        first_round: u64,
+        position: u64,
+    },
+    Read(Reading),
+    Listed(Listings),
+    /// The owner has posted these drafts.
+    DraftsPosted(Vec<Reference>),
+    /// These drafts have come to an end that the exchange knows nothing of.
+    DraftsEnded(Vec<Load>),
+    /// With the first round of their version.
+    Standing(u64, Vec<StandingBid>),
+    Following(u64, Followed),
+    Tokens(Tokens),
+    Preferences(Map<String, Value>),
+    Webhook(Option<Endpoint>),
+    Delivered(Option<u64>),
+}
+
+impl Change {
+    /// Whether what it replaces must leave the disk.
+    pub fn erases_a_secret(&self) -> bool {
+        matches!(self, Self::Webhook(_))
+    }
+}
+
+impl Market {
+    pub fn orders(&self, version: u64) -> &Orders {
+        static NONE: Orders = Orders { standing: Vec::new(), following: Followed::new(), following_revision: 0 };
+        self.orders.get(&version).unwrap_or(&NONE)
+    }
+}
+
+impl State {
+    pub fn apply(&mut self, change: Change) {
+        let market = &mut self.market;
+        match change {
+            Change::Enter {
+                market,
+                first_round,
+                position,
+            } => {
+                self.enter(market);
+                self.market.history.begin_at(first_round);
+                self.market.delivered.get_or_insert(position);
+            }
+            Change::Read(reading) => market.history.take_in(reading),
+            Change::Listed(listings) => market.loads.take_in(listings),
+            Change::DraftsPosted(references) => {
+                for reference in references {
+                    market.loads.drafts.remove(&reference);
+                }
+            }
+            Change::DraftsEnded(loads) => loads.into_iter().for_each(|it| market.loads.put(it)),
+            Change::Standing(version, all) => market.orders.entry(version).or_default().standing = all,
+            Change::Following(version, followed) => {
+let orders = market.orders.entry(version).or_default();
+orders.following = followed;
+orders.following_revision += 1;
+}
+            Change::Tokens(tokens) => self.tokens = tokens,
+            Change::Preferences(preferences) => self.preferences = preferences,
+            Change::Webhook(endpoint) => self.webhook = endpoint,
+            Change::Delivered(position) => market.delivered = position,
+        }
+    }
+
+    fn enter(&mut self, name: String) {
+        if self.market.name.is_empty() && !self.other_markets.contains_key(&name) {
+            self.market.name = name;
+        } else if self.market.name != name {
+            let next = self.other_markets.remove(&name).unwrap_or_default();
+            let last = std::mem::replace(&mut self.market, Market { name, ..next });
+            self.other_markets.insert(last.name.clone(), last);
+        }
+    }
+}
