@@ -6,20 +6,19 @@ use bulkhead_primitives::{
     DeploymentId, Digest, Party, PublicKey, Roster, SeedEpoch, Shard, Signed, Window, codec,
 };
 use bulkhead_protocol::{
-    bidder::{Interest, Packing, Part, REQUEST_BYTES_MAX},
+    bidder::REQUEST_BYTES_MAX,
     circuits::CircuitsSerial,
-    extract::Extract,
     incarnation::Incarnation,
     ledger::MirrorName,
-    record::Piece,
     results::{ShardResult, SignedHead},
     versions::GrantPage,
-    voucher::VoucherPage,
 };
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
+
+pub use bulkhead_records::watch::{Packed, ShardReport, Ticket, Watch};
 
 pub const COUNTERPART_LIMITS: Limits = Limits {
     kind: LinkKind::Counterpart,
@@ -29,11 +28,6 @@ pub const COUNTERPART_LIMITS: Limits = Limits {
 pub const CARRY_LIMITS: Limits = Limits {
     kind: LinkKind::Carry,
     frame_bytes: 4 << 20,
-    queue_bytes: 1 << 10,
-};
-pub const NEW_SHARD_LIMITS: Limits = Limits {
-    kind: LinkKind::Archive,
-    frame_bytes: 1 << 8,
     queue_bytes: 1 << 10,
 };
 pub const MPC_LIMITS: Limits = Limits {
@@ -72,6 +66,8 @@ pub enum Greeting {
     /// From any operator's worker for another shard, which wants the persistent state that this one
     /// left.
     Carry(Shard),
+    /// The same for the terms that rest there.
+    Resting(Shard),
     /// From a sibling that served this shard before, and offers its records.
     Records {
         deployment: DeploymentId,
@@ -92,9 +88,6 @@ pub enum Greeting {
     },
     /// From a sibling that serves a shard, and keeps its mirror here.
     Mirror(MirrorName),
-    /// From another operator's worker for a shard that the round before lacks. Each frame after it is the
-    /// [`Duration`] for which that worker has known of no quorum that is able to take a sheet.
-    NewShard(Shard),
 }
 
 impl Greeting {
@@ -118,7 +111,6 @@ impl Greeting {
             | Self::Mpc { .. }
             | Self::Sibling
             | Self::Mirror(_)
-            | Self::NewShard(_)
             | Self::Bequest { .. } => roster.link_mark(),
             _ => &[],
         }
@@ -128,14 +120,13 @@ impl Greeting {
     pub fn fits(self, kind: LinkKind) -> bool {
         match self {
             Self::Counterpart { .. } => matches!(kind, LinkKind::Counterpart | LinkKind::Archive),
-            Self::NewShard(_) => kind == LinkKind::Archive,
             Self::Mpc { .. } => kind == LinkKind::Mpc,
             Self::Sibling
             | Self::Bequest { .. }
             | Self::Records { .. }
             | Self::Stream { .. }
             | Self::Mirror(_) => kind == LinkKind::Sibling,
-            Self::Carry(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
+            Self::Carry(_) | Self::Resting(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
         }
     }
 }
@@ -144,8 +135,7 @@ impl Greeting {
 pub enum Note {
     Intake(Window, bulkhead_intake::IntakeMessage),
     Vote(Signed<ShardResult>),
-    WantPiece(Window, u32),
-    Piece(Piece),
+    Records(bulkhead_records::RecordMessage),
     /// Asks which of the sender's incarnations the receiver has seen in the log.
     WantMyIncarnation,
     YourIncarnation(Incarnation),
@@ -159,17 +149,6 @@ pub enum Note {
         nonce: u64,
         page: GrantPage,
     },
-    Vouching(Window, crate::shard::records::vouching::VouchingMessage),
-    WantVoucherPage(Window, u32),
-    /// `None` if the sender lacks the voucher, or that page.
-    VoucherPage(Window, Option<VoucherPage>),
-    /// Passes on the sender's siblings' [`SiblingMessage::NewShardUnableFor`], by the shards' indices.
-    NewShardsUnableFor(Window, Vec<(u16, Duration)>),
-    /// Answered only by those who have synced the window's voucher.
-    WhoKeepsVoucher(Window),
-    KeepsVoucher(Window),
-    /// Answers a probe for a record from before a refounding.
-    MayBeCold(Window),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean
@@ -221,8 +200,6 @@ pub enum SiblingMessage {
     Certified(SignedHead),
     /// From the shard that takes some parties' sheets, to one that may have outputs for them.
     OutputKeys(PassedKeys),
-    /// From a shard that the round before lacks: for how long it has known of no quorum that is able to take a sheet.
-    NewShardUnableFor(Shard, Duration),
     /// For this shard, from one that took some of its parties' sheets before the number of shards changed.
     Leases(Shard, bulkhead_intake::Leases),
 }
@@ -235,49 +212,6 @@ pub struct PassedKeys {
     pub epoch: SeedEpoch,
     /// Each party comes with the key that it reads by.
     pub held: Vec<((Party, PublicKey), HeldOutputKeys)>,
-}
-
-/// Names a watch, among all that one gateway's process ever has.
-pub type Ticket = u64;
-
-/// One bidder's wait for one shard's results.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Watch {
-    pub ticket: Ticket,
-    pub party: Party,
-    pub also: Interest,
-    pub packing: Packing,
-}
-
-/// A shard's answer to many watches of one gateway.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ShardReport {
-    pub index: u16,
-    pub head: SignedHead,
-    /// Rising.
-    pub answered: Vec<Range<Ticket>>,
-    /// For those of them that the shard has anything for, rising.
-    pub parts: Vec<(Ticket, Packed)>,
-}
-
-/// What a shard has for one watch, in the watch's [`Packing`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Packed {
-    Extract(Extract),
-    Excerpt(Part),
-}
-
-impl Packed {
-    pub fn size_bytes(&self) -> u64 {
-        match self {
-            Self::Extract(extract) => extract.size_bytes(),
-            Self::Excerpt(part) => part.size_bytes(),
-        }
-    }
-
-    pub fn has_excerpt(&self) -> bool {
-        matches!(self, Self::Excerpt(part) if part.excerpt.is_some())
-    }
 }
 
 /// A bidder's request on its way to the worker that serves its shard, or a reply on its way back.

@@ -3,12 +3,13 @@
 mod circuits;
 mod cut_rounds;
 mod refounding;
+mod retirement;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
 use super::{
-    Admission, LISTED_TOO_FAR_AHEAD, Members, Registrar, Rejection, UNUSABLE_NETWORK,
-    postings::Postings, require, require_now, state_keys::StateKeys,
+    Admission, LISTED_TOO_FAR_AHEAD, Members, Registrar, Rejection, UNUSABLE_NETWORK, loads::Loads,
+    require, require_now, state_keys::StateKeys,
 };
 use crate::{
     circuits::{Circuits, CircuitsSerial},
@@ -64,7 +65,7 @@ pub struct Deployment {
     pub(super) listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     /// For each round, the first auction of each group, by the group's key.
     groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
-    pub(super) postings: Postings,
+    pub(super) loads: Loads,
     pub(super) state_keys: Arc<StateKeys>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     pub(super) party_seals: BTreeMap<Shard, Arc<BTreeMap<Party, Arc<PartySeals>>>>,
@@ -78,7 +79,7 @@ pub struct Deployment {
     first_future_round: u64,
     /// For each operator, the first round that was not open when it last replaced a node's folder.
     replaced_before: BTreeMap<OperatorId, u64>,
-    retired: bool,
+    last_round: Option<u64>,
     pub(super) successor: Option<Successor>,
     refounded: Option<refounding::Refounded>,
 }
@@ -118,7 +119,7 @@ impl Deployment {
             moves: Moves::default(),
             listings: BTreeMap::new(),
             groups: BTreeMap::new(),
-            postings: Postings::default(),
+            loads: Loads::default(),
             state_keys: Arc::default(),
             seals: BTreeMap::new(),
             party_seals: BTreeMap::new(),
@@ -129,7 +130,7 @@ impl Deployment {
             first_open: Window::first(id),
             first_future_round: OPEN_ROUNDS,
             replaced_before: BTreeMap::new(),
-            retired: false,
+            last_round: None,
             successor: None,
             refounded: None,
         }
@@ -156,7 +157,7 @@ impl Deployment {
             && horizon.contains(&self.first_future_round)
             && self.admissions.iter().all(|(_, it)| it.has_a_quota())
             && self.state_keys.is_possible()
-            && self.are_postings_possible()
+            && self.are_loads_possible()
     }
 
     pub fn stand(&self, window: Window) -> WindowState {
@@ -209,20 +210,6 @@ impl Deployment {
     pub(super) fn note_replacement(&mut self, operator: OperatorId) {
         self.replaced_before
             .insert(operator, self.first_future_round);
-    }
-
-    /// Once the deployment is retired, the last round that takes bids. No later one will ever open.
-    pub fn last_round(&self) -> Option<u64> {
-        if self.retired {
-            Some(self.first_future_round - 1)
-        } else {
-            None
-        }
-    }
-
-    /// Whether it is retired, and all its windows are agreed.
-    pub fn has_ended(&self) -> bool {
-        self.retired && self.first_open.round >= self.first_future_round
     }
 
     /// Every window that is agreed or open, in order.
@@ -404,7 +391,7 @@ impl Deployment {
             auctions <= self.auctions_max(round),
             "the round would have more auctions than the capacity",
         )?;
-        if !self.has_postings_for(round) {
+        if !self.has_loads_for(round) {
             let promised = self.postings_quota(round - 1);
             require_now(
                 auctions.saturating_add(promised) <= self.auctions_max(round),
@@ -478,10 +465,6 @@ impl Deployment {
             // The prices in memory and on disk rest on the program's own bound.
             self.auction_bids_max = most.min(self.program.max_auction_bids.unwrap_or(u64::MAX));
         }
-    }
-
-    pub(super) fn retire(&mut self) {
-        self.retired = true;
     }
 
     /// A shard with a seal in the log takes no more bids, so the calendar must not give its window
@@ -563,8 +546,8 @@ impl Deployment {
         {
             return Err(Rejection::OutOfTurn);
         }
-        // The first seal ends the round's listing, and a saved posting must be in it.
-        if !self.has_postings_for(shard.window.round) {
+        // The first seal ends the round's listing, and the loads that are due must be in it.
+        if !self.has_loads_for(shard.window.round) {
             return Err(Rejection::OutOfTurn);
         }
         if self.awaits_ended_shards(shard.window.round) {
@@ -593,8 +576,8 @@ impl Deployment {
         }
         self.moves
             .drop_spent(&self.schedule, self.first_open, self.program.form.stages);
-        let horizon = self.first_open.round + OPEN_ROUNDS;
-        if horizon > self.first_future_round && !self.retired {
+        let horizon = self.horizon();
+        if horizon > self.first_future_round {
             // New seeds apply only to rounds that open now. Bidders have used the open rounds'
             // pads.
             if epoch != self.epoch_of(self.first_future_round) {
@@ -647,6 +630,6 @@ impl Deployment {
             .split_off(&self.first_remembered.shard(0));
         self.listings = self.listings.split_off(&self.first_remembered.round);
         self.groups = self.groups.split_off(&self.first_remembered.round);
-        self.postings.forget_before(self.first_remembered.round);
+        self.loads.forget_before(self.first_remembered.round);
     }
 }

@@ -10,6 +10,7 @@ mod bidder;
 mod delivery;
 mod door;
 mod listing;
+mod loads;
 mod log;
 mod registry;
 mod relay;
@@ -17,12 +18,12 @@ mod selections;
 mod subscription;
 mod watches;
 
-pub use account::{Account, Room, TokenBucket};
-pub use delivery::Subscriber;
+pub use account::{Account, Room};
+pub use bulkhead_host::TokenBucket;
 pub use door::{Door, Submission};
-pub use watches::INTERESTS_MAX;
 
 use crate::{
+    shard::Section,
     wire::{Greeting, SIBLING_LIMITS},
     worker::Worker,
 };
@@ -206,7 +207,16 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         }
         (Greeting::Carry(shard), _) => {
             if let Some(server) = worker.server(shard.window.deployment, shard.index) {
-                server.send_carry(operator, shard.window, link).await;
+                server
+                    .send_carry(operator, shard.window, Section::State, link)
+                    .await;
+            }
+        }
+        (Greeting::Resting(shard), _) => {
+            if let Some(server) = worker.server(shard.window.deployment, shard.index) {
+                server
+                    .send_carry(operator, shard.window, Section::Resting, link)
+                    .await;
             }
         }
         (
@@ -238,7 +248,6 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
                 server.counterparts.adopt(operator, link);
             }
         }
-        (Greeting::NewShard(shard), false) => worker.attend_new_shard(operator, shard, link).await,
         (Greeting::Mpc { deployment, index }, false) => {
             if let Some(server) = worker.server(deployment, index) {
                 server.clearing.mpc.adopt(operator, link);

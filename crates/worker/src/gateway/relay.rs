@@ -10,9 +10,10 @@
 //! them together stay few.
 
 use super::{
-    Account, Gateway, Subscriber,
+    Account, Gateway,
     account::Outlet,
     bidder::{shard_of, weight_bytes},
+    delivery::Subscriber,
 };
 use crate::{
     shard::OutputKeys,
@@ -223,16 +224,11 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
                 }
             }
             Ok(SiblingMessage::OutputKeys(passed)) => OutputKeys::take(&gateway.worker, passed),
-            Ok(SiblingMessage::NewShardUnableFor(shard, span)) => {
-                gateway
-                    .worker
-                    .hear_new_shard(gateway.worker.me, shard, span);
-            }
             Ok(SiblingMessage::Leases(shard, leases)) => gateway.worker.take_leases(shard, leases),
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
-                    let subscriber = Subscriber::new(gateway, Some(link.sender.clone()));
-                    server.subscribe(shard.window, &subscriber, watches);
+                    let subscriber = Subscriber::shared(gateway, Some(link.sender.clone()));
+                    server.records.subscribe(shard.window, &subscriber, watches);
                 }
             }
             _ => {}
