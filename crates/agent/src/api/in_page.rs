@@ -24,7 +24,7 @@ pub struct Answer {
 
 impl PageAgent {
     pub async fn open(host: Host, config: Config) -> Result<Self> {
-        let context = Arc::new(AgentContext::open(host, config).await?);
+        let context = Arc::new(AgentContext::open(host, config, None).await?);
         let api = api(context.clone(), NamesFile(None)).layer(Extension(None::<Site>));
         Ok(Self { context, api })
     }

@@ -24,7 +24,7 @@ impl Local {
     }
 
     pub async fn open_with(host: Host, config: Config, home: &Path, focus: Focus) -> Result<Self> {
-        let context = Arc::new(AgentContext::open(host.clone(), config).await?);
+        let context = Arc::new(AgentContext::open(host.clone(), config, Some(home)).await?);
         let api = api(context.clone(), NamesFile(Some(home.join(NAMES_FILE))));
         let attendance = host.spawn(async move { context.attend(focus, Duty::Errand).await });
         Ok(Self {

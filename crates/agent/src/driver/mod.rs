@@ -16,11 +16,12 @@ mod reading;
 pub mod sending;
 pub mod standing;
 pub mod status;
+mod tokens;
 pub mod versions;
 
 use crate::{
     model::{events::Event as Told, history::Summary, page::Page, problem::{Kind, Problem}, program::Description, results::Results, state::Change},
-    store::Store,
+    store::{Roll, Store},
 };
 use account::OwnAccount;
 use anyhow::Result;
@@ -35,12 +36,13 @@ use profiles::ListedProfiles;
 use standing::StandingBids;
 use std::{
     collections::BTreeMap,
-    convert::Infallible, ops::Deref,
+    convert::Infallible, ops::Deref, path::Path,
     sync::{Arc, OnceLock, atomic::{AtomicBool, AtomicU64, Ordering::Relaxed}},
     time::Duration,
 };
 use tokio::sync::{RwLock, watch};
 use versions::Upgrade;
+use tokens::TokenKeeper;
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -72,6 +74,7 @@ pub struct AgentContext {
     pub store: Store,
     pub config: Config,
     pub arrivals: Arrivals,
+    pub tokens: TokenKeeper,
     pub account: Option<OwnAccount>,
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,
     /// Tells whether the disk has room for all that a start writes. It blocks.
@@ -162,10 +165,14 @@ fn format_time(time: Time) -> Result<String> {
 }
 
 impl AgentContext {
-    pub async fn open(host: Host, config: Config) -> Result<Self> {
+    /// `home` is the folder of the host's disk, if that is a real one.
+    pub async fn open(host: Host, config: Config, home: Option<&Path>) -> Result<Self> {
         let first_key = config.former_keys.last().unwrap_or(&config.key);
+        let store = Store::open(&host, first_key.public()).await?;
+        let roll = home.map(|it| Roll::in_folder(it, first_key.public()));
         Ok(Self {
-            store: Store::open(&host, first_key.public()).await?,
+            tokens: TokenKeeper::open(host.clone(), store.clone(), roll.unwrap_or_default())?,
+            store,
             account: OwnAccount::of(&host, &config),
             started: host.now(),
             host,

@@ -55,7 +55,7 @@ impl Membership {
                 let followed = self.store.state().market.orders(rule.first_round).following.clone();
                 let filter = client.filter(&followed);
                 client.follow(filter.map_err(|problem| anyhow!("in what is followed: {problem}"))?);
-                let version = Version { client, description, standing: Arc::<StandingBids>::default() };
+                let version = Version { client, description, standing: Arc::new(StandingBids::new(self.store.clone(), rule.first_round)) };
                 versions.entry(rule.first_round).or_insert(version).clone()
             }
         };

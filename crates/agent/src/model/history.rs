@@ -175,6 +175,18 @@ impl History {
         is_next.then_some(page)
     }
 
+    /// The first round from this one on that has an award or is lost, or whose awards are not known.
+    pub fn next_round_with_awards(&self, round: u64) -> u64 {
+        let first = Page::listing(round);
+        let known = self.with_all_awards.get(&first.start());
+        let mut pages = self.pages.range(first..);
+        let awarded = pages.find(|(_, summary)| summary.last_award > 0);
+        let lost = self.lost.iter().map(|it| it.round).filter(|it| *it >= round);
+        let awarded = awarded.map(|(page, _)| round_at(page.start()));
+        let unknown = known.map_or(round, |ids| round_at(ids.end));
+        lost.chain(awarded).fold(unknown, u64::min)
+    }
+
     /// The last page that has an award, and may have one with a lower id than this.
     pub fn awards_before(&self, id: u64) -> Option<Page> {
         let earlier = (Bound::Unbounded, Bound::Included(Page::of(id.checked_sub(2)?)));

@@ -7,10 +7,12 @@
 //! What is large and never changes is on [`pages`] instead, which are read when they are asked for.
 
 mod pages;
+mod roll;
 #[cfg(test)]
 mod tests;
 
 pub use pages::Shelf;
+pub use roll::Roll;
 
 use crate::model::state::{Change, State};
 use anyhow::{Context, Result, anyhow};
@@ -171,6 +173,11 @@ impl Store {
         let store = self.clone();
         let committing = async move { store.commit(&mut writer, changes).await };
         Ok(self.write(committing).await?)
+    }
+
+    /// Waits for the change that is being written, if one is.
+    pub async fn at_rest(&self) {
+        drop(self.0.writer.lock().await);
     }
 
     /// For a change that does not depend on the state.

@@ -84,7 +84,7 @@ impl Agent {
             .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
             .ok()
             .unzip();
-        let context = Arc::new(AgentContext::open(host, config).await?);
+        let context = Arc::new(AgentContext::open(host, config, Some(home)).await?);
         let folder = home.to_owned();
         context.could_start.get_or_init(|| Arc::new(move || could_start(&folder)));
         Ok(Self {

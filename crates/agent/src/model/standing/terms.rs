@@ -1,7 +1,7 @@
 //! What a standing bid says: where it bids, how much, and what counts as a win. All of it is in the
 //! program's own types.
 
-use crate::confirming::{CONFIRM, Confirming, WINNER};
+use crate::model::confirming::{CONFIRM, Confirming, WINNER};
 use bulkhead_language::{
     date,
     interface::{Field, Interface, Shape},
@@ -36,7 +36,7 @@ pub struct StandingTerms {
     /// The most auctions that may be won within the limits, in all rounds together.
     pub wins_max: u32,
     /// The public output that names the winner, or is true for it. The default is `winner`, or else the only one that is a
-    /// party. With no such output, every auction within the limits of which this party gets a result counts as won.
+    /// party. With no such output, the party's awards are its wins.
     #[serde(default)]
     pub won_by: Option<String>,
 }
@@ -118,6 +118,13 @@ impl StandingTerms {
             highest[factor] = max.unwrap_or(scalar.highest().to_string().into());
         }
         [lowest, highest]
+    }
+
+    /// Whether a loss uses up the cap as a win does. Operators see where a party bids, so that may depend only on wins
+    /// that the rule tells them of.
+    pub fn counts_losses(&self, interface: &Interface) -> bool {
+        let award = interface.award_output().map(|it| &interface.outputs[it]);
+        self.won_by.is_none() && !award.is_some_and(|it| it.is_party())
     }
 
     /// Since 1970.
@@ -244,7 +251,7 @@ fn is_searched(shape: &Shape) -> bool {
     }
 }
 
-pub fn winning_output(
+fn winning_output(
     interface: &Interface,
     named: Option<String>,
 ) -> Result<Option<String>, String> {

@@ -1,17 +1,15 @@
 //! Which bids to place, and which to take back, so that no cap can be passed.
 
-use super::market::{Lot, Market, Reach};
-use crate::{
-    bids::{Author, Bid},
-    confirming::{CONFIRM, Confirming},
-};
+use super::{Hindrances, StandingBid, market::{Lot, Market, Reach}};
+use bulkhead_protocol::sheet::Refusal;
+use crate::model::{bids::{Author, Bid}, confirming::{CONFIRM, Confirming}};
 use bulkhead_client::Order;
 use bulkhead_primitives::AuctionId;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What is left of each cap once the auctions at stake count as won.
-pub(super) struct Room<'a> {
+pub struct Room<'a> {
     market: &'a Market,
     at_stake: BTreeSet<AuctionId>,
     /// For each of the market's standing bids. Bids by hand can take it below zero.
@@ -172,3 +170,43 @@ impl Market {
         })
     }
 }
+
+const NO_GROUP_FITS: &str = "a bid for a group can win any of its auctions, and no open group is wholly followed, within its limits and within its cap";
+
+impl Market {
+    /// Once all has been placed that can be.
+    pub fn hindrances(
+        &self,
+        held: &[Bid],
+        ahead: &[i64],
+        over_quota: Option<Refusal>,
+    ) -> Hindrances {
+        let mut hindrances = Hindrances::new();
+        let mut hinder = |standing: Option<&StandingBid>, reason: &dyn ToString| {
+            if let Some(standing) = standing {
+                let entry = hindrances.entry(standing.name.clone());
+                entry.or_insert_with(|| reason.to_string());
+            }
+        };
+        if let Some(reason) = over_quota {
+            for order in self.to_place(held, ahead) {
+                let input = &self.interface.inputs[usize::from(order.input)].name;
+                let lot = self.lot(order.auction);
+                hinder(lot.and_then(|lot| self.bidder_for(lot, input)), &reason);
+            }
+        }
+        for input in self.interface.inputs.iter().filter(|it| it.of_group) {
+            let input = &input.name;
+            if !self.takes(input) || held.iter().any(|bid| bid.input == *input) {
+                continue;
+            }
+            for lot in &self.lots {
+                if lot.auction.is_followed && self.reach(lot, input) == Reach::WholeGroup {
+                    hinder(self.oldest_for(lot, input), &NO_GROUP_FITS);
+                }
+            }
+        }
+        hindrances
+    }
+}
+

@@ -2,11 +2,7 @@
 //! price is spelled out even if no auction matches yet.
 
 use super::terms::{StandingTerms, bare, words};
-use crate::{
-    bidder::{Bidder, ListSource},
-    problem::Problem,
-    program::Auction,
-};
+use crate::model::program::Auction;
 use bulkhead_language::{
     interface::{Interface, Shape},
     table,
@@ -130,17 +126,15 @@ fn summary(terms: &StandingTerms, interface: &Interface) -> String {
     let StandingTerms {
         expires, wins_max, ..
     } = terms;
-    let wins = if *wins_max == 1 { "win" } else { "wins" };
+    let wins = match (terms.counts_losses(interface), *wins_max) {
+        (false, 1) => "win",
+        (false, _) => "wins",
+        (true, 1) => "auction, won or lost",
+        (true, _) => "auctions, won or lost",
+    };
     format!(
         "{place}, it bids {}. It stops after {wins_max} {wins}, or at {expires}.",
         parts.join(", ")
     )
 }
 
-impl Bidder {
-    pub(super) async fn preview(&self, terms: StandingTerms) -> Result<Preview, Problem> {
-        let round = self.calendar().open.round;
-        let auctions = self.auctions(round, ListSource::Operators).await?;
-        Ok(Preview::of(terms, self.interface(), round, auctions))
-    }
-}

@@ -10,7 +10,7 @@ use bulkhead_language::{
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The outputs that can name a party, or go to it, just because it has given this input.
-pub(super) fn outputs_naming_senders(program: &Program, input: usize) -> BTreeSet<&str> {
+pub fn outputs_naming_senders(program: &Program, input: usize) -> BTreeSet<&str> {
     let mut copied_to = BTreeMap::<Var, Vec<Var>>::new();
     let mut unvisited = Vec::<Var>::new();
     program.visit(|statement| {

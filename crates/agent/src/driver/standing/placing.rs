@@ -2,21 +2,10 @@
 //!
 //! It goes by the window that the operators call open, and never by this machine's clock.
 
-use super::{
-    Hindrances, StandingBid,
-    choosing::Room,
-    market::{self, Market, Reach},
-    quota,
-};
-use crate::{
-    bidder::{Bidder, ListSource, TIMEOUT},
-    bids::Bid,
-    confirming::Confirming,
-    problem::Problem,
-};
+use crate::{driver::{Bidder, ListSource, TIMEOUT}, model::{bids::Bid, confirming::Confirming, problem::Problem, standing::{Hindrances, StandingBid, choosing::Room, live_at, market::{self, Market}, quota}}};
 use anyhow::Result;
 use bulkhead_client::{Error, Order, Progress};
-use bulkhead_primitives::{Time, Window};
+use bulkhead_primitives::Window;
 use bulkhead_protocol::{sheet::Refusal, timing};
 use rand::RngExt;
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
@@ -24,7 +13,6 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 /// An administrator may list more auctions while a round is open, and a withdrawal makes room.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
 
-const NO_GROUP_FITS: &str = "a bid for a group can win any of its auctions, and no open group is wholly followed, within its limits and within its cap";
 
 /// What came of an attempt to sign.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,7 +30,6 @@ type KeptMarket = Option<(Arc<Market>, usize, u64)>;
 impl Bidder {
     /// Ends only if the disk fails.
     pub async fn place_standing_bids(&self) -> Result<Infallible> {
-        self.take_back_void_wins().await?;
         let mut awaited = self.awaited.subscribe();
         let mut kept = None;
         loop {
@@ -185,6 +172,10 @@ impl Bidder {
     /// bid in the next round, which is open too. It is empty if there are no such bids.
     async fn at_stake_ahead(&self, market: &Market) -> Result<Vec<i64>, Problem> {
         let next = self.window(market.window.round + 1, 0);
+        // Those bids are for another version, under which these standing bids have ended.
+        if self.client.rules().begins_at(next.round) {
+            return Ok(Vec::new());
+        }
         let caught_up = self.host.timeout(TIMEOUT, self.catch_up(next.round)).await;
         caught_up.ok_or_else(Problem::unreachable)??;
         let held = self.bids_in_folder(next.round).await?;
@@ -202,12 +193,7 @@ impl Bidder {
 
     /// Those that have not expired by the window's close.
     pub(super) fn live_in(&self, window: Window, all: &[StandingBid]) -> Vec<StandingBid> {
-        let close = match self.calendar().close_of(window, self.client.program()) {
-            // A window that is closed by hand has no time to compare an expiry with.
-            Time::NEVER => self.client.exchange_time(),
-            close => close,
-        };
-        super::live_at(close, all)
+        live_at(self.due_close(window), all)
     }
 
     /// A market is made anew only if something in it has changed.
@@ -217,8 +203,8 @@ impl Bidder {
         live: Vec<StandingBid>,
         kept: &mut KeptMarket,
     ) -> Result<Arc<Market>, Problem> {
-        let followed = self.following.revision();
-        let listed = self.listing_with_postings(window.round).await?.len();
+        let followed = self.following_revision();
+        let listed = self.listing_with_loads(window.round).await?.len();
         let held = self.bids_in_folder(window.round).await?;
         if let Some((market, was_listed, was_followed)) = kept
             && (market.window, *was_listed, *was_followed) == (window, listed, followed)
@@ -241,7 +227,7 @@ impl Bidder {
         let mut auctions = self.auctions(window.round, source).await?;
         let listed_at_opening = self.client.listed_at_opening(window.round);
         let group_parameters = &self.description.group_parameters;
-        let has_whole_groups = self.following.goes_only_by(group_parameters).await;
+        let has_whole_groups = self.following().keys().all(|it| group_parameters.contains(it));
         let engine = self.client.engine().clone();
         let party = self.client.party();
         let making = move || {
@@ -310,39 +296,3 @@ impl Bidder {
     }
 }
 
-impl Market {
-    /// Once all has been placed that can be.
-    pub(super) fn hindrances(
-        &self,
-        held: &[Bid],
-        ahead: &[i64],
-        over_quota: Option<Refusal>,
-    ) -> Hindrances {
-        let mut hindrances = Hindrances::new();
-        let mut hinder = |standing: Option<&StandingBid>, reason: &dyn ToString| {
-            if let Some(standing) = standing {
-                let entry = hindrances.entry(standing.name.clone());
-                entry.or_insert_with(|| reason.to_string());
-            }
-        };
-        if let Some(reason) = over_quota {
-            for order in self.to_place(held, ahead) {
-                let input = &self.interface.inputs[usize::from(order.input)].name;
-                let lot = self.lot(order.auction);
-                hinder(lot.and_then(|lot| self.bidder_for(lot, input)), &reason);
-            }
-        }
-        for input in self.interface.inputs.iter().filter(|it| it.of_group) {
-            let input = &input.name;
-            if !self.takes(input) || held.iter().any(|bid| bid.input == *input) {
-                continue;
-            }
-            for lot in &self.lots {
-                if lot.auction.is_followed && self.reach(lot, input) == Reach::WholeGroup {
-                    hinder(self.oldest_for(lot, input), &NO_GROUP_FITS);
-                }
-            }
-        }
-        hindrances
-    }
-}

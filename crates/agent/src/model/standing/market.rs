@@ -6,7 +6,7 @@ use super::{
     provenance::outputs_naming_senders,
     terms::{searched_words, words},
 };
-use crate::program::Auction;
+use crate::model::program::Auction;
 use bulkhead_language::{interface::Interface, ir::Program};
 use bulkhead_primitives::{AuctionId, Digest, Party, Window};
 use std::{
@@ -16,7 +16,7 @@ use std::{
 };
 
 /// To make one or to choose from it is heavy work.
-pub(super) struct Market {
+pub struct Market {
     pub interface: Interface,
     pub window: Window,
     /// Those that have not expired by the window's close, the oldest first.
@@ -34,14 +34,14 @@ pub(super) struct Market {
     winning_inputs: BTreeSet<String>,
 }
 
-pub(super) struct Lot {
+pub struct Lot {
     pub auction: Auction,
     covering: OnceLock<Vec<usize>>,
 }
 
 /// Which auctions a bid can win.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Reach {
+pub enum Reach {
     ItsAuction,
     /// It is a bid for a group, such as a package. Only the rule knows which of the auctions it is for.
     WholeGroup,
@@ -54,7 +54,7 @@ pub(super) enum Reach {
 ///
 /// The cap rests on every folder finding the same order, so it follows from public facts alone. Only the first
 /// `listed_at_opening` are mixed: an auction that a folder may have missed must not get ahead of those that it saw.
-pub(super) fn mix(auctions: &mut [Auction], party: Party, round: u64, listed_at_opening: u32) {
+pub fn mix(auctions: &mut [Auction], party: Party, round: u64, listed_at_opening: u32) {
     auctions.sort_by_key(|it| it.auction);
     let opening = auctions.partition_point(|it| it.auction < listed_at_opening);
     auctions[..opening]

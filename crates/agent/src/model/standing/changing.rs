@@ -7,37 +7,30 @@ use super::{
     StandingBid,
     choosing::Room,
     market::{Lot, Market, Reach},
-    placing::Signed,
 };
-use crate::{
-    bidder::{Bidder, ListSource, TIMEOUT},
-    bids::{Author, Bid},
-    confirming::{CONFIRM, Confirming},
-    problem::Problem,
-};
-use axum::http::StatusCode;
+use crate::model::{bids::{Author, Bid}, confirming::{CONFIRM, Confirming}, problem::{Kind, Problem}};
 use bulkhead_client::Order;
 use std::{collections::BTreeSet, sync::Arc};
 
-const UNSAVED: &str = "its open bids could not all be amended, though some may have been; look at them, and send this again";
-const UNCOUNTED: &str = "its bids of a closed round may still win more than that; send this again once the results are in";
+pub const UNSAVED: &str = "its open bids could not all be amended, though some may have been; look at them, and send this again";
+pub const UNCOUNTED: &str = "its bids of a closed round may still win more than that; send this again once the results are in";
 const CLOSED: &str = "the bidding has closed, and its bids may win more than that; send this again once the results are in, or once you have dropped some";
 const FOREIGN: &str = "it may have placed open bids from another folder, or one that is lost; amend or withdraw those by hand, or send this again after the close";
 
 /// A standing bid that is new or changed, in the market that it would make.
 #[derive(Clone)]
-pub(super) struct Change {
+pub struct Change {
     pub market: Arc<Market>,
     pub before: Option<StandingBid>,
     pub after: StandingBid,
 }
 
-fn refusal(reason: &str) -> Problem {
+pub fn refusal(reason: &str) -> Problem {
     let text = format!("the standing bid is as it was, because {reason}");
     Problem::new(Kind::Conflict, text)
 }
 
-fn lowers_cap(before: &StandingBid, after: &StandingBid) -> bool {
+pub fn lowers_cap(before: &StandingBid, after: &StandingBid) -> bool {
     after.terms.wins_max < before.terms.wins_max
 }
 
@@ -105,7 +98,7 @@ impl Change {
     }
 
     /// Its withdrawals once the new values have been sent. A bid for whose new value the quota had no room goes too.
-    fn withdrawals(&self, held: &[Bid]) -> Vec<Order> {
+    pub fn withdrawals(&self, held: &[Bid]) -> Vec<Order> {
         let inputs = &self.market.interface.inputs;
         let due = self.amendments(held).into_iter();
         let due =
@@ -164,132 +157,3 @@ impl Change {
     }
 }
 
-impl Bidder {
-    /// Brings the open bids into line with an `edit`, which gives all the standing bids and the one that is new or
-    /// changed. The caller holds `placing`. A dry run stops before it signs.
-    pub(super) async fn amend_open_bids(
-        &self,
-        edit: impl Fn(&[StandingBid]) -> Result<(Vec<StandingBid>, StandingBid), Problem>,
-        is_dry_run: bool,
-    ) -> Result<(), Problem> {
-        let mut has_signed = false;
-        let amending = async {
-            loop {
-                let Some((all, change)) = self.plan_change(&edit).await? else {
-                    return Ok(());
-                };
-                if is_dry_run || self.amend(&all, &change, &mut has_signed).await? {
-                    return Ok(());
-                }
-            }
-        };
-        match self.host.timeout(TIMEOUT, amending).await {
-            Some(Ok(())) => Ok(()),
-            Some(Err(problem)) if !has_signed => Err(problem),
-            None if !has_signed => Err(Problem::unreachable()),
-            _ => Err(refusal(UNSAVED)),
-        }
-    }
-
-    /// The standing bids as they are, and the change. `None` if it bears on no open bid.
-    async fn plan_change(
-        &self,
-        edit: impl Fn(&[StandingBid]) -> Result<(Vec<StandingBid>, StandingBid), Problem>,
-    ) -> Result<Option<(Vec<StandingBid>, Change)>, Problem> {
-        let window = self.calendar().open;
-        let all = self.standing.lock().await.clone();
-        let (_, after) = edit(&all)?;
-        let before = all.into_iter().find(|it| it.name == after.name);
-        let is_lower = before.as_ref().is_some_and(|it| lowers_cap(it, &after));
-        if is_lower {
-            self.count_wins(window.round).await?;
-        }
-        let all = self.standing.lock().await.clone();
-        let (next, after) = edit(&all)?;
-        if is_lower && after.uncounted_round < window.round {
-            return Err(refusal(UNCOUNTED));
-        }
-        if self.calendar().retired_before(window.round).is_some() {
-            return Ok(None);
-        }
-
-        // Only such a change can be at odds with bids that this folder has not heard of.
-        let is_live = |it: &StandingBid| self.live_in(window, std::slice::from_ref(it)).len() == 1;
-        let narrows = |before: &StandingBid| {
-            let is_repriced = !before.terms.bids_the_same_as(&after.terms);
-            is_lower || (is_live(before) && (is_repriced || !is_live(&after)))
-        };
-        let is_narrower = before.as_ref().is_some_and(narrows);
-        let mut source = ListSource::Unchecked;
-        if is_narrower {
-            source = ListSource::Operators;
-            self.open_bids(window.round).await?;
-        }
-        let held = self.bids_in_folder(window.round).await?;
-        if !(held.iter()).any(|it| is_narrower || it.author == Author::StandingBid) {
-            return Ok(None);
-        }
-        let live = self.live_in(window, &next);
-        let change = Change {
-            market: self.market_of(window, live, source).await?,
-            before,
-            after,
-        };
-        let judging = move || {
-            if is_narrower && let Some(obstacle) = change.obstacle(&held) {
-                return Err(refusal(obstacle));
-            }
-            let bears = is_narrower || !change.amendments(&held).is_empty();
-            Ok(bears.then_some((all, change)))
-        };
-        self.host.compute(judging).await
-    }
-
-    /// False if it must be tried again.
-    async fn amend(
-        &self,
-        all: &[StandingBid],
-        change: &Change,
-        has_signed: &mut bool,
-    ) -> Result<bool, Problem> {
-        let window = change.market.window;
-        let held = self.bids_in_folder(window.round).await?;
-        let planned = change.clone();
-        let orders = self.host.compute(move || planned.amendments(&held)).await;
-        if !orders.is_empty() {
-            self.check_signable(window).await?;
-        }
-        // Withdrawals go in a sheet of their own, for which a party at its quota still has room.
-        for withdraws in [false, true] {
-            let change = change.clone();
-            let choose = move |held: &[Bid]| {
-                if withdraws {
-                    return change.withdrawals(held);
-                }
-                let mut orders = change.amendments(held);
-                orders.retain(|order| order.value.is_some());
-                orders
-            };
-            match self.sign_chosen(window, all, choose).await? {
-                Signed::Nothing(_) => {}
-                Signed::Overtaken => return Ok(false),
-                Signed::Something => {
-                    *has_signed = true;
-                    self.until_answered(window.round).await;
-                }
-            }
-        }
-        // An earlier attempt's amendments may still be on their way.
-        self.until_answered(window.round).await;
-        let held = self.bids_in_folder(window.round).await?;
-        let change = change.clone();
-        let checking = move || {
-            let is_in_doubt = |bid: &Bid| change.market.can_amend(bid) && bid.leaves_another();
-            if held.iter().any(is_in_doubt) || !change.amendments(&held).is_empty() {
-                return Err(refusal(UNSAVED));
-            }
-            Ok(true)
-        };
-        self.host.compute(checking).await
-    }
-}

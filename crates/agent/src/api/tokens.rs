@@ -1,41 +1,17 @@
-//! Colleagues' tokens, which last until the owner revokes them.
-//!
-//! The folder keeps only their hashes. They count only over TLS: on the plain port, whoever held it
-//! while the agent was down would be sent a token that still works.
-//!
-//! A token that a restored or copied folder brings is *held*: it may have been revoked since, so it
-//! counts again only on the owner's word.
+//! The API of colleagues' tokens.
 
-mod roll;
-
-use crate::{bidder::AgentContext, caller::Caller, files, platform, problem::Problem};
-use anyhow::Result;
-use axum::{
-    Extension, Json,
-    body::Bytes,
-    extract::{Path, State},
-    http::StatusCode,
-};
-use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
-use tokio::sync::{Mutex, watch};
+use super::{Shared, caller::Caller};
+use crate::{driver::AgentContext, model::{problem::{Kind, Problem}, tokens::{Colleague, Tokens as Colleagues, hash}}};
+use axum::{Extension, Json, body::Bytes, extract::{Path, State}};
+use rand::RngExt;
+use serde::Serialize;
+use std::sync::Arc;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-/// In the [party's folder](AgentContext::party_folder).
-pub const TOKENS_FILE: &str = "tokens.json";
 const NAME_CHARS_MAX: usize = 64;
 
-type Shared = State<Arc<AgentContext>>;
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Colleague {
-    /// Whose token it is. No two have the same name.
-    pub name: String,
-    /// Whether it can only look. It still sees all of this party's bids.
-    pub read_only: bool,
-}
 
 /// What colleagues need to know.
 #[derive(Clone)]
@@ -64,88 +40,9 @@ struct Sharing {
     held: Vec<Colleague>,
 }
 
-/// By the hash of their tokens.
-type Colleagues = BTreeMap<String, Colleague>;
 
-pub struct Tokens {
-    file: PathBuf,
-    colleagues: watch::Sender<Colleagues>,
-    /// Its lock is taken for any change.
-    held: Arc<Mutex<Colleagues>>,
-}
 
-/// A lookup by this leaks, by its timing, nothing that helps to find a token.
-fn hash(token: &[u8]) -> String {
-    blake3::hash(token).to_string()
-}
 
-impl Tokens {
-    pub fn open(file: PathBuf) -> Result<Self> {
-        let mut colleagues: Colleagues = files::read_checked_blocking(&file)?.unwrap_or_default();
-        let roll_file = file.with_file_name(roll::FILE);
-        let mut held = Colleagues::new();
-        match roll::read_blocking(&roll_file)? {
-            Some(in_force) => {
-                held.extend(colleagues.extract_if(.., |it, _| !in_force.contains(it)))
-            }
-            None if colleagues.is_empty() => {}
-            // The previous release kept no roll.
-            None if platform::is_known_copy(&file)? => held.append(&mut colleagues),
-            None => roll::write_blocking(&roll_file, colleagues.keys().cloned().collect())?,
-        }
-        if !held.is_empty() {
-            tracing::warn!(
-                path = "tokens-held",
-                count = held.len(),
-                "colleagues' tokens are from a copy of the folder, and may have been revoked since; resume them, or make new ones"
-            );
-        }
-        Ok(Self {
-            file,
-            colleagues: watch::Sender::new(colleagues),
-            held: Arc::new(Mutex::new(held)),
-        })
-    }
-
-    pub fn holder(&self, token: &[u8]) -> Option<Colleague> {
-        self.colleagues.borrow().get(&hash(token)).cloned()
-    }
-
-    /// Waits until the token no longer counts.
-    pub fn revoked(&self, token: &[u8]) -> impl Future<Output = ()> + use<> {
-        let hash = hash(token);
-        let mut colleagues = self.colleagues.subscribe();
-        async move {
-            colleagues.wait_for(|it| !it.contains_key(&hash)).await.ok();
-        }
-    }
-
-    /// A change is on disk before it takes effect, so no restart brings a revoked token back.
-    /// `edit` gets those in force, and those that are held.
-    async fn change(
-        &self,
-        edit: impl FnOnce(&mut Colleagues, &mut Colleagues) -> Result<(), Problem>,
-    ) -> Result<(), Problem> {
-        let mut changing = self.held.clone().lock_owned().await;
-        let mut colleagues = self.colleagues.borrow().clone();
-        let mut held = changing.clone();
-        edit(&mut colleagues, &mut held)?;
-        let file = self.file.clone();
-        let in_force = self.colleagues.clone();
-        // It goes on if the caller hangs up, or else this write could land on top of a later one.
-        let commit = platform::spawn(async move {
-            let roll_file = file.with_file_name(roll::FILE);
-            let hashes = colleagues.keys().cloned().collect();
-            platform::unblock(move || roll::write_blocking(&roll_file, hashes)).await??;
-            let all = BTreeMap::from_iter(colleagues.iter().chain(&held));
-            files::write_checked(file, &all).await?;
-            in_force.send_replace(colleagues);
-            *changing = held;
-            anyhow::Ok(())
-        });
-        Ok(commit.await.map_err(anyhow::Error::from)??)
-    }
-}
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
@@ -161,16 +58,16 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
 async fn list_tokens(
     State(context): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(site): Extension<Option<Site>>,
 ) -> Result<Json<Sharing>, Problem> {
     caller.check_owner()?;
-    let held = by_name(&*context.tokens.held.lock().await);
-    let colleagues = by_name(&context.tokens.colleagues.borrow());
-    let site = context.site.get();
+    let (colleagues, held) = context.tokens.in_force_and_held();
+    let site = site.as_ref();
     Ok(Json(Sharing {
         url: site.map(|site| site.url.clone()),
         fingerprint: site.map(|site| site.fingerprint.clone()),
-        colleagues,
-        held,
+        colleagues: by_name(&colleagues),
+        held: by_name(&held),
     }))
 }
 
@@ -194,6 +91,7 @@ fn take(colleagues: &mut Colleagues, name: &str) -> Option<(String, Colleague)> 
 async fn issue_token(
     State(context): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(site): Extension<Option<Site>>,
     body: Bytes,
 ) -> Result<Json<Issued>, Problem> {
     caller.check_owner()?;
@@ -206,7 +104,7 @@ async fn issue_token(
             "a name starts with a letter or a digit, and has {NAME_CHARS_MAX} characters at most"
         )));
     }
-    let token = hex::encode(rand::random::<[u8; 16]>());
+    let token = hex::encode(context.host.rng().random::<[u8; 16]>());
     let add = |colleagues: &mut Colleagues, held: &mut Colleagues| {
         if colleagues.values().any(|it| it.name == colleague.name) {
             let reason = "that name has a token already; revoke it first";
@@ -217,7 +115,6 @@ async fn issue_token(
         Ok(())
     };
     context.tokens.change(add).await?;
-    let site = context.site.get();
     let address = site.map(|site| format!("{}/#{token}", site.url));
     Ok(Json(Issued { token, address }))
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 /// Drops the last of the bids for which the quota has no room, and says why if there are any. `sheets` are all of the
 /// party's in the round.
-pub(super) fn cut_to_fit(
+pub fn cut_to_fit(
     orders: &mut Vec<Order>,
     window: Window,
     sheets: &[Progress],

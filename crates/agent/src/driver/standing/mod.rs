@@ -1,0 +1,177 @@
+//! Keeping and placing [standing bids](crate::model::standing).
+
+mod changing;
+mod confirming;
+mod counting;
+mod placing;
+
+use super::{Bidder, ListSource, arrivals::Arrival};
+use crate::{
+    model::{
+        problem::{Doubt, Problem},
+        standing::{Hindrances, StandingBid, preview::Preview, terms::StandingTerms, with_standing_bid},
+        state::Change,
+    },
+    store::Store,
+};
+use anyhow::Result;
+use serde::Serialize;
+use std::ops::Deref;
+use tokio::sync::{Mutex, MutexGuard, Notify};
+use utoipa::ToSchema;
+
+/// Those of one version of the rule.
+pub struct StandingBids {
+    store: Store,
+    /// The version's first round.
+    version: u64,
+    /// Held while they change, and while bids are signed. So none is signed after its removal.
+    list: Mutex<()>,
+    /// Held while bids are placed, and from a change's first amendment until it is on disk.
+    placing: Mutex<()>,
+    changed: Notify,
+    hindrances: parking_lot::Mutex<Hindrances>,
+}
+
+/// All of them, the oldest first. They stay so while this is held.
+struct Locked<'a> {
+    all: Vec<StandingBid>,
+    _guard: MutexGuard<'a, ()>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct StandingReport {
+    #[serde(flatten)]
+    standing: StandingBid,
+    state: StandingState,
+    /// Null unless it is `hindered`.
+    hindrance: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum StandingState {
+    Bidding,
+    /// It has room for bids that it cannot place. Its `hindrance` says why.
+    Hindered,
+    /// An earlier round's results must be counted first.
+    AwaitingResults,
+    /// It has reached its cap. Until it expires or is removed, no other standing bid bids within its limits.
+    Full,
+    Expired,
+}
+
+impl Deref for Locked<'_> {
+    type Target = Vec<StandingBid>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.all
+    }
+}
+
+impl StandingBids {
+    pub fn new(store: Store, version: u64) -> Self {
+        Self { store, version, list: Mutex::default(), placing: Mutex::default(), changed: Notify::new(), hindrances: Default::default() }
+    }
+
+    /// Has the agent drop what it is placing, and look at the open round anew.
+    pub fn look_again(&self) {
+        self.changed.notify_one();
+    }
+
+    async fn lock(&self) -> Locked<'_> {
+        let _guard = self.list.lock().await;
+        // A change whose caller has hung up may still be on its way to the disk.
+        self.store.at_rest().await;
+        let all = self.store.state().market.orders(self.version).standing.clone();
+        Locked { all, _guard }
+    }
+
+    /// The disk comes first, so that nothing is bid on terms that a restart would forget.
+    async fn replace(&self, _all: Locked<'_>, next: Vec<StandingBid>) -> Result<()> {
+        self.store.make(Change::Standing(self.version, next)).await
+    }
+}
+
+impl Bidder {
+    pub async fn standing_reports(&self) -> Vec<StandingReport> {
+    let all = self.standing.lock().await.clone();
+    let open = self.calendar().open;
+    let hindrances = self.standing.hindrances.lock().clone();
+    let report = |standing: StandingBid| {
+        let mut hindrance = None;
+        let state = if standing.is_expired(self.client.exchange_time()) {
+            StandingState::Expired
+        } else if standing.wins_left() == 0 {
+            StandingState::Full
+        } else if standing.uncounted_round < open.round {
+            StandingState::AwaitingResults
+        } else if let Some(reason) = hindrances.get(&standing.name) {
+            hindrance = Some(reason.clone());
+            StandingState::Hindered
+        } else {
+            StandingState::Bidding
+        };
+        StandingReport {
+            standing,
+            state,
+            hindrance,
+        }
+    };
+        all.into_iter().map(report).collect()
+    }
+
+    /// Refuses what [`Self::put_standing_bid`] would, but for matching no auction.
+    pub async fn rehearse_standing_bid(&self, standing: StandingBid, must_be_new: bool) -> Result<Preview, Problem> {
+        let edit = |all: &[StandingBid]| with_standing_bid(all, &standing, must_be_new);
+        self.amend_open_bids(&edit, true).await?;
+        self.preview(standing.terms).await
+    }
+
+    /// Gives it as it is kept, which for a change is with the wins that it had.
+    pub async fn put_standing_bid(&self, arrival: Arrival, standing: StandingBid, must_be_new: bool, may_match_none: bool) -> Result<StandingBid, Problem> {
+    let edit = |all: &[StandingBid]| with_standing_bid(all, &standing, must_be_new);
+    let has_its_price =
+        |it: &StandingBid| it.name == standing.name && it.terms.bids_the_same_as(&standing.terms);
+    if !may_match_none && !self.standing.lock().await.iter().any(has_its_price) {
+        let preview = self.preview(standing.terms.clone()).await?;
+        if preview.matches == 0 {
+            let reason = format!(
+                "{} No open auction matches, so it was not kept",
+                preview.summary
+            );
+            return Err(Problem::in_doubt(
+                &reason,
+                [Doubt::Unmatched].into(),
+                Vec::new(),
+            ));
+        }
+    }
+
+    arrival.turn(None).await?;
+    self.standing.look_again();
+    let _placing = self.standing.placing.lock().await;
+    self.amend_open_bids(&edit, false).await?;
+    let all = self.standing.lock().await;
+    let (next, kept) = edit(&all)?;
+    self.standing.replace(all, next).await?;
+    self.standing.look_again();
+        Ok(kept)
+    }
+
+    /// Gives those that remain.
+    pub async fn remove_standing_bid(&self, name: &str) -> Result<Vec<StandingBid>> {
+        let all = self.standing.lock().await;
+        let next = Vec::from_iter(all.iter().filter(|it| it.name != name).cloned());
+        self.standing.replace(all, next.clone()).await?;
+        self.standing.look_again();
+        Ok(next)
+    }
+
+    async fn preview(&self, terms: StandingTerms) -> Result<Preview, Problem> {
+        let round = self.calendar().open.round;
+        let auctions = self.auctions(round, ListSource::Operators).await?;
+        Ok(Preview::of(terms, self.interface(), round, auctions))
+    }
+}
+
