@@ -25,6 +25,8 @@ pub(crate) enum JournalRecord {
     Rivalry(SheetId, Rivalry),
     /// Comes before the request's fresh sheets, and is synced with them.
     Named(Arc<NamedRequest>),
+    /// The second sheet stands in for the first. It comes after both.
+    Successor(SheetId, SheetId),
 }
 
 /// Whether the workers show that another process has reserved above a sheet's range.

@@ -6,8 +6,9 @@
 
 use super::{Play, Round, member::Member};
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::{Fate, Post};
+use bulkhead_client::{Fate, NewLoad, Post, PostOptions};
 use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_protocol::load::Reference;
 use bulkhead_workload::Listing;
 use futures::future::try_join_all;
 use std::{
@@ -87,7 +88,14 @@ pub(super) async fn post(
     let mut posts_of: BTreeMap<u64, Vec<Post>> = BTreeMap::new();
     for listing in auctions {
         let posts = posts_of.entry(listing.parameters[poster.word]).or_default();
-        let mut post = Post::new(listing.auction.into(), listing.parameters);
+        // Under the reference of a load that is running, the ledger would take this for a change of that one.
+        let reference = Reference::new(&format!("{}-{}", window.round, listing.auction))?;
+        let load = NewLoad {
+            parameters: listing.parameters,
+            first_round: Some(window.round + 1),
+            ..NewLoad::default()
+        };
+        let mut post = Post::of(reference, load);
         post.version = Some(1);
         posts.push(post);
     }
@@ -110,7 +118,11 @@ pub(super) async fn post(
 
 async fn post_own(member: Arc<Member>, window: Window, posts: Vec<Post>) -> Result<()> {
     let visit = member.visit().await?;
-    for ticket in visit.client.post(window, posts).await? {
+    let options = PostOptions {
+        seen: window.round,
+        name: None,
+    };
+    for ticket in visit.client.post(posts, options).await?.tickets {
         let fate = ticket.verdict().await?.fate;
         ensure!(fate == Fate::Saved, "a posting was not saved: {fate:?}");
     }

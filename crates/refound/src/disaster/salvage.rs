@@ -5,10 +5,7 @@
 
 use super::DisasterReport;
 use bulkhead_primitives::{SeedEpoch, Shard, Window};
-use bulkhead_protocol::{
-    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS},
-    posting::PostingFate,
-};
+use bulkhead_protocol::ledger::{Deployment, Ledger, REMEMBERED_ROUNDS};
 use bulkhead_worker::refounding::Holdings;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -182,16 +179,13 @@ impl Survivors<'_> {
         let is_stopped = lacks_state && first_void < deployment.first_future_round();
 
         let void_rounds = first_void..deployment.first_future_round();
-        let posted = void_rounds.filter_map(|round| deployment.posted(round));
-        let fates = posted.flat_map(|it| &it.postings).map(|(_, it)| it.fate);
+        let posted = void_rounds.filter_map(|round| deployment.loads_of(round));
         Salvage {
             first_unstored,
             first_void,
             last_agreed_void: None,
             void_sheets: self.sheets_from(deployment, first_void),
-            void_postings: fates
-                .filter(|it| matches!(it, PostingFate::Listed(_)))
-                .count(),
+            void_postings: posted.map(|it| it.runs.len()).sum(),
             lost_rounds,
             first_cut,
             is_stopped,
