@@ -14,7 +14,7 @@ use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{DeploymentId, Digest, PublicKey, Roster, SeedEpoch, Window, codec};
 use bulkhead_protocol::bidder::Welcome;
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
@@ -288,6 +288,8 @@ pub(crate) struct JournalWriter {
     journals: BTreeMap<u64, Journal>,
     /// The journals of these rounds are open.
     unsynced: BTreeSet<u64>,
+    /// The journals of these rounds are known to have no sheet.
+    without_sheets: BTreeSet<u64>,
     first_round: Option<u64>,
 }
 
@@ -297,6 +299,7 @@ impl JournalWriter {
             names,
             journals: BTreeMap::new(),
             unsynced: BTreeSet::new(),
+            without_sheets: BTreeSet::new(),
             first_round: None,
         }
     }
@@ -306,6 +309,15 @@ impl JournalWriter {
         self.first_round = Some(round);
         if self.journals.len() < OPEN_JOURNALS_MAX {
             self.journals.insert(round, journal);
+        }
+    }
+
+    /// Notes what a round's journal has been found to hold.
+    pub fn note(&mut self, round: u64, records: &[JournalRecord]) {
+        if records.iter().any(|it| matches!(it, JournalRecord::Sheet(_))) {
+            self.without_sheets.remove(&round);
+        } else {
+            self.without_sheets.insert(round);
         }
     }
 
@@ -331,6 +343,9 @@ impl JournalWriter {
                     JournalCommand::Append(round, record) => {
                         self.journal(round).await?.append(codec::encode(&record));
                         self.unsynced.insert(round);
+                        if let JournalRecord::Sheet(_) = record {
+ self.without_sheets.remove(&round);
+}
                     }
                     JournalCommand::KeepPadKeys(epoch, keys) => {
                         self.names.keep_pad_keys(epoch, &keys).await?
@@ -384,13 +399,15 @@ impl JournalWriter {
         if self.journals.len() >= OPEN_JOURNALS_MAX && !self.journals.contains_key(&round) {
             self.close_earliest().await?;
         }
-        match self.journals.entry(round) {
-            Entry::Occupied(entry) => Ok(entry.into_mut()),
-            Entry::Vacant(entry) => {
-                let (journal, _) = self.names.open(round).await?;
-                Ok(entry.insert(journal))
+        let journal = match self.journals.remove(&round) {
+            Some(journal) => journal,
+            None => {
+                let (journal, records) = self.names.open(round).await?;
+                self.note(round, &records);
+                journal
             }
-        }
+        };
+        Ok(self.journals.entry(round).or_insert(journal))
     }
 
     async fn close_earliest(&mut self) -> Result<(), DiskError> {
@@ -424,6 +441,12 @@ impl JournalWriter {
     async fn close(&mut self, before: u64, destroy_before: u64) -> Result<(), DiskError> {
         self.sync().await?;
         self.journals = self.journals.split_off(&before);
+        // Otherwise an idle folder would grow with every round. The last that is over says how far results are read.
+        let kept = self.without_sheets.split_off(&before.saturating_sub(1));
+        for round in std::mem::replace(&mut self.without_sheets, kept) {
+            let name = self.names.name(round);
+            self.names.host.destroy_journal(&name).await?;
+        }
         if destroy_before == 0 {
             return Ok(());
         }

@@ -159,6 +159,13 @@ impl Client {
         }
     }
 
+    /// Fails as [`Self::post`] would for a bad post, by the calendar that is known. It signs nothing.
+    pub fn check_posts(&self, posts: &[Post], seen: u64) -> Result<(), Error> {
+        let calendar = self.known_calendar().ok_or(Error::Unanswered)?;
+        let check = |post: &Post| self.draft_post(&calendar, post.clone(), seen).map(drop);
+        all_or_complaints(posts.iter().map(check)).map(drop)
+    }
+
     async fn post_after(
         &self,
         closed: Option<Window>,
@@ -194,7 +201,7 @@ impl Client {
     }
 
     /// The request that had this name on this folder, if this is a repeat.
-    async fn earlier_post(
+    pub async fn earlier_post(
         &self,
         open: Window,
         name: RequestName,

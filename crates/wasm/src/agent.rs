@@ -11,7 +11,7 @@ pub struct Agent(PageAgent);
 
 impl Agent {
     pub async fn open(host: Host, store: Store, config: Config) -> Result<Self, JsError> {
-        let agent = PageAgent::open(host, store, config).await;
+        let agent = PageAgent::open(host, config).await;
         Ok(Self(agent.map_err(thrown)?))
     }
 }

@@ -134,18 +134,14 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
         }
         self.check_drafts(request).await?;
         let unlisted = self.unlisted_rows().await?;
-        let loads = &self.store.state().market.loads;
-        let plan = request.plan(loads, &unlisted, self.interface(), self.client.exchange_time())?;
-        if plan.posts.iter().any(|it| it.load.is_some()) {
-            if loads.listed + OPEN_ROUNDS < self.calendar().open.round {
-                return Err(Problem::unreachable());
-            }
-            let retired = "nothing was sent, because this version of the rule has no round left for a load";
-            let round = self.posting_round();
-            let round = round.ok_or_else(|| Problem::new(Kind::Conflict, retired))?;
-            let last_window = self.window(round, self.stages() - 1);
-            plan.check_spans(round, self.due_close(last_window))?;
+        let now = self.client.exchange_time();
+        let plan = request.plan(&self.store.state().market.loads, &unlisted, self.interface(), now)?;
+        // They would refuse it only after the close.
+        if plan.seen + OPEN_ROUNDS < self.calendar().open.round {
+            return Err(Problem::unreachable());
         }
+        let checking = self.client.check_posts(&plan.posts, plan.seen);
+        checking.map_err(|error| not_sent(error, "load", &plan.rows))?;
         Ok(plan)
     }
 
@@ -216,6 +212,9 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
     ) -> Result<Posted, Problem> {
         let slot = |reference: &Reference| SlotId::Load(reference.clone());
         arrival.set_slots(request.references().map(slot).collect());
+        if let Some(repeat) = self.repeat_of(name, &request, wait).await? {
+            return Ok(repeat);
+        }
         loop {
             let client = self.client.for_request();
             let calendar = self.calendar();
@@ -242,6 +241,21 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
             let sent = Sent { postings: Some(count), notes, ..sent };
             return Ok(Posted { sent, new, ended });
         }
+    }
+
+    /// A repeat tells what became of the first request, although some of its loads may have ended since.
+    async fn repeat_of(&self, name: Option<RequestName>, request: &Request, wait: Duration) -> Result<Option<Posted>, Problem> {
+        let Some(name) = name else {
+            return Ok(None);
+        };
+        let (rows, posts) = request.all_posts();
+        // With other rows, the first may have passed over some. The signing finds that out.
+        let Ok(Some(first)) = self.client.earlier_post(self.calendar().open, name, &posts).await else {
+            return Ok(None);
+        };
+        let sent = self.await_saved(first.window, Ok(first.tickets), "load", &rows, wait).await?;
+        let sent = Sent { postings: Some(rows.len()), ..sent };
+        Ok(Some(Posted { sent, new: 0, ended: Vec::new() }))
     }
 
     /// The exchange keeps a reference from two awards only among its loads. An earlier release ran a draft as plain

@@ -5,8 +5,9 @@
 
 pub mod account;
 pub mod arrivals;
+mod bid_files;
 mod bids;
-pub mod dropping;
+mod dropping;
 mod feed;
 mod listing;
 pub mod loads;

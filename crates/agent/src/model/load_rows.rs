@@ -251,6 +251,11 @@ impl Request {
         self.rows.iter().map(|it| &it.reference)
     }
 
+    /// Each row's number, and its post.
+    pub fn all_posts(&self) -> (Vec<usize>, Vec<Post>) {
+        self.rows.iter().map(|it| (it.row, it.post.clone())).unzip()
+    }
+
     pub fn cancelled(&self) -> BTreeSet<&Reference> {
         let cancelling = self.rows.iter().filter(|it| it.parameters.is_none());
         cancelling.map(|it| &it.reference).collect()
@@ -316,19 +321,6 @@ impl Plan {
         self.ended.push(row.reference.clone());
     }
 
-    /// Refuses loads that could never run. `round` is the first in which any can, and is due to close at `close`.
-    pub fn check_spans(&self, round: u64, close: Time) -> Result<(), Problem> {
-        let mut complaints = Vec::new();
-        for (post, &row) in self.posts.iter().zip(&self.rows) {
-            let Some(load) = &post.load else { continue };
-            let last_round = load.last_round.or(load.first_round.filter(|_| load.expires.is_none()));
-            if last_round.is_some_and(|it| it < round) || load.expires.is_some_and(|it| it < close) {
-                let error = format!("load {} would expire before round {round} closes, which is the first that takes loads", post.reference);
-                complaints.push(Complaint { row, error });
-            }
-        }
-        if complaints.is_empty() { Ok(()) } else { Err(Problem::in_rows("load", complaints)) }
-    }
 }
 
 /// In UTC, as a date is written. Somewhere it is still that day.

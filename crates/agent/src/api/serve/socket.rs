@@ -4,10 +4,8 @@
 //! [`Position`] yet, so a later click on the page must not take its own before they have. That holds
 //! for the owner's socket and for the colleagues' port alike.
 
-use crate::{
-    arrivals::Position,
-    connections::{Connection, Connections, Peer, Stream},
-};
+use super::connections::{Connection, Connections, Peer, Stream};
+use crate::driver::arrivals::Position;
 use axum::{extract::connect_info::Connected, serve::IncomingStream};
 use std::{collections::VecDeque, io, net::SocketAddr, path::Path, time::Duration};
 use tokio::{

@@ -1,12 +1,7 @@
 //! The port for other machines. There is none unless the owner asks for it.
 
-use crate::{
-    arrivals::Position,
-    connections::{Connection, Connections, Handle},
-    files,
-    socket::{Backlog, Socket, Tcp},
-    tokens::Site,
-};
+use super::{connections::{Connection, Connections, Handle}, socket::{Backlog, Socket, Tcp}};
+use crate::{api::Site, driver::arrivals::Position};
 use anyhow::{Context, Result};
 use axum::{
     extract::connect_info::Connected,
