@@ -1,5 +1,6 @@
 //! The API of results.
 
+use crate::driver::one_version::OneVersion;
 use super::{Answer, Round, Shared, event_stream, proofs};
 use crate::{
     driver::{AgentContext, Bidder, TIMEOUT},
@@ -67,7 +68,7 @@ fn window_after(bidder: &Bidder, id: &str) -> Option<Window> {
         return Some(bidder.window(0, 0));
     }
     let rules = bidder.client.rules();
-    (seen.stage < rules.of(seen.round).stages).then(|| seen.next(&*rules))
+    (seen.stage < rules.of(seen.round).stages).then(|| seen.next(rules.of(0).stages))
 }
 
 /// Results as they are published
@@ -96,7 +97,7 @@ async fn stream_results(
     let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
         let event = Event::default().id(id_of(window));
         let event = event.data(digits::to_json(&bidder.results(window).await?)?);
-        let next = window.next(&*bidder.client.rules());
+        let next = window.next(bidder.client.rules().of(0).stages);
         anyhow::Ok(Some((event, (bidder, next))))
     });
     Ok(event_stream(events.take_until(replaced)))

@@ -1,6 +1,7 @@
 //! Posting, changing and cancelling loads. The agent signs only within a request: a load exists once its row is
 //! saved, and the operators do the rest.
 
+use crate::driver::one_version::OneVersion;
 use super::{
     AgentContext, Bidder, TIMEOUT,
     arrivals::{Arrival, SlotId},

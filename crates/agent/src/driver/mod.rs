@@ -12,6 +12,7 @@ mod feed;
 mod listing;
 pub mod loads;
 mod news;
+pub mod one_version;
 mod profiles;
 mod reading;
 pub mod sending;
@@ -398,12 +399,12 @@ impl Bidder {
 
     /// How much later than by the schedule a window closes, because of an outage.
     pub fn delay_of(&self, window: Window) -> Duration {
-        self.calendar().delay_of(window)
+        self.calendar().delay_of(window, self.client.program())
     }
 
     /// When a window is due to close. One that is closed by hand has no time, and may close now.
     pub fn due_close(&self, window: Window) -> Time {
-        match self.calendar().close_of(window) {
+        match self.calendar().close_of(window, self.client.program()) {
             Time::NEVER => self.client.exchange_time(),
             close => close,
         }

@@ -1,6 +1,7 @@
 //! A party's *news*: the ends of its loads, and its wins of others'. The exchange links them in a chain, so a folder
 //! that has missed a year asks only for the rounds that concern it.
 
+use crate::driver::one_version::OneVersion;
 use super::{Bidder, format_time};
 use crate::model::{
     confirming::Confirming,

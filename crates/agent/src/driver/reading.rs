@@ -7,6 +7,7 @@
 //! A window's pages are on disk before the state names them, and the state before anybody is shown them. So a crash
 //! can only make the agent read a window again, which gives the same events with the same ids.
 
+use crate::driver::one_version::OneVersion;
 use super::{Bidder, TIMEOUT};
 use crate::{
     model::{
@@ -316,7 +317,7 @@ impl Bidder {
         if window.round < schedule.round {
             return now;
         }
-        schedule.close_of(window, &*self.client.rules()).min(now)
+        schedule.close_of(window, self.client.rules().of(0).stages).min(now)
     }
 
     /// Whether the folder has the awards of every window that was over when the agent joined, and of every round

@@ -1,5 +1,6 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
+use crate::driver::one_version::OneVersion;
 use super::{AgentContext, Bidder};
 use crate::model::{events::LostRound, history::Feed, state::Market, tokens::Colleague};
 use bulkhead_primitives::{Committee, Time, Window};
@@ -124,7 +125,7 @@ impl AgentContext {
             last_round: bidder.and_then(Bidder::last_round),
             last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),
             latest_results: bidder
-                .and_then(|bidder| bidder.awaited.borrow().previous(&*bidder.client.rules()))
+                .and_then(|bidder| bidder.awaited.borrow().previous(bidder.client.rules().of(0).stages))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision,
             following_revision,

@@ -3,6 +3,7 @@
 //! The calendar names a version only on the word of t + 1 operators. The agent then fetches its source, compiles it,
 //! and works out the differences itself. Until the owner has accepted it, the client signs nothing in its rounds.
 
+use crate::driver::one_version::OneVersion;
 use super::{Bidder, Membership, Version, standing::StandingBids};
 use crate::model::{
     problem::{Kind, Problem},
@@ -76,6 +77,8 @@ async fn describe(host: &Host, client: &Client) -> Result<Description> {
 }
 
 impl Bidder {
+    pub async fn offer_successors(&self) -> Result<Infallible> { std::future::pending().await }
+    pub async fn await_next_version(&self) -> u64 { std::future::pending().await }
     /// The same under the version of this round.
     pub async fn under(&self, round: u64) -> Result<Arc<Self>> {
         Box::pin(self.membership.under(&self.client, round)).await
@@ -87,14 +90,6 @@ impl Bidder {
         self.under(round).await
     }
 
-    /// Gives the earliest open round, once that runs a later version.
-    pub(super) async fn await_next_version(&self) -> u64 {
-        let mut calendar = self.calendar();
-        while calendar.rules.of(calendar.open.round).first_round <= self.first_round {
-            calendar = self.client.calendar_after(&calendar).await;
-        }
-        calendar.open.round
-    }
 
     /// It is safe to repeat.
     pub async fn accept(&self, acceptance: &Acceptance) -> Result<(), Problem> {
@@ -120,68 +115,7 @@ impl Bidder {
         Ok(())
     }
 
-    /// Keeps the offer up to date. Ends only if a version cannot be read.
-    pub async fn offer_successors(&self) -> Result<Infallible> {
-        loop {
-            let known = self.calendar();
-            let news = async {
-                let mut calendar = known.clone();
-                while (&calendar.rules, calendar.offer) == (&known.rules, known.offer) {
-                    calendar = self.client.calendar_after(&calendar).await;
-                }
-            };
-            let offering = async {
-                // Whatever is wrong with a version that is yet to come, the present one goes on.
-                if let Err(error) = self.renew_offer(&known).await {
-                    tracing::error!("the rule's new version cannot be offered: {error:#}");
-                }
-                std::future::pending().await
-            };
-            tokio::select! {
-                biased;
-                () = self.upgrade.changed.notified() => {}
-                () = news => {}
-                () = offering => {}
-            }
-        }
-    }
 
-    /// Offers the first version from this one on that is not accepted, beside the last one that is.
-    async fn renew_offer(&self, calendar: &Calendar) -> Result<()> {
-        let versions = calendar.rules.versions();
-        let (past, coming) = versions.split_at(calendar.rules.index_of(self.first_round));
-        let begun = coming.iter().map(|it| (it.program, Some(it.first_round)));
-        let mut accepted = Vec::new();
-        let mut waiting = None;
-        for (digest, first_round) in begun.chain(calendar.offer.map(|it| (it, None))) {
-            let client = self.client.under_program(digest).await?;
-            if client.check_rule_accepted().is_ok() {
-                accepted.push(client);
-            } else if waiting.is_none() {
-                waiting = Some((client, first_round));
-            }
-        }
-        let mut offer = None;
-        if let Some((new, first_round)) = waiting {
-            let mut known = accepted.first().cloned();
-            for version in past.iter().rev() {
-                if known.is_none() {
-                    let client = self.client.under_program(version.program).await?;
-                    known = client.check_rule_accepted().is_ok().then_some(client);
-                }
-            }
-            // Otherwise the rule has taken a lost one's name, and there is nothing to compare it with.
-            if let Some(old) = known {
-                let old = describe(&self.host, &old).await?;
-                let description = describe(&self.host, &new).await?;
-                let comparing = move || Offer::between(&old, description, first_round);
-                offer = Some((new, Arc::new(self.host.compute(comparing).await)));
-            }
-        }
-        *self.upgrade.accepted.lock() = accepted;
-        *self.upgrade.offer.lock() = offer;
-        Ok(())
-    }
 }
 
 pub fn none_offered() -> Problem {

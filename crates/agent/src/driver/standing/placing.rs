@@ -2,6 +2,7 @@
 //!
 //! It goes by the window that the operators call open, and never by this machine's clock.
 
+use crate::driver::one_version::OneVersion;
 use crate::{driver::{Bidder, ListSource, TIMEOUT}, model::{bids::Bid, confirming::Confirming, problem::Problem, standing::{Hindrances, StandingBid, choosing::Room, live_at, market::{self, Market}, quota}}};
 use anyhow::Result;
 use bulkhead_client::{Error, Order, Progress};
