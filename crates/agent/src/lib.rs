@@ -30,6 +30,7 @@ pub mod store;
 mod tests;
 
 pub use api::{NAMES_FILE, Site};
+pub use driver::{bid_files, dropping};
 
 // A process serves the API to others, or calls it itself.
 #[cfg(not(target_family = "wasm"))]

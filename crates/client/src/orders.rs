@@ -203,11 +203,11 @@ impl Client {
     }
 
     /// Gives a [submission](Self::submit) up after so long, with [`Error::Unanswered`]. It has then signed nothing.
-    pub async fn unless_unanswered(
+    pub async fn unless_unanswered<T>(
         &self,
         patience: Duration,
-        submission: impl Future<Output = Result<Vec<Ticket>, Error>>,
-    ) -> Result<Vec<Ticket>, Error> {
+        submission: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
         let mut submission = pin!(submission);
         // Many bids are signed on another thread, which would go on without its caller.
         let giving_up = async {

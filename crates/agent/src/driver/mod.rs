@@ -5,9 +5,9 @@
 
 pub mod account;
 pub mod arrivals;
-mod bid_files;
+pub mod bid_files;
 mod bids;
-mod dropping;
+pub mod dropping;
 mod feed;
 mod listing;
 pub mod loads;

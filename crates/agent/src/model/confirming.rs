@@ -52,7 +52,7 @@ pub fn public_party<'a>(interface: &'a Interface, name: &str) -> Option<&'a Outp
         shape => shape,
     };
     let is_party = matches!(shape, Shape::Member(_) | Shape::Scalar(Scalar::Party));
-    (output.public && is_party).then_some(output)
+    (output.is_public() && is_party).then_some(output)
 }
 
 impl AuctionResult {

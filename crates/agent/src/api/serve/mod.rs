@@ -113,11 +113,8 @@ impl Agent {
     /// the secrets are in the fragment, which a browser sends to nobody.
     pub fn write_page(&self) -> Result<String> {
         let write = || {
-            let home = self.notice.0.canonicalize()?;
-            let file = home.join(PAGE_FILE);
-            let mut draft = tempfile::NamedTempFile::new_in(&home)?;
-            draft.write_all(page::as_one_file().as_bytes())?;
-            draft.persist(&file)?;
+            let file = self.notice.0.canonicalize()?.join(PAGE_FILE);
+            write_privately(&file, page::as_one_file().as_bytes())?;
             io::Result::Ok(file)
         };
         let file = write().context("cannot put the page into the bidder's folder")?;
@@ -236,6 +233,17 @@ fn listen_privately(home: &Path) -> io::Result<UnixListener> {
     fs::set_permissions(&draft, private(0o600))?;
     fs::rename(&draft, home.join(SOCKET_FILE))?;
     Ok(socket)
+}
+
+/// Replaces a file whole, with one that only its owner has ever been able to read.
+fn write_privately(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut folder = std::path::absolute(file)?;
+    folder.pop();
+    let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(file)?;
+    fs::File::open(folder)?.sync_all()
 }
 
 /// Writes as much as a start does, to a file that has no name.

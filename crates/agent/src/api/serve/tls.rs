@@ -108,7 +108,8 @@ async fn self_signed(name: &str, home: &Path) -> Result<PathBuf> {
     if !tokio::fs::try_exists(&file).await? {
         let made = rcgen::generate_simple_self_signed([name.to_owned()])?;
         let pem = made.cert.pem() + &made.signing_key.serialize_pem();
-        files::write_privately(file.clone(), pem.into()).await?;
+        super::write_privately(&file, pem.as_bytes())
+.with_context(|| format!("cannot write {}", file.display()))?;
     }
     Ok(file)
 }

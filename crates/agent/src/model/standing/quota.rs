@@ -21,7 +21,6 @@ pub fn cut_to_fit(
     let mut bids_max = strict_bids.unwrap_or(u64::MAX);
     let is_strict = bids_max < u64::MAX;
     let mut used = BTreeMap::<_, u64>::new();
-    let mut terms = 0;
     let mut hindrance = None;
     let mut smallest_objected = None;
     for progress in sheets {
@@ -46,7 +45,6 @@ pub fn cut_to_fit(
         }
         // Under a strict quota a bid counts once it is signed, whatever becomes of it.
         if is_strict || !progress.objection.is_some_and(Refusal::is_objection) {
-            terms += header.terms.len() as u64;
             for bid in &header.bids {
                 *used.entry(shard_of(bid.auction)).or_default() += 1;
             }
@@ -55,7 +53,7 @@ pub fn cut_to_fit(
     orders.retain(|order| {
         let used = used.entry(shard_of(order.auction)).or_default();
         *used += 1;
-        let fits = *used + terms <= bids_max;
+        let fits = *used <= bids_max;
         if !fits {
             hindrance = Some(Refusal::OverBidQuota(bids_max));
         }
