@@ -14,7 +14,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_agent::{Agent, NAMES_FILE, Remote};
-use bulkhead_client::{Admin, Client, Config, Focus, Order, Post, Progress};
+use bulkhead_client::{Admin, Client, Config, Focus, Order, NewLoad, Post, PostOptions, Progress};
 use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, Window};
@@ -23,7 +23,7 @@ use bulkhead_protocol::{
     bidder::Interest,
     motion::{Change, Program},
     operator::Policy,
-    posting::PostingFate,
+    load::Reference,
 };
 use bulkhead_workload::{Arbitrary, LoadBoard, Row, Tidewater, Workload};
 use futures::future::try_join_all;
@@ -35,8 +35,6 @@ use std::{
 const MEMBERS: u32 = LoadBoard::MEMBERS;
 /// Two rounds take bids at once, and one more is slack.
 const ROUNDS_LISTED: u64 = 3;
-/// Made-up postings have references from here on, which leaves the short ones to the user.
-const FIRST_REFERENCE: u64 = 1_000_000;
 
 pub struct Playground {
     pub rule: Rule,
@@ -279,7 +277,7 @@ impl Playground {
             if window.stage == 0 {
                 self.post(window.round + 1, cast).await?;
             }
-            let made_up = self.made_up(window.round, cast).await;
+            let made_up = self.made_up(window.round, cast).await?;
             match self.load_board(window.round) {
                 // It goes by the listing, which has the user's loads too, and may be from before a
                 // restart.
@@ -327,25 +325,26 @@ impl Playground {
                     .form
                     .allows_posting(client.party(), &listing.parameters)
                 {
-                    let reference = FIRST_REFERENCE + u64::from(listing.auction);
-                    posts.push(Post::new(reference, listing.parameters.clone()));
+                    let load = NewLoad {
+                        parameters: listing.parameters.clone(),
+                        first_round: Some(round),
+                        ..NewLoad::default()
+                    };
+                    posts.push(Post::of(made_up_reference(round, listing.auction)?, load));
                 }
             }
             // It may have posted before the demo was stopped.
-            let earlier = client.own_postings(round).await?;
-            if earlier
-                .iter()
-                .any(|it| self.is_made_up(it.latest.reference))
-            {
+            let seen = round - 1;
+            let earlier = client.pending_rows(seen).await?;
+            let is_made_up = |reference| made_up_auction(round, reference).is_some();
+            if posts.is_empty() || earlier.iter().any(|it| is_made_up(&it.row.reference)) {
                 return Ok(());
             }
-            let Some(window) = client.posting_window(round).filter(|_| !posts.is_empty()) else {
-                return Ok(());
-            };
             // If this machine has slept, or the rule is retired, the round stays empty.
-            let Ok(tickets) = client.post(window, posts).await else {
+            let Ok(posted) = client.post(posts, PostOptions { seen, name: None }).await else {
                 return Ok(());
             };
+            let tickets = posted.tickets;
             try_join_all(tickets.into_iter().map(|ticket| ticket.verdict())).await?;
             anyhow::Ok(())
         };
@@ -353,24 +352,19 @@ impl Playground {
         Ok(())
     }
 
-    /// The references of a round's made-up postings, by the numbers that they were given.
-    async fn made_up(&self, round: u64, cast: &Cast) -> BTreeMap<AuctionId, u64> {
+
+
+    /// For each of a round's auctions that is made up, its number in the workload.
+    async fn made_up(&self, round: u64, cast: &Cast) -> Result<BTreeMap<AuctionId, AuctionId>> {
         let may_post = |client: &&Client| self.program.form.may_post(client.party());
-        let mut references = BTreeMap::new();
+        let mut drawn = BTreeMap::new();
         for client in cast.all().filter(may_post) {
-            for posted in client.postings(round).await.unwrap_or_default() {
-                if let PostingFate::Listed(auction) = posted.fate
-                    && self.is_made_up(posted.reference)
-                {
-                    references.insert(auction, posted.reference);
-                }
+            for live in client.loads_since(round.saturating_sub(1), round).await?.began {
+                let auction = live.last_run.map(|it| it.auction);
+                drawn.extend(auction.zip(made_up_auction(round, &live.load.reference)));
             }
         }
-        references
-    }
-
-    fn is_made_up(&self, reference: u64) -> bool {
-        (FIRST_REFERENCE..FIRST_REFERENCE + u64::from(self.auctions)).contains(&reference)
+        Ok(drawn)
     }
 
     fn announce(&self, rivals: usize, address: &str) -> Result<()> {
@@ -439,15 +433,25 @@ impl Playground {
     }
 }
 
+fn made_up_reference(round: u64, auction: AuctionId) -> Result<Reference> {
+    Ok(Reference::new(&format!("DEMO-{round}-{auction}"))?)
+}
+
+/// The inverse of [`made_up_reference`].
+fn made_up_auction(round: u64, reference: &Reference) -> Option<AuctionId> {
+    let number = reference.as_str().strip_prefix(&format!("DEMO-{round}-"))?;
+    number.parse().ok()
+}
+
 /// Aims a made-up round's bids at the numbers that its postings were given. Those for an auction that
 /// was not listed are dropped.
-fn renumber(workload: &mut Workload, made_up: &BTreeMap<AuctionId, u64>) {
+fn renumber(workload: &mut Workload, made_up: &BTreeMap<AuctionId, AuctionId>) {
     let by_reference = made_up
         .iter()
         .map(|(auction, reference)| (*reference, *auction));
     let numbers: BTreeMap<_, _> = by_reference.collect();
     workload.rows.retain_mut(|row| {
-        let Some(&auction) = numbers.get(&(FIRST_REFERENCE + u64::from(row.auction))) else {
+        let Some(&auction) = numbers.get(&row.auction) else {
             return false;
         };
         row.auction = auction;

@@ -9,7 +9,7 @@ use crate::{
 impl Bidder {
     /// Brings the open bids into line with an `edit`, which gives all the standing bids and the one that is new or
     /// changed. The caller holds `placing`. A dry run stops before it signs.
-    pub async fn amend_open_bids(
+    pub(super) async fn amend_open_bids(
         &self,
         edit: impl Fn(&[StandingBid]) -> Result<(Vec<StandingBid>, StandingBid), Problem>,
         is_dry_run: bool,

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 impl Bidder {
     /// Does nothing unless this window takes answers, and its offers are in.
-    pub async fn confirm_standing_bids(
+    pub(super) async fn confirm_standing_bids(
         &self,
         window: Window,
         all: &[StandingBid],

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::Range};
 impl Bidder {
 
     /// Counts those of all rounds before this one. False if too few operators answer for that.
-    pub async fn count_wins(&self, unpublished_round: u64) -> Result<bool> {
+    pub(super) async fn count_wins(&self, unpublished_round: u64) -> Result<bool> {
         loop {
             let all = self.standing.lock().await;
             let uncounted = all.iter().map(|it| it.uncounted_round).min();

@@ -90,7 +90,7 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
         }
         let round = listings[0].round;
         let mut room = deployment.auctions_max(round);
-        if !deployment.has_postings_for(round) {
+        if !deployment.has_loads_for(round) {
             room = room.saturating_sub(deployment.postings_quota(round - 1));
         }
         ensure!(

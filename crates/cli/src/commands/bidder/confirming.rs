@@ -6,7 +6,7 @@ use crate::{
     print_line,
 };
 use anyhow::{Context, Result, ensure};
-use bulkhead_agent::confirming::{Confirming, OFFERED};
+use bulkhead_agent::model::confirming::{Confirming, OFFERED};
 use bulkhead_client::{Ending, Focus, Order};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::bidder::Calendar;
