@@ -14,16 +14,16 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_agent::{Agent, NAMES_FILE, Remote};
-use bulkhead_client::{Admin, Client, Config, Focus, Order, NewLoad, Post, PostOptions, Progress};
+use bulkhead_client::{Admin, Client, Config, Focus, NewLoad, Order, Post, PostOptions, Progress};
 use bulkhead_devnet::local::{self, Layout, LocalCluster, Size};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, Window};
 use bulkhead_protocol::{
     admin::Status,
     bidder::Interest,
+    load::Reference,
     motion::{Change, Program},
     operator::Policy,
-    load::Reference,
 };
 use bulkhead_workload::{Arbitrary, LoadBoard, Row, Tidewater, Workload};
 use futures::future::try_join_all;
@@ -352,14 +352,16 @@ impl Playground {
         Ok(())
     }
 
-
-
     /// For each of a round's auctions that is made up, its number in the workload.
     async fn made_up(&self, round: u64, cast: &Cast) -> Result<BTreeMap<AuctionId, AuctionId>> {
         let may_post = |client: &&Client| self.program.form.may_post(client.party());
         let mut drawn = BTreeMap::new();
         for client in cast.all().filter(may_post) {
-            for live in client.loads_since(round.saturating_sub(1), round).await?.began {
+            for live in client
+                .loads_since(round.saturating_sub(1), round)
+                .await?
+                .began
+            {
                 let auction = live.last_run.map(|it| it.auction);
                 drawn.extend(auction.zip(made_up_auction(round, &live.load.reference)));
             }

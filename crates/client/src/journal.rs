@@ -314,7 +314,10 @@ impl JournalWriter {
 
     /// Notes what a round's journal has been found to hold.
     pub fn note(&mut self, round: u64, records: &[JournalRecord]) {
-        if records.iter().any(|it| matches!(it, JournalRecord::Sheet(_))) {
+        if records
+            .iter()
+            .any(|it| matches!(it, JournalRecord::Sheet(_)))
+        {
             self.without_sheets.remove(&round);
         } else {
             self.without_sheets.insert(round);
@@ -344,8 +347,8 @@ impl JournalWriter {
                         self.journal(round).await?.append(codec::encode(&record));
                         self.unsynced.insert(round);
                         if let JournalRecord::Sheet(_) = record {
- self.without_sheets.remove(&round);
-}
+                            self.without_sheets.remove(&round);
+                        }
                     }
                     JournalCommand::KeepPadKeys(epoch, keys) => {
                         self.names.keep_pad_keys(epoch, &keys).await?
