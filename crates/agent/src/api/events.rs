@@ -1,0 +1,164 @@
+//! The feed and the webhook in the API. They answer from the party's own disk, with or without the cluster.
+
+use super::{Shared, caller::Caller};
+use crate::{driver::AgentContext, model::{events::Event, history::Feed, problem::Problem, state::Change, webhook::Endpoint}};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use axum::{
+    Extension, Json,
+    body::Bytes,
+    extract::{Query, State}, http::Uri,
+};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use std::{net::IpAddr, sync::Arc, time::Duration};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const PAGE_EVENTS: usize = 1_000;
+const URL_BYTES_MAX: usize = 2_000;
+
+type WebhookAnswer = Result<Json<Option<WebhookStatus>>, Problem>;
+
+pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_events))
+        .routes(routes!(webhook, put_webhook, remove_webhook))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Page {
+    /// The last id that the caller has. The default is 0.
+    #[serde(default)]
+    after: u64,
+    /// How long to wait if there is no later one yet. The default is 0.
+    #[serde(default)]
+    wait_ms: u32,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewWebhook {
+    /// With https, or with http to a loopback address.
+    url: String,
+    /// The id after which to start. The default is to go on where the last address was, or else to send only what comes from now on.
+    after: Option<u64>,
+}
+
+
+#[derive(Serialize, ToSchema)]
+struct WebhookStatus {
+    url: String,
+    /// For the receiver's Standard Webhooks library.
+    secret: String,
+    /// The id of the last event that the receiver has taken, or is not to get.
+    delivered: u64,
+    /// Why the last attempt failed. Null if it did not.
+    failure: Option<String>,
+}
+
+fn webhook_status(context: &AgentContext) -> Option<WebhookStatus> {
+    let state = context.store.state();
+    let endpoint = state.webhook.as_ref()?;
+    let latest = state.market.history.latest(Feed::Events);
+    Some(WebhookStatus {
+        url: endpoint.url.clone(),
+        secret: format!("whsec_{}", BASE64_STANDARD.encode(endpoint.secret)),
+        delivered: state.market.delivered.unwrap_or(0).min(latest),
+        failure: context.webhook_failure.lock().clone(),
+    })
+}
+
+/// Events have private prices, so they leave the machine only over TLS.
+fn check_url(url: &str) -> Result<(), &'static str> {
+    const FORM: &str = "write the address as https://host/path, in 2,000 bytes at most";
+    let uri: Uri = url.parse().map_err(|_| FORM)?;
+    let authority = uri.authority().ok_or(FORM)?;
+    if authority.as_str().contains('@') {
+        return Err("the address may have no user or password; check the signature instead");
+    }
+    let host = authority.host();
+    let has_bad_port = authority.as_str() != host && authority.port().is_none();
+    if url.len() > URL_BYTES_MAX || host.is_empty() || has_bad_port {
+        return Err(FORM);
+    }
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    match uri.scheme_str() {
+        Some("https") => Ok(()),
+        Some("http") if address.is_ok_and(|it| it.is_loopback()) => Ok(()),
+        Some("http") => Err("events have private prices, so use https, or http to 127.0.0.1"),
+        _ => Err(FORM),
+    }
+}
+
+/// What has happened to this party, in order
+#[utoipa::path(get, path = "/v1/events", params(Page), responses(
+    (status = OK, description = "The oldest first, and 1,000 at most", body = Vec<Event>),
+))]
+async fn list_events(
+    State(context): Shared,
+    Query(Page { after, wait_ms }): Query<Page>,
+) -> Result<Json<Vec<Event>>, Problem> {
+    context.check_position(after)?;
+    let wait = Duration::from_millis(wait_ms.into());
+    Ok(Json(context.events(after, PAGE_EVENTS, wait).await?))
+}
+
+/// Where events are sent, and how far that has got
+///
+/// For the owner only.
+#[utoipa::path(get, path = "/v1/webhook", responses(
+    (status = OK, description = "Null if they are sent nowhere", body = Option<WebhookStatus>),
+))]
+async fn webhook(State(context): Shared, Extension(caller): Extension<Caller>) -> WebhookAnswer {
+    caller.check_owner()?;
+    Ok(Json(webhook_status(&context)))
+}
+
+/// Have each event sent to an address
+///
+/// For the owner only. Events are signed as Standard Webhooks, and sent in order until the receiver answers 2xx.
+/// Another address gets another secret.
+#[utoipa::path(put, path = "/v1/webhook", request_body = NewWebhook, responses(
+    (status = OK, description = "It is on disk", body = WebhookStatus),
+))]
+async fn put_webhook(
+    State(context): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> WebhookAnswer {
+    caller.check_owner()?;
+    let NewWebhook { url, after } =
+        serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
+    check_url(&url).map_err(Problem::invalid)?;
+    context.check_position(after.unwrap_or(0))?;
+    #[cfg(not(target_family = "wasm"))]
+    let user = super::serve::loopback::listening_user(&url);
+    #[cfg(target_family = "wasm")]
+    let user = None;
+    let secret = context.host.rng().random();
+    let now = context.present_position();
+    let setting = context.store.change(|state| {
+        let old = state.webhook.as_ref();
+        let position = after.or(old.and(state.market.delivered)).or(now);
+        let endpoint = Endpoint::after(old, Endpoint { url, secret, user });
+        anyhow::Ok(vec![Change::Webhook(Some(endpoint)), Change::Delivered(position)])
+    });
+    setting.await?;
+    *context.webhook_failure.lock() = None;
+    Ok(Json(webhook_status(&context)))
+}
+
+/// Stop sending events
+///
+/// For the owner only. The feed goes on.
+#[utoipa::path(delete, path = "/v1/webhook", responses((status = OK, description = "No more are sent")))]
+async fn remove_webhook(
+    State(context): Shared,
+    Extension(caller): Extension<Caller>,
+) -> WebhookAnswer {
+    caller.check_owner()?;
+    context.store.make(Change::Webhook(None)).await?;
+    Ok(Json(None))
+}
