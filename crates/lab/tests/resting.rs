@@ -277,7 +277,7 @@ fn the_audit_finds_any_change_to_terms_ends_or_news() {
             edit_terms(&mut it.loads, |load| load.rows.clear())
         }),
         ("other terms", |it| {
-            if it.shard().window.round > 2 {
+            if it.shard().window.round.is_multiple_of(2) {
                 edit_terms(&mut it.loads, |load| {
                     for row in &mut load.rows {
                         row.ciphertext = vec![0; row.ciphertext.len()].into();
