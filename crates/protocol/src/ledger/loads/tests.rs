@@ -1,18 +1,24 @@
 mod budgets;
+mod carried;
+mod lives;
+mod pages;
 
 use crate::{
     fixtures::*,
     input_schema::{KeyWord, Poster, SenderRole},
-    ledger::{Entry, Ledger, Rejection},
+    ledger::{Deployment, Entry, Ledger, Rejection},
     limits::Quota,
+    load::{
+        Ending, LoadRow, LoadsPage, LoadsVote, Obstacle, Offer, Reference, RoundReport, RowRefusal,
+        RunEnd, STATE_KEYS_A_POSTING, Span,
+    },
     motion::{Bidder, Change, Program},
-    posting::{Posting, PostingFate, PostingsPage, PostingsVote, STATE_KEYS_A_POSTING, resolve},
-    sheet::{Bid, CheckedSheet, Header, Refusal, Sheet},
-    shuffle::{Fragment, Row},
-    terms::{PostingId, Terms},
+    sheet::{CheckedSheet, Header, Refusal, Sheet},
 };
-use bulkhead_primitives::{Committee, OperatorId, Party, Shard, Signed, Window, codec};
+use Fate::{Ended, Listed};
+use bulkhead_primitives::{AuctionId, Committee, OperatorId, Party, Shard, Signed, Window, codec};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 
 const LANE_MAX: u64 = 0xffff;
 
@@ -102,85 +108,154 @@ fn load(number: u32, lane: u64) -> Vec<u64> {
     vec![party(number).to_word(), lane]
 }
 
-fn posting(number: u32, reference: u64, version: u64, lane: Option<u64>) -> (Party, Posting) {
-    let posting = Posting {
-        reference,
+fn deployment(ledger: &Ledger) -> &Deployment {
+    &ledger.deployments()[1]
+}
+
+/// A row of some round. By default it asks for one run in the next, and has seen all the news.
+#[derive(Clone)]
+struct Ask {
+    party: Party,
+    reference: Reference,
+    version: u64,
+    parameters: Option<Vec<u64>>,
+    span: Option<Span>,
+    seen: Option<u64>,
+    inputs: Vec<u8>,
+    stage: u8,
+}
+
+impl Ask {
+    fn row(&self, round: u64) -> LoadRow {
+        let offer = |parameters| Offer {
+            parameters,
+            span: self.span.unwrap_or(Span::once(round + 1)),
+            seen: self.seen.unwrap_or(round),
+            inputs: self.inputs.clone(),
+        };
+        LoadRow {
+            reference: self.reference.clone(),
+            version: self.version,
+            offer: self.parameters.clone().map(offer).map(Box::new),
+        }
+    }
+}
+
+/// Without a lane, it cancels.
+fn posting(number: u32, reference: u64, version: u64, lane: Option<u64>) -> Ask {
+    Ask {
+        party: party(number),
+        reference: reference.into(),
         version,
         parameters: lane.map(|lane| load(number, lane)),
+        span: None,
+        seen: None,
+        inputs: Vec::new(),
+        stage: 0,
+    }
+}
+
+/// Its ciphertext counts the bytes, so that each row's part can be told.
+fn sheet_of(ledger: &Ledger, shard: Shard, party: Party, asks: &[Ask]) -> Sheet {
+    let header = Header {
+        bids: Vec::new(),
+        loads: asks.iter().map(|it| it.row(shard.window.round)).collect(),
+        ..header(shard, party, 0)
     };
-    (party(number), posting)
+    let ciphertext = (0..4 * header.bids_and_terms()).map(|it| it as u8).collect();
+    let genesis = ledger.roster().genesis();
+    Sheet::sign(header, ciphertext, genesis, &bidder_key(party))
 }
 
-fn pages(shard: Shard, postings: &[(Party, Posting)]) -> Vec<PostingsPage> {
-    PostingsPage::all_of(shard, &resolve(postings.to_vec()))
+fn report_on(ledger: &Ledger, sheets: Vec<Sheet>) -> RoundReport {
+    let mut by_party = BTreeMap::<_, Vec<_>>::new();
+    for sheet in sheets {
+        let own = by_party.entry(sheet.header.party).or_default();
+        own.push(CheckedSheet::from_own_disk(sheet, ledger.roster().genesis()));
+    }
+    let mut report = RoundReport::default();
+    for (party, own) in by_party {
+        report.rows.extend(deployment(ledger).resolve_rows(party, &own));
+    }
+    report
 }
 
-fn vote(ledger: &mut Ledger, signer: u8, vote: &PostingsVote) -> Result<(), Rejection> {
+/// Each row is in a sheet of its own.
+fn report_of(ledger: &Ledger, shard: Shard, asks: &[Ask]) -> RoundReport {
+    let sheet = |ask: &Ask| {
+        let window = Window {
+            stage: ask.stage,
+            ..shard.window
+        };
+        let asks = std::slice::from_ref(ask);
+        sheet_of(ledger, window.shard(shard.index), ask.party, asks)
+    };
+    report_on(ledger, asks.iter().map(sheet).collect())
+}
+
+fn pages(ledger: &Ledger, shard: Shard, asks: &[Ask]) -> Vec<LoadsPage> {
+    report_of(ledger, shard, asks).pages(shard, &deployment(ledger).program.form)
+}
+
+fn vote(ledger: &mut Ledger, signer: u8, vote: &LoadsVote) -> Result<(), Rejection> {
     let signed = sign(ledger, OperatorId(signer), vote.clone());
-    ledger.apply(&Entry::PostingsVote(signed))
+    ledger.apply(&Entry::LoadsVote(signed))
 }
 
 /// Three votes, and then the pages from the last to the first.
-fn submit(ledger: &mut Ledger, shard: Shard, postings: &[(Party, Posting)]) {
-    let pages = pages(shard, postings);
+fn submit_report(ledger: &mut Ledger, shard: Shard, report: &RoundReport) {
+    let pages = report.pages(shard, &deployment(ledger).program.form);
+    assert!(pages.len() as u64 <= deployment(ledger).report_pages_max(shard));
     for signer in 0..3 {
-        vote(ledger, signer, &PostingsVote::on(shard, &pages)).unwrap();
+        vote(ledger, signer, &LoadsVote::on(shard, &pages)).unwrap();
     }
     for page in pages.into_iter().rev() {
-        ledger.apply(&Entry::PostingsPage(page)).unwrap();
+        ledger.apply(&Entry::LoadsPage(page)).unwrap();
     }
 }
 
-fn fates(ledger: &Ledger, round: u64) -> Vec<(u32, u64, PostingFate)> {
-    let posted = ledger.deployments()[1].posted(round).unwrap();
-    let postings = posted.postings.iter();
-    postings
-        .map(|(party, posted)| (party.number, posted.reference, posted.fate))
-        .collect()
+fn submit(ledger: &mut Ledger, shard: Shard, asks: &[Ask]) {
+    submit_report(ledger, shard, &report_of(ledger, shard, asks));
 }
 
-#[test]
-#[should_panic(expected = "a rival's posting has changed the number that breaks ties")]
-fn no_poster_changes_the_number_of_anothers_auction() {
-    let fate_beside = |rivals: &[(Party, Posting)]| {
-        let mut ledger = postable(1, None);
-        agree(&mut ledger, 0);
-        submit(
-            &mut ledger,
-            shard(0, 0),
-            &[rivals, &[posting(1, 7, 1, Some(5))]].concat(),
-        );
-        fates(&ledger, 1).pop().unwrap()
-    };
-    assert_eq!(
-        fate_beside(&[]),
-        fate_beside(&[posting(0, 1, 1, Some(6))]),
-        "a rival's posting has changed the number that breaks ties"
-    );
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fate {
+    Listed(AuctionId),
+    Ended(Ending),
 }
 
-fn refusal(ledger: &Ledger, party: Party, index: u16, postings: &[Posting]) -> Option<Refusal> {
-    let header = Header {
-        bids: Vec::new(),
-        postings: postings.to_vec(),
-        ..header(shard(0, index), party, 0)
-    };
-    let genesis = ledger.roster().genesis();
-    let sheet = Sheet::sign(header, Bytes::new(), genesis, &bidder_key(party));
+const KEY_TAKEN: Fate = Ended(Ending::Expired(Some(Obstacle::KeyTaken)));
+const TOO_MANY_KEYS: Fate = Ended(Ending::Expired(Some(Obstacle::TooManyKeys)));
+
+/// What the latest listing, which is that of this round, has done to the loads that it has made.
+fn fates(ledger: &Ledger, round: u64) -> Vec<(u32, u64, Fate)> {
+    let deployment = deployment(ledger);
+    let made = deployment.loads_of(round).unwrap();
+    let mut all = Vec::from_iter(made.ended().map(|end| (&end.load, Ended(end.ending))));
+    for live in deployment.loads.live.values().flatten() {
+        all.extend(made.auction_of(live.load.id).map(|it| (&live.load, Listed(it))));
+    }
+    all.retain(|(load, _)| load.posted_in.round + 1 == round);
+    all.sort_by_key(|(load, _)| load.id);
+    let number = |reference: &Reference| reference.as_str().parse().unwrap();
+    Vec::from_iter(all.iter().map(|(it, fate)| (it.poster.number, number(&it.reference), *fate)))
+}
+
+fn refusal(ledger: &Ledger, party: Party, index: u16, asks: &[Ask]) -> Option<Refusal> {
+    let sheet = sheet_of(ledger, shard(0, index), party, asks);
     sheet.inspect(ledger).err()
 }
 
 #[test]
 fn a_party_is_named_as_a_parameter_only_by_its_own_signature() {
     let ledger = postable(1, None);
-    let (_, own) = posting(1, 7, 1, Some(3));
-    let own = [own];
+    let own = [posting(1, 7, 1, Some(3))];
     assert_eq!(refusal(&ledger, party(1), 0, &own), None);
     assert_eq!(
         refusal(&ledger, party(2), 0, &own),
         Some(Refusal::MayNotPost)
     );
-    let of_another_role = Posting {
+    let of_another_role = Ask {
         parameters: Some(vec![OUTSIDER.to_word(), 3]),
         ..own[0].clone()
     };
@@ -193,11 +268,11 @@ fn a_party_is_named_as_a_parameter_only_by_its_own_signature() {
 #[test]
 fn a_posting_must_fit_its_types_and_come_in_order_to_its_partys_shard() {
     let ledger = postable(2, None);
-    let refusal = |index, postings: &[Posting]| refusal(&ledger, party(1), index, postings);
-    let (_, good) = posting(1, 7, 1, Some(LANE_MAX));
+    let refusal = |index, postings: &[Ask]| refusal(&ledger, party(1), index, postings);
+    let good = posting(1, 7, 1, Some(LANE_MAX));
     assert_eq!(refusal(1, std::slice::from_ref(&good)), None);
     for parameters in [load(1, LANE_MAX + 1), vec![party(1).to_word()]] {
-        let bad = Posting {
+        let bad = Ask {
             parameters: Some(parameters),
             ..good.clone()
         };
@@ -228,7 +303,7 @@ fn postings_follow_the_administrators_auctions_in_an_order_that_follows_from_the
         list(&mut ledger, 1, vec![load(3, 0)]).unwrap();
         agree(&mut ledger, 0);
         for index in order {
-            assert!(!ledger.deployments()[1].has_postings_for(1));
+            assert!(!ledger.deployments()[1].has_loads_for(1));
             let mut postings = [even.to_vec(), odd.to_vec()][usize::from(index)].clone();
             postings.rotate_left(order[0].into());
             submit(&mut ledger, shard(0, index), &postings);
@@ -238,11 +313,11 @@ fn postings_follow_the_administrators_auctions_in_an_order_that_follows_from_the
             [load(3, 0), load(0, 92), load(1, 41), load(2, 25)]
         );
         let expected = [
-            (0, 3, PostingFate::Withdrawn),
-            (0, 9, PostingFate::Listed(1)),
-            (1, 4, PostingFate::Listed(2)),
-            (1, 6, PostingFate::Equivocated),
-            (2, 5, PostingFate::Listed(3)),
+            (0, 3, Ended(Ending::Cancelled)),
+            (0, 9, Listed(1)),
+            (1, 4, Listed(2)),
+            (1, 6, Ended(Ending::Refused(RowRefusal::Equivocated))),
+            (2, 5, Listed(3)),
         ];
         assert_eq!(fates(&ledger, 1), expected);
     }
@@ -252,12 +327,12 @@ fn postings_follow_the_administrators_auctions_in_an_order_that_follows_from_the
 fn a_round_takes_no_seal_until_its_postings_are_listed() {
     let mut ledger = postable(1, None);
     agree(&mut ledger, 0);
-    let pages = pages(shard(0, 0), &[posting(0, 1, 1, Some(1))]);
+    let pages = pages(&ledger, shard(0, 0), &[posting(0, 1, 1, Some(1))]);
     for signer in 0..3 {
-        vote(&mut ledger, signer, &PostingsVote::on(shard(0, 0), &pages)).unwrap();
+        vote(&mut ledger, signer, &LoadsVote::on(shard(0, 0), &pages)).unwrap();
         assert_eq!(seal(&mut ledger, shard(1, 0), 0), Err(Rejection::OutOfTurn));
     }
-    let page = Entry::PostingsPage(pages[0].clone());
+    let page = Entry::LoadsPage(pages[0].clone());
     ledger.apply(&page).unwrap();
     assert_eq!(ledger.apply(&page), Err(Rejection::OutOfTurn));
     agree(&mut ledger, 1);
@@ -268,10 +343,10 @@ fn a_round_takes_no_seal_until_its_postings_are_listed() {
 fn two_cheaters_can_neither_drop_a_posting_nor_forge_one() {
     let mut ledger = postable(1, None);
     let shard = shard(0, 0);
-    let true_pages = pages(shard, &[posting(0, 1, 1, Some(1))]);
-    let false_pages = pages(shard, &[posting(0, 1, 1, Some(2))]);
-    let truth = PostingsVote::on(shard, &true_pages);
-    let nothing = PostingsVote::on(shard, &[]);
+    let true_pages = pages(&ledger, shard, &[posting(0, 1, 1, Some(1))]);
+    let false_pages = pages(&ledger, shard, &[posting(0, 1, 1, Some(2))]);
+    let truth = LoadsVote::on(shard, &true_pages);
+    let nothing = LoadsVote::on(shard, &[]);
     assert_eq!(vote(&mut ledger, 0, &nothing), Err(Rejection::OutOfTurn));
     agree(&mut ledger, 0);
 
@@ -284,25 +359,25 @@ fn two_cheaters_can_neither_drop_a_posting_nor_forge_one() {
         ..sign(&ledger, OperatorId(0), nothing)
     };
     assert_eq!(
-        ledger.apply(&Entry::PostingsVote(forged)),
+        ledger.apply(&Entry::LoadsVote(forged)),
         Err(Rejection::Unsigned)
     );
-    let false_page = Entry::PostingsPage(false_pages[0].clone());
+    let false_page = Entry::LoadsPage(false_pages[0].clone());
     assert_eq!(ledger.apply(&false_page), Err(Rejection::OutOfTurn));
 
     for honest in 2..5 {
         vote(&mut ledger, honest, &truth).unwrap();
     }
     assert_eq!(ledger.apply(&false_page), Err(Rejection::Unsigned));
-    let beyond = PostingsPage {
+    let beyond = LoadsPage {
         number: 1,
         ..true_pages[0].clone()
     };
     assert_eq!(
-        ledger.apply(&Entry::PostingsPage(beyond)),
+        ledger.apply(&Entry::LoadsPage(beyond)),
         Err(Rejection::Unsigned)
     );
-    let true_page = Entry::PostingsPage(true_pages[0].clone());
+    let true_page = Entry::LoadsPage(true_pages[0].clone());
     ledger.apply(&true_page).unwrap();
     assert_eq!(ledger.deployments()[1].auctions(1), [load(0, 1)]);
 }
@@ -310,7 +385,7 @@ fn two_cheaters_can_neither_drop_a_posting_nor_forge_one() {
 #[test]
 fn a_long_list_comes_in_pages_in_any_order_and_survives_a_snapshot() {
     let postings: Vec<_> = (0..20_000)
-        .map(|reference| posting(0, reference, u64::MAX, Some(reference)))
+        .map(|reference| posting(0, reference, 1 << 60, Some(reference)))
         .collect();
     let quota = Quota {
         postings: 20_000,
@@ -318,13 +393,13 @@ fn a_long_list_comes_in_pages_in_any_order_and_survives_a_snapshot() {
     };
     let mut ledger = postable_with(1, None, quota, |it| it.capacity.auctions = 80_000);
     agree(&mut ledger, 0);
-    let pages = pages(shard(0, 0), &postings);
-    assert!(pages.len() > 2);
+    let pages = pages(&ledger, shard(0, 0), &postings);
+    assert!(pages.len() > 1);
     for signer in 0..3 {
-        vote(&mut ledger, signer, &PostingsVote::on(shard(0, 0), &pages)).unwrap();
+        vote(&mut ledger, signer, &LoadsVote::on(shard(0, 0), &pages)).unwrap();
     }
     for page in pages.into_iter().rev() {
-        let page = Entry::PostingsPage(page);
+        let page = Entry::LoadsPage(page);
         ledger.apply(&page).unwrap();
         assert!(ledger.apply(&page).is_err());
         let snapshot = codec::decode(&codec::encode(&ledger.snapshot())).unwrap();
@@ -335,7 +410,7 @@ fn a_long_list_comes_in_pages_in_any_order_and_survives_a_snapshot() {
 }
 
 #[test]
-fn the_loser_of_a_clash_of_state_keys_is_told_who_has_the_key() {
+fn the_loser_of_a_clash_of_state_keys_is_told() {
     let postings = [
         posting(0, 1, 1, Some(10)),
         posting(0, 2, 1, Some(10)),
@@ -350,21 +425,19 @@ fn the_loser_of_a_clash_of_state_keys_is_told_who_has_the_key() {
         let fates = fates(&ledger, 1).into_iter();
         fates.map(|(_, _, fate)| fate).collect::<Vec<_>>()
     };
-    use PostingFate::{KeyTaken, Listed};
     // With the poster in the key, nobody can take or block another's state.
     assert_eq!(
         fates_with(&[0, 1]),
-        [Listed(1), KeyTaken(1), Listed(2), Listed(3)]
+        [Listed(1), KEY_TAKEN, Listed(2), Listed(3)]
     );
     assert_eq!(
         fates_with(&[1]),
-        [Listed(1), KeyTaken(1), KeyTaken(1), KeyTaken(0)]
+        [Listed(1), KEY_TAKEN, KEY_TAKEN, KEY_TAKEN]
     );
 }
 
 #[test]
 fn a_key_is_listed_often_only_if_its_auctions_are_one_group_with_one_state() {
-    use PostingFate::{KeyTaken, Listed};
     for (group_key, is_shared) in [(vec![0, 1], true), (vec![0], false)] {
         let mut ledger = postable_with(1, Some(&[0, 1]), QUOTA, |program| {
             program.form.group_key = Some(group_key);
@@ -377,13 +450,12 @@ fn a_key_is_listed_often_only_if_its_auctions_are_one_group_with_one_state() {
         let postings = [1, 2].map(|reference| posting(0, reference, 1, Some(10)));
         submit(&mut ledger, shard(0, 0), &postings);
         let (_, _, second) = fates(&ledger, 1)[1];
-        assert_eq!(second, if is_shared { Listed(1) } else { KeyTaken(0) });
+        assert_eq!(second, if is_shared { Listed(1) } else { KEY_TAKEN });
     }
 }
 
 #[test]
 fn a_poster_of_ever_new_keys_cannot_make_the_state_grow_for_ever() {
-    use PostingFate::{Listed, TooManyKeys};
     let mut ledger = postable(1, Some(&[0, 1]));
     let post = |ledger: &mut Ledger, round, postings: &[_]| {
         agree(ledger, round);
@@ -394,7 +466,7 @@ fn a_poster_of_ever_new_keys_cannot_make_the_state_grow_for_ever() {
     for round in 0..STATE_KEYS_A_POSTING {
         let lanes = round * QUOTA.postings..(round + 1) * QUOTA.postings;
         let postings = Vec::from_iter(lanes.map(|lane| posting(0, lane, 1, Some(lane))));
-        assert!(!post(&mut ledger, round, &postings).contains(&TooManyKeys));
+        assert!(!post(&mut ledger, round, &postings).contains(&TOO_MANY_KEYS));
     }
 
     // Its old keys go on, and so do other posters.
@@ -405,7 +477,7 @@ fn a_poster_of_ever_new_keys_cannot_make_the_state_grow_for_ever() {
     ];
     assert_eq!(
         post(&mut ledger, STATE_KEYS_A_POSTING, &postings),
-        [TooManyKeys, Listed(0), Listed(1)]
+        [TOO_MANY_KEYS, Listed(0), Listed(1)]
     );
 }
 
@@ -425,126 +497,66 @@ fn the_quotas_of_postings_and_the_administrators_listing_share_the_capacity() {
 }
 
 #[test]
-fn nothing_is_collected_after_a_retired_deployments_last_round() {
-    let mut ledger = postable(1, None);
-    enact(&mut ledger, Change::Retire { deployment: 1 }).unwrap();
-    agree(&mut ledger, 0);
-    submit(&mut ledger, shard(0, 0), &[]);
-    agree(&mut ledger, 1);
-    assert_eq!(ledger.deployments()[1].window_to_list(), None);
-}
-
-fn terms(number: u32, reference: u64, version: u64, lane: u64) -> Terms {
-    Terms {
-        posting: PostingId::new(reference, version, &load(number, lane)),
-        input: 1,
-    }
-}
-
-/// Its ciphertext counts the bytes, so that each row's part can be told.
-fn sheet_of_terms(ledger: &Ledger, party: Party, terms: &[Terms]) -> Sheet {
-    let index = ledger.deployments()[1]
-        .program
-        .first_sharding()
-        .intake_shard(party)
-        .index();
-    let header = Header {
-        bids: Vec::new(),
-        terms: terms.to_vec(),
-        ..header(shard(1, index), party, 0)
-    };
-    let ciphertext = (0..4 * terms.len() as u8).collect();
-    let genesis = ledger.roster().genesis();
-    Sheet::sign(header, ciphertext, genesis, &bidder_key(party))
-}
-
-#[test]
-fn terms_are_taken_before_the_listing_but_only_from_a_poster_that_may_give_them() {
+fn terms_come_only_from_a_poster_that_may_give_them_and_have_their_lengths() {
     let ledger = postable(1, None);
-    let refusal = |party, terms: &[Terms]| {
-        let sheet = sheet_of_terms(&ledger, party, terms);
-        sheet.inspect(&ledger).err()
+    let with = |inputs: &[u8]| Ask {
+        inputs: inputs.to_vec(),
+        ..posting(1, 7, 1, Some(3))
     };
-    let good = terms(1, 7, 1, 3);
-    assert_eq!(refusal(party(1), &[good]), None);
-    assert_eq!(refusal(party(1), &[good, good]), Some(Refusal::Malformed));
-    assert_eq!(refusal(OUTSIDER, &[good]), Some(Refusal::MayNotPost));
-    let unknown_input = Terms { input: 2, ..good };
-    assert_eq!(
-        refusal(party(1), &[unknown_input]),
-        Some(Refusal::MayNotPost)
-    );
-    let mut short = sheet_of_terms(&ledger, party(1), &[good]);
+    let refusal = |ask| refusal(&ledger, party(1), 0, &[ask]);
+    assert_eq!(refusal(with(&[0, 1])), None);
+    assert_eq!(refusal(with(&[1, 1])), Some(Refusal::Malformed));
+    assert_eq!(refusal(with(&[2])), Some(Refusal::MayNotPost));
+    let mut short = sheet_of(&ledger, shard(0, 0), party(1), &[with(&[1])]);
     short.sealed.truncate(3);
     assert_eq!(short.inspect(&ledger).err(), Some(Refusal::Malformed));
 
-    let mut input = ledger.deployments()[1].program.form.inputs[0].clone();
-    input.senders = vec![SenderRole::Role(1)];
-    assert!(!input.may_come_from_poster(party(1)));
+    let of_others = postable_with(1, None, QUOTA, |program| {
+        program.form.inputs[1].senders = vec![SenderRole::Role(1)];
+    });
+    let refusal = self::refusal(&of_others, party(1), 0, &[with(&[1])]);
+    assert_eq!(refusal, Some(Refusal::MayNotPost));
 }
 
 #[test]
-fn terms_count_only_for_the_very_posting_that_they_name() {
-    let mut ledger = postable(2, Some(&[1]));
-    let window = shard(1, 0).window;
-    agree(&mut ledger, 0);
-    submit(&mut ledger, shard(0, 0), &[posting(0, 1, 1, Some(10))]);
-    assert!(ledger.deployments()[1].listed_postings(window).is_none());
-    let postings = [
-        posting(1, 2, 1, Some(20)),
-        posting(1, 2, 2, Some(20)),
-        posting(1, 3, 1, Some(10)),
-        posting(1, 4, 1, Some(40)),
-        posting(1, 4, 2, None),
-        posting(1, 5, 1, Some(50)),
-    ];
-    submit(&mut ledger, shard(0, 1), &postings);
-
-    let all = [
-        // Another party's posting.
-        terms(0, 1, 1, 10),
-        // A version that was replaced, the one that is listed, and one that was never saved.
-        terms(1, 2, 1, 20),
-        terms(1, 2, 2, 20),
-        terms(1, 2, 3, 20),
-        // Its key of state is taken.
-        terms(1, 3, 1, 10),
-        // It was withdrawn.
-        terms(1, 4, 1, 40),
-        // Its version was used again, for another load.
-        terms(1, 5, 1, 51),
-    ];
-    let deployment = &ledger.deployments()[1];
-    let listed = deployment.listed_postings(window).unwrap();
-    let sheet = sheet_of_terms(&ledger, party(1), &all);
-    let sheet = CheckedSheet::from_own_disk(sheet, ledger.roster().genesis());
-    let fragments = Fragment::split(
-        0,
-        &sheet,
-        &deployment.routing(window.round).unwrap(),
-        &listed,
-    )
-    .unwrap();
-    assert_eq!(Vec::from_iter(fragments.keys()), [&1]);
-    let bid = Bid {
-        auction: 1,
-        input: 1,
-        slot: 0,
-        version: 0,
-        withdrawn: false,
+fn a_row_needs_a_reference_a_round_to_run_in_and_news_that_exists() {
+    let ledger = postable(1, None);
+    let good = posting(1, 7, 1, Some(3));
+    let with_span = |first_round, every, last_round| Ask {
+        span: Some(Span {
+            first_round,
+            every,
+            last_round,
+            expires: None,
+        }),
+        ..good.clone()
     };
-    assert_eq!(fragments[&1].rows, [Row { bid, offset: 8 }]);
-    assert_eq!(fragments[&1].ciphertext, [8, 9, 10, 11]);
-
-    // A worker that is far behind must not clear the round as if it had no terms.
-    agree(&mut ledger, 1);
-    let mut deployment = ledger.deployments()[1].clone();
-    deployment.forget_before(shard(2, 0).window);
-    assert!(deployment.listed_postings(window).is_none());
+    let named = |text: &str| Ask {
+        reference: codec::decode(&codec::encode(text)).unwrap(),
+        ..good.clone()
+    };
+    let has_seen_its_own_listing = Ask {
+        seen: Some(1),
+        ..good.clone()
+    };
+    for bad in [
+        with_span(0, 1, 0),
+        with_span(3, 1, 2),
+        with_span(1, 0, 2),
+        has_seen_its_own_listing,
+        named(""),
+        named("two\nlines"),
+        named(&"x".repeat(65)),
+    ] {
+        assert_eq!(refusal(&ledger, party(1), 0, &[bad]), Some(Refusal::Malformed));
+    }
+    for good in [with_span(0, 9, u64::MAX), named("Bestellung № 4711")] {
+        assert_eq!(refusal(&ledger, party(1), 0, &[good]), None);
+    }
 }
 
 #[test]
-fn no_posted_auction_outlasts_the_terms_that_a_refounding_voids() {
+fn no_load_outlasts_the_terms_that_a_refounding_voids() {
     let mut old = postable(1, None);
     agree(&mut old, 0);
     submit(&mut old, shard(0, 0), &[posting(1, 7, 1, Some(3))]);
@@ -553,8 +565,8 @@ fn no_posted_auction_outlasts_the_terms_that_a_refounding_voids() {
 
     let mut new = refounded(&old, &[0, 1]);
     assert_eq!(new.deployments()[1].auctions(1), [load(2, 4)]);
-    assert_eq!(fates(&new, 1), []);
+    assert_eq!(fates(&new, 1), [(1, 7, Ended(Ending::Lost))]);
     agree(&mut new, 1);
     submit(&mut new, shard(1, 0), &[posting(1, 7, 1, Some(3))]);
-    assert_eq!(fates(&new, 2), [(1, 7, PostingFate::Listed(0))]);
+    assert_eq!(fates(&new, 2), [(1, 7, Listed(0))]);
 }

@@ -3,24 +3,19 @@
 use super::*;
 use crate::{
     account::{Appointment, Mandate, RoleBudget},
-    ledger::{Deployment, Snapshot, postings::Collection},
+    ledger::{Snapshot, loads::Collection},
     limits::{Capacity, QUOTAS_MAX},
 };
-use PostingFate::{Listed, Overdrawn, TooManyKeys};
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 const ALL_POSTINGS: u64 = BIDDERS as u64 * QUOTA.postings;
 
-fn deployment(ledger: &Ledger) -> &Deployment {
-    &ledger.deployments()[1]
-}
-
-fn lanes(number: u32, lanes: Range<u64>) -> Vec<(Party, Posting)> {
+fn lanes(number: u32, lanes: Range<u64>) -> Vec<Ask> {
     Vec::from_iter(lanes.map(|lane| posting(number, lane, 1, Some(lane))))
 }
 
 /// Agrees on a round with these postings, and gives what became of them.
-fn post(ledger: &mut Ledger, round: u64, postings: &[(Party, Posting)]) -> Vec<PostingFate> {
+fn post(ledger: &mut Ledger, round: u64, postings: &[Ask]) -> Vec<Fate> {
     agree(ledger, round);
     submit(ledger, shard(round, 0), postings);
     Vec::from_iter(fates(ledger, round + 1).into_iter().map(|(.., fate)| fate))
@@ -71,7 +66,7 @@ fn postings_beyond_two_quotas_are_not_listed_in_a_rule_without_groups_either() {
     );
     let (within, beyond) = fates.split_at(most as usize);
     assert!(within.iter().all(|fate| matches!(fate, Listed(_))));
-    assert_eq!(beyond, vec![Overdrawn; most as usize + 1]);
+    assert_eq!(beyond, []);
     assert_eq!(deployment(&ledger).auctions(1).len() as u64, most);
 
     // Its client must know that, and its bids are not held to it.
@@ -87,31 +82,28 @@ fn no_agreed_set_makes_an_honest_vote_longer_than_its_bound() {
     agree(&mut ledger, 0);
     let longest = |number, references: u64| {
         (0..references).map(move |index| {
-            let posting = Posting {
-                reference: u64::MAX - index,
-                version: u64::MAX,
-                parameters: Some(vec![u64::MAX; WORDS]),
-            };
-            (party(number), posting)
+            let mut parameters = vec![u64::MAX; WORDS];
+            parameters[0] = party(number).to_word();
+            Ask {
+                reference: Reference::new(&format!("{index:x<64}")).unwrap(),
+                parameters: Some(parameters),
+                inputs: vec![0, 1],
+                ..posting(number, 0, u64::MAX - index, None)
+            }
         })
     };
-    let most = deployment(&ledger).postings_pages_max(shard(0, 0));
+    let most = deployment(&ledger).report_pages_max(shard(0, 0));
     let pages_of = |references| {
-        let postings = (0..BIDDERS).flat_map(|number| longest(number, references));
-        let resolved = deployment(&ledger).resolve_postings(0, postings.collect());
-        let overdrawn = deployment(&ledger).overdrawn_posters(0, &resolved).len();
-        (
-            PostingsPage::all_of(shard(0, 0), &resolved).len() as u64,
-            overdrawn,
-        )
+        let asks = Vec::from_iter((0..BIDDERS).flat_map(|number| longest(number, references)));
+        pages(&ledger, shard(0, 0), &asks).len() as u64
     };
-    let (full, overdrawn) = pages_of(QUOTAS_MAX * QUOTA.postings);
+    let full = pages_of(QUOTAS_MAX * QUOTA.postings);
     assert!((most * 3 / 4..=most).contains(&full), "{full} of {most}");
-    assert_eq!(overdrawn, 0);
-    assert_eq!(pages_of(100 * QUOTA.postings), (1, BIDDERS as usize));
-    let postings = longest(0, 100 * QUOTA.postings).collect();
-    let resolved = deployment(&ledger).resolve_postings(0, postings);
-    assert_eq!(resolved.len() as u64, QUOTAS_MAX * QUOTA.postings + 1);
+    assert_eq!(pages_of(QUOTAS_MAX * QUOTA.postings + 1), 0);
+
+    // Cancellations take no quota, so those of loads that do not exist must not reach the log.
+    let idle = Vec::from_iter((0..1_000).map(|reference| posting(0, reference, 1, None)));
+    assert_eq!(pages(&ledger, shard(0, 0), &idle), []);
 }
 
 #[test]
@@ -229,24 +221,13 @@ fn posted_and_listed_keys_of_state_share_one_capacity() {
         let new = round * QUOTA.postings..(round + 1) * QUOTA.postings;
         let postings = (0..BIDDERS).flat_map(|number| lanes(number, new.clone()));
         let fates = post(&mut ledger, round, &Vec::from_iter(postings));
-        listed += fates.iter().filter(|fate| **fate != TooManyKeys).count() as u64;
+        listed += fates.iter().filter(|fate| **fate != TOO_MANY_KEYS).count() as u64;
     }
     let capacity = deployment(&ledger).capacity().auctions;
     assert_eq!(listed, capacity);
     assert_eq!(deployment(&ledger).load(99, &[]).state_keys, capacity);
     // A key that a party has posted is known to the administrators' listings.
     list(&mut ledger, 99, vec![load(0, 0)]).unwrap();
-}
-
-#[test]
-fn a_revoked_posters_room_for_keys_is_not_given_twice() {
-    let mut ledger = with_keys(1);
-    revoke(&mut ledger, 0);
-    enact(&mut ledger, admit(party(9), QUOTA)).unwrap();
-    assert_eq!(
-        post(&mut ledger, 0, &lanes(0, 0..2)),
-        [Listed(0), TooManyKeys]
-    );
 }
 
 #[test]
@@ -369,14 +350,17 @@ fn a_poster_cannot_hold_up_a_retirement() {
     agree(&mut ledger, 0);
     enact(&mut ledger, Change::Retire { deployment: 1 }).unwrap();
     submit(&mut ledger, shard(0, 0), &lanes(0, 0..1));
-    assert_eq!(post(&mut ledger, 1, &lanes(0, 0..1)), [Listed(0)]);
-    agree(&mut ledger, 2);
+    for round in 1..3 {
+        assert_eq!(post(&mut ledger, round, &lanes(0, 0..1)), [Listed(0)]);
+        assert!(!deployment(&ledger).has_ended());
+    }
+    let retired = Ended(Ending::Retired);
+    assert_eq!(post(&mut ledger, 3, &lanes(0, 0..1)), [retired]);
     assert!(deployment(&ledger).has_ended());
-    let last = PostingsVote::on(shard(2, 0), &pages(shard(2, 0), &lanes(0, 0..1)));
-    assert_eq!(vote(&mut ledger, 0, &last), Err(Rejection::OutOfTurn));
+    assert_eq!(deployment(&ledger).window_to_report(), None);
     // By this the poster is told.
     let calendar = crate::bidder::Calendar::of(deployment(&ledger));
-    assert_eq!(calendar.retired_before(3), Some(2));
+    assert_eq!(calendar.retired_before(4), Some(3));
 }
 
 #[test]
@@ -390,7 +374,7 @@ fn a_snapshot_with_postings_that_no_log_leads_to_is_refused() {
             digests: vec![bulkhead_primitives::Digest::ZERO; 2],
             pages: BTreeMap::from([(page, Bytes::new())]),
         };
-        Arc::make_mut(&mut snapshot.state.deployments[1].postings.shards).insert(index, collection);
+        Arc::make_mut(&mut snapshot.state.deployments[1].loads.reports).insert(index, collection);
     };
     let is_taken = |forge: &dyn Fn(&mut Snapshot)| {
         let mut snapshot = ledger.snapshot();
@@ -402,11 +386,11 @@ fn a_snapshot_with_postings_that_no_log_leads_to_is_refused() {
     assert!(!is_taken(&|it| with_collection(it, 1, 1)));
     for round in [0, 5, u64::MAX] {
         assert!(!is_taken(&|it| it.state.deployments[1]
-            .postings
+            .loads
             .last_listed_round = round));
     }
     assert!(!is_taken(&|it| it.state.deployments[0]
-        .postings
+        .loads
         .last_listed_round = 1));
 }
 
