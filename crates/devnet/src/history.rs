@@ -289,10 +289,18 @@ impl<W: Write> Page<'_, W> {
     }
 
     fn posting(&self, posting: &LoadRow) -> Json {
-        let shape = self.interface.parameter_shape();
-        let words = posting.offer.as_ref().map(|offer| &offer.parameters);
-        let parameters = words.map(|words| self.interface.words_to_json(&shape, words));
-        json!({"reference": posting.reference, "version": posting.version, "parameters": parameters})
+        let mut row =
+            json!({"reference": posting.reference, "version": posting.version, "parameters": null});
+        if let Some(offer) = &posting.offer {
+            let shape = self.interface.parameter_shape();
+            row["parameters"] = self.interface.words_to_json(&shape, &offer.parameters);
+            row["first_round"] = offer.span.first_round.into();
+            row["last_round"] = offer.span.last_round.into();
+            row["every"] = offer.span.every.into();
+            row["seen"] = offer.seen.into();
+            row["inputs"] = offer.inputs.clone().into();
+        }
+        row
     }
 
     fn results(&mut self, party: Party, published: &Published) -> Result<()> {

@@ -72,7 +72,8 @@ pub use gf2p126::Gf2p126;
 pub use kernel::Cpu;
 pub use pad_parts::{OutputPads, PadPart};
 pub use pads::{
-    CarryPads, HeldPadKeys, PadCache, PadKeyHashes, PadKeys, PadOwner, PadShares, RestingName,
+    CarryPads, HeldPadKeys, PadCache, PadKeyHashes, PadKeys, PadOwner, PadShares, PadStart,
+    RestingName,
 };
 pub use plaintext::PlaintextBackend;
 pub use prss::{Holders, RandomBits, Seed, Seeds, WrongSeeds};

@@ -67,6 +67,23 @@ impl RestingName {
     }
 }
 
+/// Selects the pad of one sheet among those of its party. It is all that the pad takes of the header's hash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PadStart([u8; 12]);
+
+impl PadStart {
+    pub fn of(header: &Digest) -> Self {
+        let start = PadDomain::Sheet { header }.start().to_le_bytes();
+        Self(std::array::from_fn(|index| start[4 + index]))
+    }
+
+    fn start(self) -> u128 {
+        let mut start = [0; 16];
+        start[4..].copy_from_slice(&self.0);
+        u128::from_le_bytes(start)
+    }
+}
+
 /// Whose bids some pads are for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PadOwner {
@@ -228,18 +245,18 @@ impl PadKeys {
 impl PadShares {
     /// Appends shares of the bytes that [`PadKeys::encrypt`] turned into `ciphertext`.
     pub fn share_sheet(&self, header: &Digest, ciphertext: &[u8], to: &mut Rows) {
-        self.share_parts(header, [(0, ciphertext)], to);
+        self.share_parts(PadStart::of(header), [(0, ciphertext)], to);
     }
 
     /// The same for some parts of a sheet's ciphertext, each with its offset there. It is quickest
     /// if the offsets rise.
     pub fn share_parts<'a>(
         &self,
-        header: &Digest,
+        pad: PadStart,
         parts: impl IntoIterator<Item = (usize, &'a [u8])>,
         to: &mut Rows,
     ) {
-        let start = PadDomain::Sheet { header }.start();
+        let start = pad.start();
         // The group of the pad that was drawn last, which neighbouring parts share.
         let mut drawn = None;
         let mut pad = [[0; GROUP_BYTES]; 3];

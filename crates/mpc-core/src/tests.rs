@@ -97,7 +97,7 @@ fn scattered_parts_of_a_ciphertext_turn_into_shares_of_those_parts() {
     let share = |seeds: &Seeds, rows: &mut Rows| {
         let ciphertexts = parts.iter().map(|part| (part.start, &sealed[part.clone()]));
         let pads = seeds.pad_shares(0, PARTY);
-        pads.share_parts(&Digest::ZERO, ciphertexts, rows);
+        pads.share_parts(crate::PadStart::of(&Digest::ZERO), ciphertexts, rows);
     };
     let expected = parts.clone().map(|part| &plain[part]).concat();
     assert_eq!(reveal_rows(&everyone, share), expected);

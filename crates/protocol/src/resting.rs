@@ -17,7 +17,7 @@ use crate::{
     shuffle::Fragment,
     standing::{BidEntry, resolve},
 };
-use bulkhead_mpc_core::RestingName;
+use bulkhead_mpc_core::{PadStart, RestingName};
 use bulkhead_primitives::{AuctionId, Digest, Party, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -84,7 +84,7 @@ pub enum RowPad {
 /// A place in the pad of one of a party's sheets.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SheetPad {
-    pub header: Digest,
+    pub start: PadStart,
     pub later_key: Option<KeyBytes>,
     pub offset: u32,
 }
@@ -95,7 +95,7 @@ impl SheetPad {
     fn name(&self, ciphertext: &[u8]) -> RestingName {
         RestingName::of(&Digest::of(
             "resting row",
-            &(self.header, self.offset, ciphertext),
+            &(self.start, self.offset, ciphertext),
         ))
     }
 }
@@ -146,7 +146,7 @@ impl<'a> Keeper<'a> {
                 .filter(|it| self.is_ours(it.load, it.load))
             {
                 let pad = SheetPad {
-                    header: sheet.header,
+                    start: sheet.pad,
                     later_key: sheet.later_key,
                     offset: row.offset,
                 };
@@ -322,7 +322,7 @@ impl Changes {
             });
             if rests {
                 let pad = SheetPad {
-                    header: fragment.header,
+                    start: PadStart::of(&fragment.header),
                     later_key: fragment.later_key(schema).copied(),
                     offset: row.offset,
                 };

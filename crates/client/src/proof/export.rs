@@ -14,11 +14,16 @@ use bulkhead_protocol::{
     timing,
     voucher::{Disclosure, VoucherExcerpt},
 };
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-/// The most that one result may take, and all of a party's outputs in one shard. A cheater can make
-/// us fetch or hash no more.
+/// What one result may take, and all of a party's outputs in one shard, on one operator's word. A cheater
+/// can make us fetch or hash no more.
 const EXPORT_BYTES_MAX: u64 = 64 << 20;
 
 impl Client {
@@ -127,6 +132,7 @@ impl Client {
                     shard,
                     auction,
                     purpose: purpose(),
+                    sizes: Mutex::default(),
                 };
                 downloads.push(Box::pin(async move {
                     Fetcher::new(&self.0.host, &download).run().await
@@ -137,7 +143,11 @@ impl Client {
     }
 
     /// The receipts that came until the sheet was saved. `None` if it never was.
-    fn receipts_for(&self, sheet: &Sheet, records: &[JournalRecord]) -> Option<Vec<Receipt>> {
+    pub(super) fn receipts_for(
+        &self,
+        sheet: &Sheet,
+        records: &[JournalRecord],
+    ) -> Option<Vec<Receipt>> {
         let id = sheet.id_in(self.roster());
         let mut receipts = Vec::new();
         for record in records {
@@ -186,7 +196,7 @@ impl Client {
         receipts
     }
 
-    fn proof_of(&self, claim: Claim) -> Proof {
+    pub(super) fn proof_of(&self, claim: Claim) -> Proof {
         Proof {
             subject: self.welcome().clone(),
             rosters: self.0.operators.history(),
@@ -206,6 +216,20 @@ struct ResultDownload<'a> {
     shard: Shard,
     auction: AuctionId,
     purpose: Purpose,
+    sizes: Mutex<StatedSizes>,
+}
+
+/// What each operator has said that a proof takes.
+#[derive(Default)]
+struct StatedSizes(BTreeMap<OperatorId, u64>);
+
+impl StatedSizes {
+    /// Notes an operator's word. False if it is too much work to try on that of cheaters alone.
+    fn is_credible(&mut self, operator: OperatorId, bytes: u64, one_honest: usize) -> bool {
+        self.0.insert(operator, bytes);
+        let as_large = self.0.values().filter(|stated| **stated >= bytes);
+        bytes <= EXPORT_BYTES_MAX || as_large.count() >= one_honest
+    }
 }
 
 impl Fetch for ResultDownload<'_> {
@@ -237,7 +261,9 @@ impl Fetch for ResultDownload<'_> {
             // Even the shortest output costs a draw of each stream.
             output_bytes = output_bytes.saturating_add(256.max(*length));
         }
-        if output_bytes.max(excerpt.view_bytes) > EXPORT_BYTES_MAX {
+        let bytes = output_bytes.max(excerpt.view_bytes);
+        let one_honest = self.client.committee().one_honest();
+        if !self.sizes.lock().is_credible(operator, bytes, one_honest) {
             return None;
         }
         let proved = self.result(operator, excerpt.view_bytes, timeout).await?;
@@ -317,5 +343,22 @@ impl ResultDownload<'_> {
             }
         }
         codec::decode_within(&encoded, 4 * size_bytes as usize + PIECE_BYTES_MAX).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_proof_is_tried_once_an_honest_operator_has_said_that_it_is_as_large() {
+        let mut sizes = StatedSizes::default();
+        let mut is_credible = |operator, bytes| sizes.is_credible(OperatorId(operator), bytes, 3);
+        let large = 2 * EXPORT_BYTES_MAX;
+        for _ in 0..2 {
+            assert!(!is_credible(0, u64::MAX) && !is_credible(1, u64::MAX));
+        }
+        assert!(is_credible(2, EXPORT_BYTES_MAX) && is_credible(3, large));
+        assert!(!is_credible(0, u64::MAX));
     }
 }

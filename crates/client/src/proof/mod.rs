@@ -1,17 +1,19 @@
-//! Files with which a party proves an award, or a saved bid, to anyone who has the operators' keys.
+//! Files with which a party proves an award, or a saved bid or load, to anyone who has the operators' keys.
 //!
-//! [`Client::prove_award`](crate::Client::prove_award) and
-//! [`Client::prove_bids`](crate::Client::prove_bids) make a [`Proof`]. Its file has the proof
+//! [`Client::prove_award`](crate::Client::prove_award), [`Client::prove_bids`](crate::Client::prove_bids)
+//! and [`Client::prove_load`](crate::Client::prove_load) make a [`Proof`]. Its file has the proof
 //! itself under `encoded`, and in `proves` what follows from it, for people. [`verify_file`] works
 //! that out again, and refuses a file that says anything else.
 
 mod export;
+mod loads;
 mod unique_keys;
 
 use bulkhead_engine::{Engine, Participant};
 use bulkhead_primitives::{AuctionId, Certificate, Outcome, PublicKey, Roster, Window, codec};
 use bulkhead_protocol::{
     bidder::{REPLY_LIST_BYTES_MAX, Welcome},
+    load::Reference,
     receipt::{Receipt, ReceiptTally},
     result_view::ResultView,
     results::{Head, ProvedResults},
@@ -30,7 +32,7 @@ const FILE_FORMAT: &str = "bulkhead proof 1";
 const LIMITS_OF_BIDS: &str = "It does not show the values, or that no later version replaced \
     or withdrew them, or that they counted in a result. The keys of three operators could forge it.";
 
-/// Evidence about one party in one auction. Nothing in it is believed until it is verified.
+/// Evidence about one party in one auction, or one of its loads. Nothing in it is believed until it is verified.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proof {
     /// The cluster, the rule and the party.
@@ -59,6 +61,13 @@ pub enum Claim {
         sheets: Vec<(Sheet, Vec<Receipt>)>,
         /// Shows what was auctioned. Nothing that is signed says so before there is a result.
         result: Option<Box<VouchedResult>>,
+    },
+    /// A load was posted or cancelled in one round, and that was saved. Its terms stay encrypted.
+    Load {
+        /// The party's name for it.
+        reference: Reference,
+        /// Each sheet that has a row under that reference, with its receipts.
+        sheets: Vec<(Sheet, Vec<Receipt>)>,
     },
 }
 
@@ -111,6 +120,9 @@ pub enum Unproven {
     /// A sheet lacks a quorum of receipts that stand together.
     #[error("a sheet has too few receipts")]
     Receipts,
+    /// A sheet is not the party's, or has no row under the reference.
+    #[error("a sheet has no row of this party under this reference")]
+    Row,
     /// The readable part of the file has been edited.
     #[error("the file says something other than what it proves")]
     Misstated,
@@ -197,6 +209,7 @@ impl Proof {
                 sheets,
                 result,
             } => self.verify_bids(&roster, *auction, sheets, result.as_deref()),
+            Claim::Load { reference, sheets } => self.verify_load(&roster, reference, sheets),
         }
     }
 
@@ -213,7 +226,8 @@ impl Proof {
         let window = result.head.statement.window;
         let unreadable = |error: bulkhead_engine::Error| Unproven::Program(error.to_string());
 
-        let mut proves = self.heading("award", &engine, window, view.auction);
+        let mut proves = self.heading("award", &engine, window);
+        proves["auction"] = view.auction.into();
         self.add_listing(&mut proves, &engine, view);
         proves["stage"] = json!(interface.stages.get(usize::from(window.stage)));
         proves["head"] = json!(result.head.statement.link());
@@ -262,7 +276,8 @@ impl Proof {
             }
         }
         let engine = self.engine()?;
-        let mut proves = self.heading("saved bids", &engine, window, auction);
+        let mut proves = self.heading("saved bids", &engine, window);
+        proves["auction"] = auction.into();
 
         let mut bids = Vec::new();
         for ((sheet, _), signers) in sheets.iter().zip(signers_of_each) {
@@ -302,13 +317,12 @@ impl Proof {
             .map_err(|error| Unproven::Program(error.to_string()))
     }
 
-    fn heading(&self, kind: &str, engine: &Engine, window: Window, auction: AuctionId) -> Json {
+    fn heading(&self, kind: &str, engine: &Engine, window: Window) -> Json {
         json!({
             "kind": kind,
             "cluster": self.subject.genesis.id(),
             "rule": {"deployment": window.deployment, "hash": self.subject.program.hash},
             "round": window.round,
-            "auction": auction,
             "party": engine.interface().party_name(self.subject.party),
         })
     }

@@ -67,7 +67,7 @@ fn borrowed_bids_slots_and_postings_count() {
             exchange.results(&carrier).await,
             [0, 1, 2].map(|it| (it, won(500)))
         );
-        carrier.await_postings(NEXT.round).await;
+        carrier.await_listing(NEXT.round).await;
         let mut tickets = carrier.submit(NEXT, vec![offer(4, 400)]).await.unwrap();
         assert_eq!(tickets.remove(0).verdict().await.unwrap().fate, Fate::Saved);
     });

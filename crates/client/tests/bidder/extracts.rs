@@ -86,6 +86,7 @@ fn abort(answer: &mut Answer<Extract>) {
     let aborted = ExtractedResult {
         auction: 1,
         parameters: vec![SHIPPER.to_word(), 100],
+        load: None,
         guilty: Some(SHIPPER),
         public: Vec::new(),
         blamed: Vec::new(),

@@ -35,7 +35,7 @@ fn it_is_sent_all_that_it_follows_and_no_other_and_may_still_bid_anywhere() {
         let noted = sent.clone();
         let listening: Lie = Arc::new(move |_, reply| {
             if let Reply::Selection { auctions, .. } = &reply {
-                noted.lock().extend(auctions.iter().map(|it| it.0));
+                noted.lock().extend(auctions.iter().map(|it| it.auction));
             }
             Some(reply)
         });

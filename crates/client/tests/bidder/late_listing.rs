@@ -28,7 +28,7 @@ async fn carrier_during_the_listing(exchange: &Exchange) -> Client {
     let listed_at = world.now() + 5 * SUSPECT_AFTER;
     let lie: Lie = Arc::new(move |_, reply| match reply {
         _ if world.now() >= listed_at => Some(reply),
-        Reply::Postings { .. } => None,
+        Reply::Listed { .. } => None,
         _ => Some(with_nothing_listed(reply)),
     });
     exchange.client_hearing(CARRIER, lie).await

@@ -1,10 +1,8 @@
 //! A request that is repeated under its name costs nothing, and gets the first one's fate.
 
-use crate::{
-    A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, versions::hiding, won,
-};
-use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Post, RequestName};
-use bulkhead_protocol::{bidder::Reply, limits::Quota, posting::PostingFate, sheet::Refusal};
+use crate::{A_WHILE, deaf_to_receipts, exchange::*, set_reserves, test, test_with, won};
+use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Post, PostOptions, RequestName};
+use bulkhead_protocol::{bidder::Reply, limits::Quota, sheet::Refusal};
 use bulkhead_simulator::LinkConditions;
 use futures::future::join_all;
 use serde_json::json;
@@ -193,50 +191,49 @@ fn a_repeat_gets_the_first_fate_when_the_round_is_over_and_no_operator_answers()
     });
 }
 
+/// Posts load 7 under one name. `None` if it is not saved in a while.
+async fn post_load(exchange: &Exchange, shipper: &Client, reserve: u32) -> Option<(Fate, bool)> {
+    let options = PostOptions {
+        name: Some(RequestName::new("load")),
+        seen: 0,
+    };
+    let saving = async {
+        let posted = shipper
+            .post(vec![load(7, 100, Some(reserve))], options)
+            .await;
+        let ticket = posted.unwrap().tickets.remove(0);
+        let is_repeat = ticket.is_repeat;
+        (ticket.verdict().await.unwrap().fate, is_repeat)
+    };
+    exchange.world.host().timeout(A_WHILE, saving).await
+}
+
 #[test]
-fn a_repeated_post_signs_neither_terms_nor_a_posting() {
+fn a_repeated_post_signs_nothing_after_a_crash_or_in_a_later_round() {
     test(async |exchange| {
         for is_repeat in [false, true] {
             exchange.machine(SHIPPER).crash();
             let shipper = exchange.client(SHIPPER).await;
-            let name = Some(RequestName::new("load"));
-            let posting = shipper.post_named(WINDOW, name, vec![load(7, 100, Some(500))]);
-            let ticket = posting.await.unwrap().remove(0);
-            assert_eq!(ticket.is_repeat, is_repeat);
-            assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
-            assert_eq!(shipper.sheets(NEXT.round).await.unwrap().len(), 1);
+            let outcome = post_load(&exchange, &shipper, 500).await;
+            assert_eq!(outcome, Some((Fate::Saved, is_repeat)));
         }
         assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
+
+        exchange.machine(SHIPPER).crash();
+        exchange.admin.close(WINDOW).await;
+        let shipper = exchange.client(SHIPPER).await;
+        shipper.await_listing(NEXT.round).await;
+        let outcome = post_load(&exchange, &shipper, 500).await;
+        assert_eq!(outcome, Some((Fate::Saved, true)));
+        assert!(shipper.sheets(NEXT.round).await.unwrap().is_empty());
     });
 }
 
-/// A shipper that may give one set of terms in a round.
-fn with_room_for_one_bid() -> Setup {
-    let quota = Quota {
-        bids: 1,
-        ..Quota::UNLIMITED
-    };
-    Setup {
-        quota,
-        ..Setup::default()
-    }
-}
-
-/// Posts load 7 under one name. `None` if its terms are not saved in a while.
-async fn post_load(exchange: &Exchange, shipper: &Client, reserve: u32) -> Option<(Fate, bool)> {
-    let name = Some(RequestName::new("load"));
-    let posting = shipper.post_named(WINDOW, name, vec![load(7, 100, Some(reserve))]);
-    let tickets = exchange.world.host().timeout(A_WHILE, posting).await?;
-    let ticket = tickets.unwrap().remove(0);
-    let is_repeat = ticket.is_repeat;
-    Some((ticket.verdict().await.unwrap().fate, is_repeat))
-}
-
-/// A shipper that has given up so often on posting load 7, while it could reach nobody.
+/// A shipper that has given up so often on posting load 7, while it could reach nobody. The row has been
+/// saved since.
 async fn after_an_outage(exchange: &Exchange, attempts: usize) -> Client {
     let shipper = exchange.client(SHIPPER).await;
     shipper.take_stock(WINDOW).await;
-    shipper.take_stock(NEXT).await;
     let machine = exchange.machine(SHIPPER);
     machine.set_weather(Some(LinkConditions {
         loss: 1.0,
@@ -246,34 +243,36 @@ async fn after_an_outage(exchange: &Exchange, attempts: usize) -> Client {
         assert_eq!(post_load(exchange, &shipper, 500).await, None);
     }
     machine.set_weather(None);
-    shipper
-}
-
-/// Waits until the first terms are saved, and so have used the quota.
-async fn await_terms(exchange: &Exchange, shipper: &Client) {
     for _ in 0..100 {
-        let sheets = shipper.sheets(NEXT.round).await.unwrap();
+        let sheets = shipper.sheets(WINDOW.round).await.unwrap();
         if sheets.iter().any(|it| it.fate == Some(Fate::Saved)) {
-            return;
+            return shipper;
         }
         exchange.world.sleep(A_WHILE).await;
     }
-    panic!("no terms were saved");
+    panic!("the row was not saved");
 }
 
 #[test]
-fn repeats_of_a_post_that_waited_for_its_terms_in_vain_sign_no_more_terms() {
-    test_with(with_room_for_one_bid(), async |exchange| {
+fn repeats_of_a_post_in_an_outage_use_no_more_quota() {
+    let quota = Quota {
+        postings: 1,
+        ..Quota::UNLIMITED
+    };
+    let setup = Setup {
+        quota,
+        ..Setup::default()
+    };
+    test_with(setup, async |exchange| {
         let shipper = after_an_outage(&exchange, 3).await;
-        await_terms(&exchange, &shipper).await;
-        assert_eq!(shipper.sheets(NEXT.round).await.unwrap().len(), 1);
+        assert_eq!(shipper.sheets(WINDOW.round).await.unwrap().len(), 1);
         // No value is compared here either.
         let outcome = post_load(&exchange, &shipper, 450).await;
         assert_eq!(outcome, Some((Fate::Saved, true)));
 
         exchange.admin.close(WINDOW).await;
         let carrier = exchange.client(CARRIER).await;
-        carrier.await_postings(NEXT.round).await;
+        carrier.await_listing(NEXT.round).await;
         let mut tickets = carrier.submit(NEXT, vec![offer(0, 400)]).await.unwrap();
         assert_eq!(tickets.remove(0).verdict().await.unwrap().fate, Fate::Saved);
         exchange.admin.close(NEXT).await;
@@ -286,49 +285,15 @@ fn repeats_of_a_post_that_waited_for_its_terms_in_vain_sign_no_more_terms() {
 }
 
 #[test]
-fn such_a_repeat_undoes_no_later_withdrawal() {
+fn such_a_repeat_undoes_no_later_cancellation() {
     test(async |exchange| {
         let shipper = after_an_outage(&exchange, 1).await;
-        await_terms(&exchange, &shipper).await;
-        assert_eq!(post(&shipper, Post::withdrawal(7)).await, Fate::Saved);
+        assert_eq!(post(&shipper, Post::cancel(7)).await, Fate::Saved);
         let outcome = post_load(&exchange, &shipper, 500).await;
         assert_eq!(outcome, Some((Fate::Saved, true)));
         exchange.admin.close(WINDOW).await;
-        let posted = shipper.postings(NEXT.round).await.unwrap();
-        assert_eq!(posted[0].fate, PostingFate::Withdrawn);
-    });
-}
-
-#[test]
-fn nor_does_a_repeat_after_a_crash_between_terms_and_posting_sign_more() {
-    test(async |exchange| {
-        let first = after_an_outage(&exchange, 1).await;
-        await_terms(&exchange, &first).await;
-        exchange.machine(SHIPPER).crash();
-        let shipper = exchange.client(SHIPPER).await;
-        let (fate, _) = post_load(&exchange, &shipper, 500).await.unwrap();
-        assert_eq!(fate, Fate::Saved);
-        let sheets = shipper.sheets(NEXT.round).await.unwrap();
-        assert_eq!(sheets.len(), 1, "the repeat has signed the terms again");
-    });
-}
-
-/// Neither is shown the other's sheet. Two sheets with one version would be equivocation.
-#[test]
-fn a_backup_and_its_original_that_both_go_on_from_the_same_terms_sign_one_sheet() {
-    test(async |exchange| {
-        let original = after_an_outage(&exchange, 1).await;
-        await_terms(&exchange, &original).await;
-        let backup = exchange.machine(SHIPPER).image();
-        let outcome = post_load(&exchange, &original, 500).await;
-        assert_eq!(outcome, Some((Fate::Saved, true)));
-
-        exchange.machine(SHIPPER).restore(&backup);
-        let restored = exchange.client_hearing(SHIPPER, hiding()).await;
-        // Its own range must not pass for a rival's.
-        restored.take_stock(WINDOW).await;
-        assert_eq!(post_load(&exchange, &restored, 500).await, outcome);
-        assert_eq!(sheets_at_operators(&exchange, SHIPPER).await, 1);
+        let cancelled = ("7".into(), bulkhead_protocol::load::Ending::Cancelled);
+        assert_eq!(ends(&shipper, NEXT.round).await, [cancelled]);
     });
 }
 

@@ -1,4 +1,4 @@
-//! Postings and their terms take their versions from a reserved range, as bids do.
+//! The rows of loads take their versions from a reserved range, as bids do.
 
 use crate::{A_WHILE, exchange::*, test, withheld::withholding};
 use bulkhead_client::{Client, Ending, Error, Fate, Focus, Post};
@@ -27,7 +27,7 @@ fn hiding() -> Lie {
 async fn miles_and_price(exchange: &Exchange) -> (u64, Json) {
     exchange.admin.close(WINDOW).await;
     let carrier = exchange.client(CARRIER).await;
-    carrier.await_postings(NEXT.round).await;
+    carrier.await_listing(NEXT.round).await;
     let listing = carrier.auctions(NEXT.round, Interest::All).await;
     assert_eq!(listing.len(), 1, "the load is not listed");
     let mut tickets = carrier.submit(NEXT, vec![offer(0, 400)]).await.unwrap();
@@ -90,23 +90,7 @@ fn a_change_that_another_process_outranks_is_contested_until_it_is_posted_again(
     test(async |exchange| {
         let (older, is_deaf) = outranked(&exchange).await;
         is_deaf.store(false, Relaxed);
-        assert_eq!(post(&older, load(7, 100, None)).await, Fate::Contested);
-        assert_eq!(post(&older, load(7, 100, Some(500))).await, Fate::Saved);
-        assert_eq!(miles_and_price(&exchange).await, (100, json!(500)));
-    });
-}
-
-#[test]
-fn contested_terms_post_nothing() {
-    test(async |exchange| {
-        let (older, is_deaf) = outranked(&exchange).await;
-        is_deaf.store(false, Relaxed);
-        let outcome = older.post(WINDOW, vec![load(7, 100, Some(500))]).await;
-        let Err(Error::Orders(complaints)) = outcome else {
-            panic!("it was posted with contested terms");
-        };
-        assert!(complaints[0].1.contains("another process"));
-        assert_eq!(older.sheets(WINDOW.round).await.unwrap().len(), 1);
+        assert_eq!(post(&older, load(7, 100, Some(600))).await, Fate::Contested);
         assert_eq!(post(&older, load(7, 100, Some(500))).await, Fate::Saved);
         assert_eq!(miles_and_price(&exchange).await, (100, json!(500)));
     });
@@ -119,7 +103,7 @@ fn after_the_close_only_the_references_of_the_other_process_are_contested() {
         let (older, is_deaf) = outranked(&exchange).await;
         let mut tickets = Vec::new();
         for reference in [7, 8] {
-            let posting = older.post(WINDOW, vec![load(reference, 100, None)]);
+            let posting = sign_posts(&older, vec![load(reference, 100, None)]);
             tickets.append(&mut posting.await.unwrap());
         }
         exchange.world.sleep(A_WHILE).await;
@@ -140,7 +124,7 @@ fn a_given_version_may_not_reach_into_the_ranges() {
             version: Some(version),
             ..load(7, 900, Some(900))
         };
-        let outcome = shipper.post(WINDOW, vec![with_version(RANGE + 1)]).await;
+        let outcome = sign_posts(&shipper, vec![with_version(RANGE + 1)]).await;
         assert!(matches!(outcome, Err(Error::Orders(_))));
         assert_eq!(post(&shipper, with_version(RANGE)).await, Fate::Saved);
 
@@ -151,7 +135,7 @@ fn a_given_version_may_not_reach_into_the_ranges() {
     });
 }
 
-/// The range is won by an appeal in the posting's round, and the terms are signed unread in the next.
+/// The range is won by an appeal, and the row is signed unread.
 #[test]
 fn a_load_is_posted_with_its_terms_while_two_operators_withhold_and_one_is_away() {
     test(async |exchange| {
@@ -165,8 +149,8 @@ fn a_load_is_posted_with_its_terms_while_two_operators_withhold_and_one_is_away(
         let shipper = exchange.client_hearing(SHIPPER, lie).await;
         let showing_sheets = async {
             exchange.world.sleep(A_WHILE).await;
-            let terms = shipper.sheets(NEXT.round).await.unwrap();
-            assert_eq!(terms.len(), 1, "the terms have waited for the sheets");
+            let signed = shipper.sheets(WINDOW.round).await.unwrap();
+            assert_eq!(signed.len(), 1, "the row has waited for the sheets");
             is_signed.store(true, Relaxed);
         };
         let (fate, ()) = futures::join!(post(&shipper, load(7, 100, Some(500))), showing_sheets);
@@ -176,18 +160,32 @@ fn a_load_is_posted_with_its_terms_while_two_operators_withhold_and_one_is_away(
     });
 }
 
-/// No appeal brings a receipt. The price is a load that is not posted, and never one without its terms.
+/// A load and its terms are one sheet, so neither counts without the other.
 #[test]
-fn terms_with_four_receipts_post_nothing() {
+fn a_load_whose_poster_heard_no_receipt_and_lost_its_disk_runs_with_its_terms() {
     test(async |exchange| {
-        let lie: Lie = Arc::new(|operator, reply| {
-            (operator.0 < 4 || !matches!(reply, Reply::Receipt(_))).then_some(reply)
-        });
-        let shipper = exchange.client_hearing(SHIPPER, lie).await;
-        let posting = shipper.post(WINDOW, vec![load(7, 100, Some(500))]);
-        let host = exchange.world.host();
-        assert!(host.timeout(A_WHILE, posting).await.is_none());
-        exchange.admin.close(WINDOW).await;
-        assert_eq!(shipper.postings(NEXT.round).await, Some(Vec::new()));
+        let with_version = |version, reserve| Post {
+            version: Some(version),
+            ..load(7, 100, Some(reserve))
+        };
+        let deaf: Lie = Arc::new(|_, reply| (!matches!(reply, Reply::Receipt(_))).then_some(reply));
+        let before = exchange.client_hearing(SHIPPER, deaf).await;
+        let saving = post(&before, with_version(1, 500));
+        assert!(
+            exchange
+                .world
+                .host()
+                .timeout(A_WHILE, saving)
+                .await
+                .is_none()
+        );
+        exchange.machine(SHIPPER).wipe();
+        drop(before);
+
+        // A second sheet under that version would void the first.
+        let after = exchange.client(SHIPPER).await;
+        let outcome = sign_posts(&after, vec![with_version(1, 450)]).await;
+        assert!(matches!(outcome, Err(Error::Orders(_))));
+        assert_eq!(miles_and_price(&exchange).await, (100, json!(500)));
     });
 }

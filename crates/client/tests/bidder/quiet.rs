@@ -5,7 +5,7 @@ use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_primitives::{Time, Window, codec};
 use bulkhead_protocol::{
     admin::Phase,
-    bidder::{Interest, Reply, selection_digest},
+    bidder::{Interest, Listed, Reply, selection_digest},
     motion::{Change, Schedule},
 };
 use bulkhead_simulator::Simulation;
@@ -243,10 +243,16 @@ fn a_listing_comes_from_one_operator_and_only_once() {
 #[test]
 fn two_cheaters_can_neither_hide_nor_forge_nor_hold_up_an_auction() {
     let honest: Vec<_> = (0..).zip(many_auctions().auctions).collect();
-    let mut hidden = honest.clone();
+    let listed = |(auction, parameters)| Listed {
+        auction,
+        parameters,
+        load: None,
+    };
+    let page = Vec::from_iter(honest.iter().cloned().map(listed));
+    let mut hidden = page.clone();
     hidden.remove(500);
-    let mut forged = honest.clone();
-    forged[500].1[1] = 7;
+    let mut forged = page;
+    forged[500].parameters[1] = 7;
     for false_page in [Some(hidden), Some(forged), None] {
         let honest = honest.clone();
         test_with(many_auctions(), |exchange| async move {

@@ -7,8 +7,8 @@ use crate::{
     set_reserves, test_with,
     withheld::withholding,
 };
-use bulkhead_client::{Client, Error, Fate, Order, Post, PostingFate};
-use bulkhead_protocol::{bidder::Reply, limits::Quota};
+use bulkhead_client::{Client, Error, Fate, Order, Post};
+use bulkhead_protocol::{bidder::Reply, limits::Quota, load::Ending};
 use bulkhead_simulator::LinkConditions;
 use serde_json::json;
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -110,16 +110,14 @@ fn a_poster_at_its_quota_withdraws_after_a_lost_disk() {
         exchange.machine(SHIPPER).wipe();
         let shipper = exchange.client(SHIPPER).await;
         for reference in 0..12 {
-            let fate = post(&shipper, Post::withdrawal(reference)).await;
+            let fate = post(&shipper, Post::cancel(reference)).await;
             assert_eq!(fate, Fate::Saved);
         }
-        // It would be one more reference in the round.
-        let unknown = shipper.post(WINDOW, vec![Post::withdrawal(12)]);
-        assert!(is_over_quota(unknown.await));
+        // A cancellation takes no quota, even if it finds no load.
+        assert_eq!(post(&shipper, Post::cancel(12)).await, Fate::Saved);
         exchange.admin.close(WINDOW).await;
-        let postings = shipper.postings(NEXT.round).await.unwrap();
-        let fates = Vec::from_iter(postings.iter().map(|it| it.fate));
-        assert_eq!(fates, [PostingFate::Withdrawn; 12]);
+        let cancelled = (0..12).map(|reference| (reference.to_string(), Ending::Cancelled));
+        assert_eq!(ends(&shipper, NEXT.round).await, Vec::from_iter(cancelled));
     });
 }
 
@@ -144,14 +142,14 @@ fn nor_more_than_two_quotas_of_postings() {
     test_with(lane(QUOTA), async |mut exchange| {
         for loss in 0..4 {
             let shipper = after_a_lost_disk(&exchange, SHIPPER).await;
-            let outcome = shipper.post(WINDOW, loads(0..10)).await;
+            let outcome = sign_posts(&shipper, loads(0..10)).await;
             assert_eq!(is_over_quota(outcome), loss >= 2, "after {loss} losses");
             exchange.world.sleep(Duration::from_secs(1)).await;
             exchange.restart();
         }
         let shipper = after_a_lost_disk(&exchange, SHIPPER).await;
-        assert!(is_over_quota(shipper.post(WINDOW, loads(0..5)).await));
-        shipper.post(WINDOW, loads(0..4)).await.unwrap();
+        assert!(is_over_quota(sign_posts(&shipper, loads(0..5)).await));
+        sign_posts(&shipper, loads(0..4)).await.unwrap();
         assert_eq!(send(&shipper, terms(0, 500)).await, Fate::Saved);
     });
 }

@@ -153,18 +153,6 @@ fn so_it_is_in_a_group_with_four_shards() {
     });
 }
 
-#[test]
-#[should_panic(expected = "a saved posting has no proof")]
-fn a_saved_posting_can_be_proved_as_a_bid_can() {
-    test_with(Setup::default(), |exchange| async move {
-        let shipper = exchange.client(SHIPPER).await;
-        assert_eq!(post(&shipper, load(1, 100, Some(500))).await, Fate::Saved);
-        crate::away::close(&exchange, 0).await;
-        let proof = shipper.prove_bids(1, 0).await;
-        assert!(proof.is_ok(), "a saved posting has no proof");
-    });
-}
-
 /// The salt and the stream of each seed's part of the pad.
 fn disclosed(proof: &Proof) -> Vec<(&[u8], &[u8])> {
     let Claim::Award { disclosure, .. } = &proof.claim else {

@@ -354,9 +354,9 @@ fn an_appeal_outside_the_intake_shard_is_not_passed_on_and_moves_no_close() {
     }
 }
 
-/// A posting's terms belong to the next round. Its close is a period away, as ours is here.
+/// The close is a period away.
 #[test]
-fn an_appeal_for_terms_gets_a_range_only_if_five_grant() {
+fn an_early_appeal_gets_a_range_only_if_five_grant() {
     let cheats: [(Cheat, bool); 2] = [(|_, _, answer| Some(answer), true), (silent, false)];
     for (cheat, is_granted) in cheats {
         let mut rush = Rush::beginning(LEAD, cheat);

@@ -9,10 +9,9 @@ use crate::{
 use bulkhead_protocol::{
     fixtures::{QUOTA, bidder_key, header, motion},
     limits::Quota,
+    load::{CarriedRows, LOADS_A_POSTING, LoadRow, Offer, PostingId, Span, Terms},
     motion::Change,
-    posting::Posting,
     sheet::Bid,
-    terms::{PostingId, Terms},
 };
 
 /// As many sheets of one party as a book may hold at first.
@@ -192,13 +191,14 @@ fn a_party_has_its_quota_of_bids_in_each_clearing_shard_and_no_more_in_any() {
 fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
     let bench = Bench::new(0);
     let mut usage = Usage::default();
-    let mut send = |only_withdraws, bids: u64, postings: u64| {
+    let mut send = |only_withdraws, bids: u64, rows: u64| {
         let summary = Summary {
             later_key: None,
             version_height: 0,
             only_withdraws,
             bids: [(0, bids as u16)].into(),
-            postings: postings as u32,
+            postings: if only_withdraws { 0 } else { rows as u32 },
+            cancellations: if only_withdraws { rows as u32 } else { 0 },
             ..Summary::of(&bench.sheet(0, 0), 1)
         };
         let room = usage.check_room(&summary, Allowance::RECEIPTS, &bench.ledger);
@@ -214,15 +214,14 @@ fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
         Err(Refusal::OverSheetQuota(QUOTA.sheets))
     );
 
-    assert_eq!(send(true, QUOTA.bids, QUOTA.postings), Ok(()));
+    // That is all that it can hold, and all that it has just posted.
+    let loads = (LOADS_A_POSTING + 1) * QUOTA.postings;
+    assert_eq!(send(true, QUOTA.bids, loads), Ok(()));
     assert_eq!(
         send(true, 1, 0),
         Err(Refusal::OverWithdrawalQuota(QUOTA.bids))
     );
-    assert_eq!(
-        send(true, 0, 1),
-        Err(Refusal::OverWithdrawalQuota(QUOTA.postings))
-    );
+    assert_eq!(send(true, 0, 1), Err(Refusal::OverWithdrawalQuota(loads)));
     for _ in 1..QUOTA.sheets {
         assert_eq!(send(true, 0, 0), Ok(()));
     }
@@ -237,33 +236,42 @@ fn one_value_in_a_sheet_keeps_it_out_of_the_quota_for_withdrawals() {
     let mut header = header(SHARD, party(0), 0);
     let bid = header.bids[0];
     header.bids[0].withdrawn = true;
-    let posting = |parameters| Posting {
-        reference: 1,
+    let row = |offer| LoadRow {
+        reference: 1.into(),
         version: 1,
-        parameters,
+        offer,
     };
-    header.postings.push(posting(None));
+    header.loads.push(row(None));
     assert!(header.only_withdraws());
 
-    let terms = Terms {
-        posting: PostingId::new(1, 1, &[]),
-        input: 1,
+    let offer = Offer {
+        parameters: Vec::new(),
+        span: Span::once(1),
+        seen: 0,
+        inputs: Vec::new(),
     };
     let mut mixed = [header.clone(), header.clone(), header];
     mixed[0].bids.push(bid);
-    mixed[1].postings.push(posting(Some(Vec::new())));
-    mixed[2].terms.push(terms);
+    mixed[1].loads.push(row(Some(Box::new(offer))));
+    mixed[2].carried_rows = carried_terms(1);
     assert!(!mixed.iter().any(|header| header.only_withdraws()));
 }
 
-#[test]
-fn terms_take_room_in_every_clearing_shard() {
-    let mut sheet = Bench::new(0).sheet(0, 0);
+fn carried_terms(count: usize) -> Option<Box<CarriedRows>> {
     let terms = Terms {
         posting: PostingId::new(1, 1, &[]),
         input: 1,
     };
-    sheet.header.terms = vec![terms; 3];
+    Some(Box::new(CarriedRows {
+        postings: Vec::new(),
+        terms: vec![terms; count],
+    }))
+}
+
+#[test]
+fn carried_terms_take_room_in_every_clearing_shard() {
+    let mut sheet = Bench::new(0).sheet(0, 0);
+    sheet.header.carried_rows = carried_terms(3);
     assert_eq!(*Summary::of(&sheet, 2).bids, [(0, 4), (1, 3)]);
 }
 

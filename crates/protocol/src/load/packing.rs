@@ -1,8 +1,8 @@
 //! The bytes of a [report's](RoundReport) pages.
 //!
-//! Every load of the market goes through the log in these, so nothing is said twice. What a sheet's rows
-//! have in common is stated once, the parameters leave out their poster, and each reference gives only
-//! what follows the prefix that it shares with the one before (front coding).
+//! Every load of the market goes through the log in these, so nothing is said twice. A row states only
+//! how it differs from the one before, its parameters leave out their poster, and its reference gives
+//! only what follows the prefix that the two share (front coding).
 
 use super::{
     Offer, PadName, Reference, ReportedPost, ReportedRow, RoundReport, RowTerms, RunEnd, Span,
@@ -10,182 +10,163 @@ use super::{
 use crate::input_schema::InputSchema;
 use bulkhead_primitives::{AuctionId, Party, codec};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-/// A page ends with the row that brings it to about this size.
+/// A page ends with the item that brings it to this size.
 pub const PAGE_BYTES: usize = 64 << 10;
-pub const RUN_END_BYTES_MAX: u64 = 10;
+pub const RUN_END_BYTES_MAX: u64 = 16;
 
-#[derive(Default, Serialize, Deserialize)]
-struct Page {
-    /// Each has the distance from the auction before, and the [code](code_of) of its end.
-    run_ends: Vec<(AuctionId, u64)>,
-    sheets: Vec<SheetPart>,
-}
-
-/// Rows of one party whose terms, if they have any, are in one sheet.
+/// A page is a series of these.
 #[derive(Serialize, Deserialize)]
-struct SheetPart {
-    party: Party,
-    pad: Option<PadName>,
-    batches: Vec<Batch>,
+enum Item {
+    /// The end of the run with the next number, after skipping so many.
+    RunEnd(AuctionId, RunEnd),
+    /// The same for the usual end, with no run skipped and a winner of the last winner's role.
+    NextAwardedTo(u32),
+    /// The rows from here on have this.
+    Shape(Shape),
+    /// The rows from here on are this party's, and have this pad and a version that [differs](difference) so.
+    Source(Party, Option<PadName>, u64),
+    /// The next row's terms start here in their pad, and not where those before it end.
+    Offset(u32),
+    /// The length of the shared prefix, and the rest of the reference. Then follow the row's parameters,
+    /// and its terms' plaintext and ciphertext, all without lengths.
+    Row(u8, Vec<u8>),
 }
 
-/// Rows that differ only in their references, parameters and terms.
-#[derive(Serialize, Deserialize)]
-struct Batch {
-    common: Common,
-    /// Of the first row's terms. The others' follow without a gap.
-    offset: u32,
-    /// For each row, the length of the shared prefix, and the rest.
-    references: Vec<(u8, Vec<u8>)>,
-    words: Vec<u64>,
-    plaintext: Vec<u8>,
-    ciphertext: Vec<u8>,
-}
-
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Common {
-    post: Option<CommonPost>,
+/// What most rows of a round have in common.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Shape {
+    post: Option<PostShape>,
     cancels: bool,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
-struct CommonPost {
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct PostShape {
     stage: u8,
-    version: u64,
     span: Span,
     seen: u64,
     inputs: Vec<u8>,
     is_equivocated: bool,
 }
 
-impl Common {
+impl Shape {
     fn of(row: &ReportedRow) -> Self {
-        let common = |post: &ReportedPost| CommonPost {
+        let shape = |post: &ReportedPost| PostShape {
             stage: post.stage,
-            version: post.version,
             span: post.offer.span,
             seen: post.offer.seen,
             inputs: post.offer.inputs.clone(),
             is_equivocated: post.is_equivocated,
         };
         Self {
-            post: row.post.as_ref().map(common),
+            post: row.post.as_ref().map(shape),
             cancels: row.cancels,
         }
     }
 }
 
-const FIRST_WINNER_CODE: u64 = 3;
-
-fn code_of(end: RunEnd) -> u64 {
-    match end {
-        RunEnd::Untold => 0,
-        RunEnd::TermsSpent => 1,
-        RunEnd::Awarded(None) => 2,
-        RunEnd::Awarded(Some(winner)) => FIRST_WINNER_CODE + winner.to_word(),
-    }
+/// The versions of one round differ mostly in their heights, which this makes the low bits.
+fn difference(one: u64, other: u64) -> u64 {
+    (one ^ other).rotate_left(32)
 }
 
-fn end_of(code: u64) -> RunEnd {
-    match code {
-        0 => RunEnd::Untold,
-        1 => RunEnd::TermsSpent,
-        2 => RunEnd::Awarded(None),
-        _ => RunEnd::Awarded(Some(Party::from_word(code - FIRST_WINNER_CODE))),
-    }
+/// What the items so far have said. It begins anew with each page.
+#[derive(Default)]
+struct Context {
+    next_auction: AuctionId,
+    winners_role: u8,
+    shape: Shape,
+    party: Option<Party>,
+    pad: Option<PadName>,
+    version: u64,
+    offset: u32,
+    reference: Vec<u8>,
 }
 
-/// Whether a load has its poster in this word of its parameters.
-fn names_poster(form: &InputSchema, word: usize) -> bool {
-    form.party_words.contains(&word)
+impl Context {
+    fn note_run_end(&mut self, auction: AuctionId, end: RunEnd) {
+        self.next_auction = auction.saturating_add(1);
+        if let RunEnd::Awarded(Some(winner)) = end {
+            self.winners_role = winner.role;
+        }
+    }
 }
 
 /// A page that is being filled.
 #[derive(Default)]
 struct Packer {
-    page: Page,
-    page_bytes: usize,
-    last_auction: AuctionId,
-    last_reference: Vec<u8>,
+    bytes: Vec<u8>,
+    context: Context,
 }
 
 impl Packer {
+    fn add(&mut self, item: &Item) {
+        codec::append(&mut self.bytes, item);
+    }
+
     fn add_run_end(&mut self, auction: AuctionId, end: RunEnd) {
-        let packed = (auction - self.last_auction, code_of(end));
-        self.last_auction = auction;
-        self.page_bytes += codec::encoded_bytes(&packed);
-        self.page.run_ends.push(packed);
+        match (auction - self.context.next_auction, end) {
+            (0, RunEnd::Awarded(Some(winner))) if winner.role == self.context.winners_role => {
+                self.add(&Item::NextAwardedTo(winner.number));
+            }
+            (skipped, _) => self.add(&Item::RunEnd(skipped, end)),
+        }
+        self.context.note_run_end(auction, end);
     }
 
     fn add_row(&mut self, row: &ReportedRow, form: &InputSchema) {
+        let terms = row.post.as_ref().and_then(|post| post.terms.as_ref());
+        self.state_context_of(row, terms);
         let text = row.reference.as_str().as_bytes();
-        let pairs = text.iter().zip(&self.last_reference);
+        let pairs = text.iter().zip(&self.context.reference);
         let shared = pairs.take_while(|(one, other)| one == other).count();
-        let reference = (shared as u8, text[shared..].to_vec());
-        self.last_reference = text.to_vec();
+        self.add(&Item::Row(shared as u8, text[shared..].to_vec()));
+        self.context.reference = text.to_vec();
 
-        let mut row_bytes = codec::encoded_bytes(&reference);
-        let batch = self.batch_for(row);
-        batch.references.push(reference);
-        if let Some(post) = &row.post {
-            for (index, word) in post.offer.parameters.iter().enumerate() {
-                if !names_poster(form, index) {
-                    row_bytes += codec::encoded_bytes(word);
-                    batch.words.push(*word);
-                }
-            }
-            if let Some(terms) = &post.terms {
-                row_bytes += terms.plaintext.len() + terms.ciphertext.len();
-                batch.plaintext.extend_from_slice(&terms.plaintext);
-                batch.ciphertext.extend_from_slice(&terms.ciphertext);
+        let parameters = row.post.iter().flat_map(|post| &post.offer.parameters);
+        for (index, word) in parameters.enumerate() {
+            if !form.party_words.contains(&index) {
+                codec::append(&mut self.bytes, word);
             }
         }
-        self.page_bytes += row_bytes;
+        if let Some(terms) = terms {
+            self.bytes.extend_from_slice(&terms.plaintext);
+            self.bytes.extend_from_slice(&terms.ciphertext);
+            self.context.offset += terms.ciphertext.len() as u32;
+        }
     }
 
-    /// The last batch if the row can join it, and otherwise a new one.
-    fn batch_for(&mut self, row: &ReportedRow) -> &mut Batch {
-        let terms = row.post.as_ref().and_then(|post| post.terms.as_ref());
+    fn state_context_of(&mut self, row: &ReportedRow, terms: Option<&RowTerms>) {
+        let shape = Shape::of(row);
+        if shape != self.context.shape {
+            self.add(&Item::Shape(shape.clone()));
+            self.context.shape = shape;
+        }
+        let context = &self.context;
         let pad = terms.map(|terms| terms.pad);
-        let sheets = &mut self.page.sheets;
-        let is_its_sheet = |part: &SheetPart| part.party == row.party && part.pad == pad;
-        if !sheets.last().is_some_and(is_its_sheet) {
-            let part = SheetPart {
-                party: row.party,
+        let version = row.post.as_ref().map_or(context.version, |it| it.version);
+        if (Some(row.party), pad, version) != (context.party, context.pad, context.version) {
+            self.add(&Item::Source(
+                row.party,
                 pad,
-                batches: Vec::new(),
-            };
-            self.page_bytes += codec::encoded_bytes(&part);
-            sheets.push(part);
+                difference(version, context.version),
+            ));
+            self.context.party = Some(row.party);
+            self.context.pad = pad;
+            self.context.version = version;
+            self.context.offset = 0;
         }
-        let last_sheet = sheets.len() - 1;
-        let batches = &mut sheets[last_sheet].batches;
-
-        let common = Common::of(row);
-        let offset = terms.map_or(0, |terms| terms.offset);
-        let goes_on = |batch: &Batch| {
-            batch.common == common && batch.offset + batch.ciphertext.len() as u32 == offset
-        };
-        if !batches.last().is_some_and(goes_on) {
-            let batch = Batch {
-                common,
-                offset,
-                references: Vec::new(),
-                words: Vec::new(),
-                plaintext: Vec::new(),
-                ciphertext: Vec::new(),
-            };
-            self.page_bytes += codec::encoded_bytes(&batch);
-            batches.push(batch);
+        if let Some(terms) = terms
+            && terms.offset != self.context.offset
+        {
+            self.add(&Item::Offset(terms.offset));
+            self.context.offset = terms.offset;
         }
-        let last_batch = batches.len() - 1;
-        &mut batches[last_batch]
     }
 
     fn cut_at(&mut self, page_bytes: usize) -> Option<Bytes> {
-        (self.page_bytes >= page_bytes).then(|| codec::encode(&std::mem::take(self).page))
+        (self.bytes.len() >= page_bytes).then(|| std::mem::take(self).bytes.into())
     }
 }
 
@@ -204,100 +185,119 @@ pub fn pack(report: &RoundReport, form: &InputSchema) -> Vec<Bytes> {
     pages
 }
 
-/// A page that no honest worker could have made adds less, or nothing.
+/// A page that no honest worker could have made is read up to its first flaw.
 pub fn unpack(bytes: &[u8], form: &InputSchema, report: &mut RoundReport) {
-    let page: Page = codec::decode(bytes).unwrap_or_default();
-    let mut auction: AuctionId = 0;
-    for (distance, code) in page.run_ends {
-        auction = auction.saturating_add(distance);
-        report.run_ends.push((auction, end_of(code)));
+    let mut unpacker = Unpacker {
+        rest: bytes,
+        context: Context::default(),
+        form,
+    };
+    while unpacker.read_item(report).is_some() {}
+}
+
+struct Unpacker<'a> {
+    rest: &'a [u8],
+    context: Context,
+    form: &'a InputSchema,
+}
+
+impl Unpacker<'_> {
+    fn decode<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let (value, rest) = codec::decode_start(self.rest).ok()?;
+        self.rest = rest;
+        Some(value)
     }
-    let mut text = Vec::new();
-    for part in page.sheets {
-        for batch in part.batches {
-            let mut rows = Unpacker {
-                party: part.party,
-                pad: part.pad,
-                offset: batch.offset,
-                words: batch.words.into_iter(),
-                plaintext: batch.plaintext.into(),
-                ciphertext: batch.ciphertext.into(),
-            };
-            for (shared, rest) in batch.references {
-                text.truncate(shared.into());
-                text.extend(rest);
-                report.rows.extend(rows.next(&text, &batch.common, form));
+
+    fn take(&mut self, bytes: usize) -> Option<Bytes> {
+        self.rest.split_off(..bytes).map(Bytes::copy_from_slice)
+    }
+
+    fn read_item(&mut self, report: &mut RoundReport) -> Option<()> {
+        let item = self.decode()?;
+        let context = &mut self.context;
+        match item {
+            Item::RunEnd(skipped, end) => self.add_run_end(skipped, end, report),
+            Item::NextAwardedTo(number) => {
+                let role = context.winners_role;
+                self.add_run_end(0, RunEnd::Awarded(Some(Party { number, role })), report);
+            }
+            Item::Shape(shape) => context.shape = shape,
+            Item::Source(party, pad, difference) => {
+                context.party = Some(party);
+                context.pad = pad;
+                context.version ^= difference.rotate_right(32);
+                context.offset = 0;
+            }
+            Item::Offset(offset) => context.offset = offset,
+            Item::Row(shared, rest) => {
+                context.reference.truncate(shared.into());
+                context.reference.extend(rest);
+                report.rows.push(self.read_row()?);
             }
         }
+        Some(())
     }
-}
 
-/// What is left of a batch.
-struct Unpacker {
-    party: Party,
-    pad: Option<PadName>,
-    offset: u32,
-    words: std::vec::IntoIter<u64>,
-    plaintext: Bytes,
-    ciphertext: Bytes,
-}
+    fn add_run_end(&mut self, skipped: AuctionId, end: RunEnd, report: &mut RoundReport) {
+        let auction = self.context.next_auction.saturating_add(skipped);
+        self.context.note_run_end(auction, end);
+        report.run_ends.push((auction, end));
+    }
 
-impl Unpacker {
-    fn next(&mut self, text: &[u8], common: &Common, form: &InputSchema) -> Option<ReportedRow> {
-        let post = match &common.post {
-            Some(post) => Some(self.next_post(post, form)?),
+    fn read_row(&mut self) -> Option<ReportedRow> {
+        let party = self.context.party?;
+        let post = match self.context.shape.post.clone() {
+            Some(shape) => Some(self.read_post(party, shape)?),
             None => None,
         };
         Some(ReportedRow {
-            party: self.party,
-            reference: Reference::new(str::from_utf8(text).ok()?).ok()?,
+            party,
+            reference: Reference::new(str::from_utf8(&self.context.reference).ok()?).ok()?,
             post,
-            cancels: common.cancels,
+            cancels: self.context.shape.cancels,
         })
     }
 
-    fn next_post(&mut self, common: &CommonPost, form: &InputSchema) -> Option<ReportedPost> {
-        let mut parameters = Vec::with_capacity(form.parameters);
-        for index in 0..form.parameters {
-            if names_poster(form, index) {
-                parameters.push(self.party.to_word());
+    fn read_post(&mut self, party: Party, shape: PostShape) -> Option<ReportedPost> {
+        let mut parameters = Vec::with_capacity(self.form.parameters);
+        for index in 0..self.form.parameters {
+            // A load names no party but its poster.
+            if self.form.party_words.contains(&index) {
+                parameters.push(party.to_word());
             } else {
-                parameters.push(self.words.next()?);
+                parameters.push(self.decode()?);
             }
         }
-        let terms = match self.pad {
-            Some(pad) => Some(self.next_terms(pad, &common.inputs, form)?),
+        let terms = match self.context.pad {
+            Some(pad) => Some(self.read_terms(party, pad, &shape.inputs)?),
             None => None,
         };
         Some(ReportedPost {
-            stage: common.stage,
-            version: common.version,
+            stage: shape.stage,
+            version: self.context.version,
             offer: Offer {
                 parameters,
-                span: common.span,
-                seen: common.seen,
-                inputs: common.inputs.clone(),
+                span: shape.span,
+                seen: shape.seen,
+                inputs: shape.inputs,
             },
-            is_equivocated: common.is_equivocated,
+            is_equivocated: shape.is_equivocated,
             terms,
         })
     }
 
-    fn next_terms(&mut self, pad: PadName, inputs: &[u8], form: &InputSchema) -> Option<RowTerms> {
-        if !inputs.iter().all(|it| form.takes_as_terms(self.party, *it)) {
+    fn read_terms(&mut self, party: Party, pad: PadName, inputs: &[u8]) -> Option<RowTerms> {
+        if !inputs.iter().all(|it| self.form.takes_as_terms(party, *it)) {
             return None;
         }
-        let (plaintext_bytes, ciphertext_bytes) = form.sizes_of_terms(inputs);
-        if plaintext_bytes > self.plaintext.len() || ciphertext_bytes > self.ciphertext.len() {
-            return None;
-        }
-        let offset = self.offset;
-        self.offset = offset.checked_add(ciphertext_bytes as u32)?;
+        let (plaintext_bytes, ciphertext_bytes) = self.form.sizes_of_terms(inputs);
+        let offset = self.context.offset;
+        self.context.offset = offset.checked_add(ciphertext_bytes as u32)?;
         Some(RowTerms {
             pad,
             offset,
-            plaintext: self.plaintext.split_to(plaintext_bytes),
-            ciphertext: self.ciphertext.split_to(ciphertext_bytes),
+            plaintext: self.take(plaintext_bytes)?,
+            ciphertext: self.take(ciphertext_bytes)?,
         })
     }
 }

@@ -6,6 +6,7 @@
 
 use super::{Offer, Reference, packing};
 use crate::{account::KeyBytes, input_schema::InputSchema};
+use bulkhead_mpc_core::PadStart;
 use bulkhead_primitives::{AuctionId, Digest, Party, Shard, Statement};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,7 +63,7 @@ pub struct RowTerms {
 /// Selects one sheet's pad among those of its party in its round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PadName {
-    pub header: Digest,
+    pub sheet: PadStart,
     pub later_key: Option<KeyBytes>,
 }
 

@@ -3,7 +3,8 @@
 
 use super::{CarriedTerms, End, LoadId, News};
 use crate::account::KeyBytes;
-use bulkhead_primitives::{AuctionId, Digest, Party};
+use bulkhead_mpc_core::PadStart;
+use bulkhead_primitives::{AuctionId, Party};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -37,8 +38,7 @@ pub struct LoadRun {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedTerms {
     pub party: Party,
-    /// The digest of the sheet's header, which selects its pad.
-    pub header: Digest,
+    pub pad: PadStart,
     /// That of the sheet, if it had [one](crate::later_key).
     pub later_key: Option<KeyBytes>,
     /// By rising load and input.

@@ -159,8 +159,8 @@ impl<'a> Caller<'a> {
                 withdrawn: true,
             }],
             clear: Bytes::new(),
-            postings: Vec::new(),
-            terms: Vec::new(),
+            loads: Vec::new(),
+            carried_rows: None,
             carried: None,
         };
         Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))

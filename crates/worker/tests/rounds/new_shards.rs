@@ -1,4 +1,4 @@
-//! The last round before a shard is added. Its postings wait for terms that the new shard takes.
+//! The last round before a shard is added. Nothing in it depends on the new shard.
 
 use crate::trial::{Site, Trial};
 use bulkhead_primitives::OperatorId;
@@ -49,11 +49,8 @@ async fn idle_workers(site: &Site, operators: u8) -> Vec<(u8, u8)> {
 }
 
 #[test]
-fn an_outage_of_a_shard_that_only_the_next_round_has_puts_the_close_off() {
-    assert!(
-        is_close_put_off(3),
-        "the round closed while terms could not be saved"
-    );
+fn an_outage_of_a_shard_that_only_the_next_round_has_puts_no_close_off() {
+    assert!(!is_close_put_off(3));
 }
 
 #[test]
@@ -144,8 +141,7 @@ fn lost_workers_that_leave_each_shard_a_quorum_put_no_close_off() {
 
 /// The new shard's workers reach each other and their control nodes, but no worker of the old shard.
 #[test]
-#[should_panic(expected = "the close waits for 7 cut-off workers, and no status says so")]
-fn a_close_that_waits_for_a_cut_off_shard_shows_in_the_status() {
+fn a_close_waits_for_no_cut_off_shard_of_the_next_round() {
     for cut_operators in [0, 7] {
         let trial = Trial {
             workers: 2,
@@ -173,8 +169,8 @@ fn a_close_that_waits_for_a_cut_off_shard_shows_in_the_status() {
             let statuses = site.admin.statuses(Duration::from_secs(1)).await;
             let mut rules = statuses.values().map(|it| &it.deployments[0]);
             assert!(
-                rules.any(|it| it.open.round > 1 || !it.shards_without_quorum.is_empty()),
-                "the close waits for {cut_operators} cut-off workers, and no status says so"
+                rules.all(|it| it.open.round > 1),
+                "the close waits for {cut_operators} cut-off workers"
             );
             cuts.iter().for_each(|(from, to)| site.world.mend(from, to));
         });

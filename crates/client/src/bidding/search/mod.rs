@@ -1,6 +1,6 @@
 //! An exhaustive search of the real machine: processes of one party on two folders, which crash.
 //!
-//! They all amend one posting. The search tries every order of their calls, syncs and exchanges, within a
+//! They all amend one load. The search tries every order of their calls, syncs and exchanges, within a
 //! [`Budget`], and checks [`World::check`] in every state. The planted bugs `search-*` take the mends of old
 //! bugs out, and it must find each.
 //!
@@ -9,12 +9,14 @@
 mod process;
 mod workers;
 
-use super::{Call, CallId, Content, Effect, JobId, JournalRecord, PostDraft, Submission};
+use super::{
+    Call, CallId, Content, Effect, JobId, JournalRecord, PostDraft, Submission, WindowKeys,
+};
 use crate::{
     observer::Event,
     sheet::{Fate, SheetWithValues},
 };
-use bulkhead_primitives::{Digest, Window};
+use bulkhead_primitives::{Digest, Window, golden};
 use bulkhead_protocol::{sheet::SheetId, versions::RANGE};
 use process::Process;
 use std::{
@@ -306,10 +308,16 @@ impl World {
 
 fn post(first_call: Option<CallId>) -> Call {
     let post = PostDraft {
-        reference: 7,
+        reference: 7.into(),
         version: None,
-        parameters: None,
-        terms: BTreeMap::new(),
+        offer: None,
+        terms: Vec::new(),
+    };
+    let keys = WindowKeys {
+        window: WINDOW,
+        epoch: 0,
+        // A cancellation has nothing to encrypt.
+        pad_keys: Arc::new(golden::sample()),
     };
     Call::Submit(Arc::new(Submission {
         mark: None,
@@ -317,7 +325,7 @@ fn post(first_call: Option<CallId>) -> Call {
         strict_quota: None,
         naming: None,
         first_call,
-        content: Content::Postings(0, vec![post]),
+        content: Content::Loads(keys, vec![post]),
     }))
 }
 

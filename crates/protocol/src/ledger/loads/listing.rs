@@ -471,7 +471,7 @@ fn by_sheet(
     for ((party, pad), rows) in sheets {
         sealed.push(SealedTerms {
             party,
-            header: pad.header,
+            pad: pad.sheet,
             later_key: pad.later_key,
             rows,
         });

@@ -10,6 +10,7 @@ use crate::{
     },
     sheet::CheckedSheet,
 };
+use bulkhead_mpc_core::PadStart;
 use bulkhead_primitives::{Digest, Party, Shard};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,7 +33,7 @@ impl Line {
 fn lines_of(sheet: &CheckedSheet, form: &InputSchema) -> Vec<Line> {
     let header = &sheet.header;
     let pad = PadName {
-        header: *sheet.header_digest(),
+        sheet: PadStart::of(sheet.header_digest()),
         later_key: header.later_key().copied(),
     };
     let mut plaintext_start = 0;
@@ -59,7 +60,7 @@ fn lines_of(sheet: &CheckedSheet, form: &InputSchema) -> Vec<Line> {
         offset += ciphertext_bytes;
         lines.push(Line {
             stage: header.shard.window.stage,
-            header: pad.header,
+            header: *sheet.header_digest(),
             terms: (!row.inputs().is_empty()).then_some(terms),
             row,
         });

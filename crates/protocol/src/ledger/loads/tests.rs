@@ -162,7 +162,12 @@ fn sheet_of(ledger: &Ledger, shard: Shard, party: Party, asks: &[Ask]) -> Sheet 
         loads: asks.iter().map(|it| it.row(shard.window.round)).collect(),
         ..header(shard, party, 0)
     };
-    let ciphertext = (0..4 * header.bids_and_terms()).map(|it| it as u8).collect();
+    let inputs = asks.iter().flat_map(|ask| &ask.inputs);
+    let specs =
+        inputs.filter_map(|it| deployment(ledger).program.form.inputs.get(usize::from(*it)));
+    let ciphertext = (0..specs.map(|it| it.ciphertext_bytes).sum())
+        .map(|it: usize| it as u8)
+        .collect();
     let genesis = ledger.roster().genesis();
     Sheet::sign(header, ciphertext, genesis, &bidder_key(party))
 }
@@ -171,11 +176,16 @@ fn report_on(ledger: &Ledger, sheets: Vec<Sheet>) -> RoundReport {
     let mut by_party = BTreeMap::<_, Vec<_>>::new();
     for sheet in sheets {
         let own = by_party.entry(sheet.header.party).or_default();
-        own.push(CheckedSheet::from_own_disk(sheet, ledger.roster().genesis()));
+        own.push(CheckedSheet::from_own_disk(
+            sheet,
+            ledger.roster().genesis(),
+        ));
     }
     let mut report = RoundReport::default();
     for (party, own) in by_party {
-        report.rows.extend(deployment(ledger).resolve_rows(party, &own));
+        report
+            .rows
+            .extend(deployment(ledger).resolve_rows(party, &own));
     }
     report
 }
@@ -233,12 +243,18 @@ fn fates(ledger: &Ledger, round: u64) -> Vec<(u32, u64, Fate)> {
     let made = deployment.loads_of(round).unwrap();
     let mut all = Vec::from_iter(made.ended().map(|end| (&end.load, Ended(end.ending))));
     for live in deployment.loads.live.values().flatten() {
-        all.extend(made.auction_of(live.load.id).map(|it| (&live.load, Listed(it))));
+        all.extend(
+            made.auction_of(live.load.id)
+                .map(|it| (&live.load, Listed(it))),
+        );
     }
     all.retain(|(load, _)| load.posted_in.round + 1 == round);
     all.sort_by_key(|(load, _)| load.id);
     let number = |reference: &Reference| reference.as_str().parse().unwrap();
-    Vec::from_iter(all.iter().map(|(it, fate)| (it.poster.number, number(&it.reference), *fate)))
+    Vec::from_iter(
+        all.iter()
+            .map(|(it, fate)| (it.poster.number, number(&it.reference), *fate)),
+    )
 }
 
 fn refusal(ledger: &Ledger, party: Party, index: u16, asks: &[Ask]) -> Option<Refusal> {
@@ -548,7 +564,10 @@ fn a_row_needs_a_reference_a_round_to_run_in_and_news_that_exists() {
         named("two\nlines"),
         named(&"x".repeat(65)),
     ] {
-        assert_eq!(refusal(&ledger, party(1), 0, &[bad]), Some(Refusal::Malformed));
+        assert_eq!(
+            refusal(&ledger, party(1), 0, &[bad]),
+            Some(Refusal::Malformed)
+        );
     }
     for good in [with_span(0, 9, u64::MAX), named("Bestellung № 4711")] {
         assert_eq!(refusal(&ledger, party(1), 0, &[good]), None);

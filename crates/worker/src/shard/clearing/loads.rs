@@ -86,7 +86,7 @@ impl Pads {
             None => cache.of(row.party),
         };
         let part = (sheet.offset as usize, &row.ciphertext[..]);
-        pads.share_parts(&sheet.header, [part], to);
+        pads.share_parts(sheet.start, [part], to);
     }
 }
 

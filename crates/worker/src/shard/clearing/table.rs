@@ -21,7 +21,7 @@ use crate::{
 };
 use bulkhead_engine::{Auction, Batch, Bids};
 use bulkhead_host::{DiskError, Spool};
-use bulkhead_mpc_core::{PadCache, Rows};
+use bulkhead_mpc_core::{PadCache, PadStart, Rows};
 use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
     input_schema::{InputSchema, InputSpec},
@@ -168,10 +168,10 @@ impl Sharer {
         bulkhead_circuit::changed!(
             bulkhead_protocol::later_key::circuits_for(fragment.later_key(&self.schema)),
             self.pads_on(fragment)
-                .share_parts(&fragment.header, parts, shares),
+                .share_parts(PadStart::of(&fragment.header), parts, shares),
             self.pads
                 .of(party)
-                .share_parts(&fragment.header, parts, shares)
+                .share_parts(PadStart::of(&fragment.header), parts, shares)
         );
 
         let mut plaintext_start = 0;

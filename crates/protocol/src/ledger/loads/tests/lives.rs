@@ -37,8 +37,13 @@ impl Market {
         }
         let mut report = report_of(&self.0, last, asks);
         for load in awarded {
-            let auction = deployment(&self.0).loads_of(round).unwrap().auction_of(*load);
-            report.run_ends.push((auction.unwrap(), RunEnd::Awarded(Some(WINNER))));
+            let auction = deployment(&self.0)
+                .loads_of(round)
+                .unwrap()
+                .auction_of(*load);
+            report
+                .run_ends
+                .push((auction.unwrap(), RunEnd::Awarded(Some(WINNER))));
         }
         submit_report(&mut self.0, last, &report);
         let snapshot = codec::decode(&codec::encode(&self.0.snapshot())).unwrap();
@@ -124,23 +129,38 @@ fn a_load_keeps_to_its_first_round_its_interval_and_its_last_round() {
         market.idle(1);
     }
     assert_eq!(ran_in, [3, 5, 7]);
-    assert_eq!((market.round(), market.ends()), (8, vec![(1, Expired(None))]));
+    assert_eq!(
+        (market.round(), market.ends()),
+        (8, vec![(1, Expired(None))])
+    );
 }
 
 #[test]
 fn a_load_runs_in_no_round_that_closes_after_it_expires() {
     let mut market = Market::new();
     let period = Duration::from_secs(600);
-    let close = Time { unix_micros: 1 << 50 };
-    let schedule = Schedule { round: 0, close, period };
-    market.enact(Change::Reschedule { deployment: 1, schedule });
+    let close = Time {
+        unix_micros: 1 << 50,
+    };
+    let schedule = Schedule {
+        round: 0,
+        close,
+        period,
+    };
+    market.enact(Change::Reschedule {
+        deployment: 1,
+        schedule,
+    });
     let mut ask = lasting(7);
     ask.span.as_mut().unwrap().expires = Some(close + 2 * period);
     market.play(&[ask], &[]);
     market.idle(1);
     assert_eq!((market.round(), market.runs()), (2, vec![1]));
     market.idle(1);
-    assert_eq!((market.runs(), market.ends()), (vec![], vec![(1, Expired(None))]));
+    assert_eq!(
+        (market.runs(), market.ends()),
+        (vec![], vec![(1, Expired(None))])
+    );
 }
 
 #[test]
@@ -149,7 +169,16 @@ fn an_award_comes_before_a_cancellation_or_a_change_of_the_same_round() {
     market.play(&[lasting(7), lasting(8), lasting(9), lasting(10)], &[]);
     market.play(&[cancel(7), cancel(8), lasting(9), lasting(10)], &[1, 3]);
     let won = Awarded(Some(WINNER));
-    assert_eq!(market.ends(), [(1, won), (2, Cancelled), (3, won), (4, Replaced), (5, STALE)]);
+    assert_eq!(
+        market.ends(),
+        [
+            (1, won),
+            (2, Cancelled),
+            (3, won),
+            (4, Replaced),
+            (5, STALE)
+        ]
+    );
     assert_eq!(market.runs(), [6]);
 }
 
@@ -223,19 +252,42 @@ fn a_change_needs_no_news_of_the_change_before() {
 #[test]
 fn a_row_of_a_later_stage_replaces_one_of_an_earlier_and_runs_in_the_next_round() {
     let mut market = Market(postable_with(1, None, QUOTA, |it| it.form.stages = 2));
-    let late = |ask| Ask { stage: 1, version: 0, ..ask };
-    market.play(&[lasting(7), late(cancel(7)), cancel(8), late(lasting(8))], &[]);
-    assert_eq!((market.runs(), market.ends()), (vec![2], vec![(1, Cancelled)]));
+    let late = |ask| Ask {
+        stage: 1,
+        version: 0,
+        ..ask
+    };
+    market.play(
+        &[lasting(7), late(cancel(7)), cancel(8), late(lasting(8))],
+        &[],
+    );
+    assert_eq!(
+        (market.runs(), market.ends()),
+        (vec![2], vec![(1, Cancelled)])
+    );
     market.play(&[late(cancel(8))], &[]);
-    assert_eq!((market.runs(), market.ends()), (vec![], vec![(2, Cancelled)]));
+    assert_eq!(
+        (market.runs(), market.ends()),
+        (vec![], vec![(2, Cancelled)])
+    );
 }
 
 #[test]
 fn a_party_without_a_quota_of_postings_can_cancel_and_its_loads_expire() {
     let mut market = Market::new();
     market.play(&[lasting(7), spanning(0, 8, 1, 1, 5)], &[]);
-    let quotas = vec![(party(0), Quota { postings: 0, ..QUOTA })];
-    market.enact(Change::Limit { deployment: 1, capacity: None, quotas });
+    let quotas = vec![(
+        party(0),
+        Quota {
+            postings: 0,
+            ..QUOTA
+        },
+    )];
+    market.enact(Change::Limit {
+        deployment: 1,
+        capacity: None,
+        quotas,
+    });
     market.idle(3);
     assert_eq!(deployment(&market.0).cancellations_max(party(0), 4), 2);
     market.play(&[cancel(7)], &[]);
@@ -254,7 +306,10 @@ fn a_retirement_leaves_a_round_for_what_may_be_saved_and_then_ends_every_load() 
     assert_eq!(market.runs(), [1, 2, 3]);
     market.play(&[], &[2]);
     let won = Awarded(Some(WINNER));
-    assert_eq!(market.ends(), [(1, Expired(None)), (2, won), (3, Ending::Retired)]);
+    assert_eq!(
+        market.ends(),
+        [(1, Expired(None)), (2, won), (3, Ending::Retired)]
+    );
     assert!(deployment(&market.0).has_ended());
 }
 
@@ -262,9 +317,15 @@ fn a_retirement_leaves_a_round_for_what_may_be_saved_and_then_ends_every_load() 
 fn a_revoked_partys_loads_end_with_the_next_listing() {
     let mut market = Market::new();
     market.play(&[lasting(7)], &[]);
-    market.enact(Change::Revoke { deployment: 1, party: party(0) });
+    market.enact(Change::Revoke {
+        deployment: 1,
+        party: party(0),
+    });
     market.idle(1);
-    assert_eq!((market.runs(), market.ends()), (vec![], vec![(1, Ending::Revoked)]));
+    assert_eq!(
+        (market.runs(), market.ends()),
+        (vec![], vec![(1, Ending::Revoked)])
+    );
 }
 
 /// Has each of these parties post a full quota of loads that wait, in so many rounds.
@@ -285,9 +346,15 @@ fn a_party_holds_only_so_many_loads_but_can_always_change_cancel_and_post_for_th
     hoard(&mut market, &[0], LOADS_A_POSTING);
     let held = LOADS_A_POSTING * QUOTA.postings;
     let once = posting(0, 2_000, 1, Some(1));
-    market.play(&[cancel(0), lasting(1), lasting(1_000), lasting(1_001), once], &[]);
+    market.play(
+        &[cancel(0), lasting(1), lasting(1_000), lasting(1_001), once],
+        &[],
+    );
     let too_many = Refused(RowRefusal::TooManyLoads);
-    assert_eq!(market.ends(), [(1, Cancelled), (2, Replaced), (held + 3, too_many)]);
+    assert_eq!(
+        market.ends(),
+        [(1, Cancelled), (2, Replaced), (held + 3, too_many)]
+    );
     assert_eq!(market.runs(), [held + 1, held + 2, held + 4]);
 
     // A posting must not become a way to hold more.
@@ -297,17 +364,32 @@ fn a_party_holds_only_so_many_loads_but_can_always_change_cancel_and_post_for_th
 
 #[test]
 fn borrowers_together_hold_no_more_loads_than_the_pool_pays_for() {
-    let quota = Quota { postings: 1, borrows: true, ..QUOTA };
-    let pool = Pool { postings: 4, ..Pool::NONE };
+    let quota = Quota {
+        postings: 1,
+        borrows: true,
+        ..QUOTA
+    };
+    let pool = Pool {
+        postings: 4,
+        ..Pool::NONE
+    };
     let mut market = Market(postable_with(1, None, quota, |program| {
         let sheets = u64::MAX;
-        program.capacity = Capacity { pool, sheets, bids: u64::MAX, ..program.capacity };
+        program.capacity = Capacity {
+            pool,
+            sheets,
+            bids: u64::MAX,
+            ..program.capacity
+        };
     }));
     market.enact(admit(party(4), quota));
     hoard(&mut market, &[0, 1, 2, 3], 4);
     hoard(&mut market, &[4], 4);
     let held = |number| deployment(&market.0).live_loads(party(number)).len() as u64;
-    assert_eq!([0, 3, 4].map(held), [2, 2, 1].map(|it| it * LOADS_A_POSTING));
+    assert_eq!(
+        [0, 3, 4].map(held),
+        [2, 2, 1].map(|it| it * LOADS_A_POSTING)
+    );
     let most = deployment(&market.0).cancellations_max(party(0), market.round());
     assert_eq!(most, 2 * LOADS_A_POSTING);
 }
@@ -330,7 +412,10 @@ fn a_round_runs_no_more_than_its_capacity_and_no_party_or_load_is_crowded_out() 
         market.play(&Vec::from_iter(others.chain([once(0, 0)])), &[]);
         assert_eq!(market.runs().len() as u64, room);
         let new = fates(&market.0, market.round());
-        assert!(new.iter().all(|(.., fate)| matches!(fate, Listed(_))), "{new:?}");
+        assert!(
+            new.iter().all(|(.., fate)| matches!(fate, Listed(_))),
+            "{new:?}"
+        );
         ran.extend(market.runs());
     }
     let hoarded = deployment(&market.0).live_loads(party(0));
@@ -348,11 +433,18 @@ fn a_load_whose_key_is_taken_runs_in_the_next_round() {
 
 #[test]
 fn an_award_that_no_admitted_winner_has_in_its_news_marks_its_round() {
-    for end in [RunEnd::Awarded(None), RunEnd::Awarded(Some(party(99))), RunEnd::Untold] {
+    for end in [
+        RunEnd::Awarded(None),
+        RunEnd::Awarded(Some(party(99))),
+        RunEnd::Untold,
+    ] {
         let mut market = Market::new();
         market.play(&[lasting(7)], &[]);
         agree(&mut market.0, 1);
-        let report = RoundReport { run_ends: vec![(0, end)], rows: Vec::new() };
+        let report = RoundReport {
+            run_ends: vec![(0, end)],
+            rows: Vec::new(),
+        };
         submit_report(&mut market.0, shard(1, 0), &report);
         assert_eq!(market.runs(), []);
         assert_eq!(deployment(&market.0).loads.chains.len(), 1);

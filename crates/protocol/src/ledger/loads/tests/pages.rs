@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::{limits::Capacity, load::TermsRow};
+use bulkhead_mpc_core::PadStart;
+use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::StdRng};
 
 fn with_terms(inputs: &[u8], ask: Ask) -> Ask {
     Ask {
@@ -36,75 +38,85 @@ fn the_listing_has_the_terms_of_each_new_load_with_their_place_in_their_pad() {
     let [sealed] = &deployment(&ledger).loads_of(1).unwrap().terms[..] else {
         panic!("one sheet has terms");
     };
-    assert_eq!((sealed.party, sealed.header), (party(1), header));
+    assert_eq!(
+        (sealed.party, sealed.pad),
+        (party(1), PadStart::of(&header))
+    );
     // A change has only the terms that come with it.
     assert_eq!(sealed.rows, [row(1, 0, 0), row(3, 0, 8), row(3, 1, 12)]);
 }
 
-/// A round of 50,000 loads, of which each shipper posts so many in one sheet. Seven in eight were awarded
-/// in the round before.
-fn full_round(each: u64, inputs: &[u8]) -> (Ledger, RoundReport) {
-    let unlimited = |it: &mut Program| {
+/// A round of the nation's market. Each of so many shippers posts its share of 50,000 loads in one sheet,
+/// and a few have most of them. Seven in eight of the round before were awarded, among 88,000 carriers.
+fn full_round(shippers: u32, inputs: &[u8]) -> (Ledger, RoundReport) {
+    let ledger = postable_with(1, None, Quota::UNLIMITED, |it| {
         it.capacity = Capacity::UNLIMITED;
         it.form.party_words = vec![0];
-    };
-    let ledger = postable_with(1, None, Quota::UNLIMITED, unlimited);
+        // As in `lane`.
+        it.form.inputs[1].ciphertext_bytes = 5;
+    });
+    let mut random = StdRng::seed_from_u64(1);
+    let weights = (1..=shippers).map(|rank| f64::from(rank).powf(-0.7));
+    let weights = WeightedIndex::new(weights).unwrap();
+    let mut references = BTreeMap::<u32, Vec<u64>>::new();
+    for reference in 0..50_000 {
+        let shipper = random.sample(&weights) as u32;
+        references.entry(shipper).or_default().push(reference);
+    }
     let mut report = RoundReport::default();
-    for shipper in 0..50_000 / each {
-        let references = shipper * each..(shipper + 1) * each;
-        let asks = references.map(|it| with_terms(inputs, posting(0, it, VERSION, Some(miles(it)))));
+    for (shipper, own) in references {
+        // The first of a range that was reserved at some height of the log in this round.
+        let version = (random.random_range(100_000..100_200) << 32) + (1 << 16) + 1;
+        let ask = |reference| posting(0, reference, version, Some(random.random_range(80..2_800)));
+        let asks = own.into_iter().map(ask).map(|it| with_terms(inputs, it));
         let sheet = sheet_of(&ledger, shard(0, 0), party(0), &Vec::from_iter(asks));
         for mut row in report_on(&ledger, vec![sheet]).rows {
-            row.party = party(shipper as u32);
+            row.party = party(shipper);
             row.post.as_mut().unwrap().offer.parameters[0] = row.party.to_word();
             report.rows.push(row);
         }
     }
     for auction in (0..50_000).filter(|auction| auction % 8 > 0) {
-        let winner = Some(party(auction * 10));
+        let winner = Some(party(random.random_range(0..88_000)));
         report.run_ends.push((auction, RunEnd::Awarded(winner)));
     }
     (ledger, report)
 }
 
-/// The first of a range that was reserved at a height of 100,000.
-const VERSION: u64 = (100_000 << 32) + (1 << 16) + 1;
-
-fn miles(reference: u64) -> u64 {
-    50 + reference * 7 % 2_500
-}
-
 /// What format 12 put into the log for such a round. It had neither the terms nor the awards.
 fn bytes_of_postings(report: &RoundReport) -> usize {
     let mut bytes = 0;
-    for (reference, row) in (0_u64..).zip(&report.rows) {
-        let parameters = &row.post.as_ref().unwrap().offer.parameters;
-        bytes += codec::encoded_bytes(&(row.party, reference, VERSION, 0_u8, parameters));
+    for row in &report.rows {
+        let post = row.post.as_ref().unwrap();
+        let reference: u64 = row.reference.as_str().parse().unwrap();
+        let stands = (0_u8, &post.offer.parameters);
+        bytes += codec::encoded_bytes(&(row.party, reference, post.version, stands));
     }
     bytes
 }
 
 #[test]
 fn fifty_thousand_loads_come_back_whole_and_cost_the_log_no_more_than_postings_did() {
-    for (each, inputs) in [(10, &[][..]), (10, &[1]), (50, &[1]), (1, &[]), (1, &[1])] {
-        let (ledger, report) = full_round(each, inputs);
+    for inputs in [&[][..], &[1]] {
+        let (ledger, report) = full_round(12_000, inputs);
         let form = &deployment(&ledger).program.form;
         let pages = report.pages(shard(0, 0), form);
         let mut unpacked = RoundReport::default();
-        pages.iter().for_each(|it| unpacked.add_page(&it.bytes, form));
+        pages
+            .iter()
+            .for_each(|it| unpacked.add_page(&it.bytes, form));
         assert!(unpacked == report);
 
         let bytes: usize = pages.iter().map(|page| page.bytes.len()).sum();
         let before = bytes_of_postings(&report);
-        println!("{each} a sheet, terms {inputs:?}: {bytes} bytes, and {before} before");
-        // A sheet of one load states for itself all that others share.
-        assert!(bytes <= before || each == 1);
+        println!("terms {inputs:?}: {bytes} bytes, and {before} before");
+        assert!(bytes <= before);
     }
 }
 
 #[test]
 fn no_page_makes_the_ledger_panic() {
-    let (ledger, mut report) = full_round(50_000, &[1]);
+    let (ledger, mut report) = full_round(1, &[1]);
     report.rows.truncate(5);
     report.run_ends.truncate(5);
     let form = &deployment(&ledger).program.form;
