@@ -3,12 +3,11 @@
 //! Nothing on the disk can be dropped to make room: a sheet has its receipts, and a laggard may be
 //! needed to finish the window. So the capacity admits only what the disk has room for.
 
-use crate::sizing::CountedQuotas;
+use crate::{loads, sizing::CountedQuotas};
 use bulkhead_engine::{Engine, LinearPrice, TrafficPrice};
 use bulkhead_protocol::{
     ledger::{BACKLOG_ROUNDS, OPEN_ROUNDS},
     limits::Capacity,
-    load::row_bytes_max,
     motion::Program,
 };
 use std::collections::BTreeSet;
@@ -23,8 +22,6 @@ const COPIES: u64 = 4;
 const SHEET_BYTES: u64 = 1 << 10;
 /// A bid's auction, slot and version.
 const BID_HEADER_BYTES: u64 = 16;
-/// Terms name their posting by its reference, its version and a hash.
-const TERMS_HEADER_BYTES: u64 = 64;
 /// In the shuffle a sheet has one fragment at most for each clearing shard, which names the party and the sheet.
 const FRAGMENT_BYTES: u64 = 64;
 /// A bid and a withdrawal may each add an entry to the record's participation, and the bid a recipient's
@@ -97,14 +94,10 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
 
     let form = &program.form;
     let skew = program.first_sharding().intake_skew_max();
-    let header_bytes = match form.poster {
-        Some(_) => TERMS_HEADER_BYTES,
-        None => BID_HEADER_BYTES,
-    };
-    let row_bytes = |header_bytes: u64, field_bytes: u64, ciphertext_bytes: u64| {
+    let row_bytes = |field_bytes: u64, ciphertext_bytes: u64| {
         let in_stream_bytes = BID_HEADER_BYTES + field_bytes;
         // Its intake shard has it in its sheet, and in the stream that goes out.
-        let taken_bytes = COPIES * (header_bytes + field_bytes) + in_stream_bytes;
+        let taken_bytes = COPIES * (BID_HEADER_BYTES + field_bytes) + in_stream_bytes;
         // Its clearing shard has it in the stream that comes in, in one that is fetched in that one's
         // place, and in the table, where its secret fields are three shares.
         let cleared_bytes = 3 * in_stream_bytes + 2 * ciphertext_bytes;
@@ -112,16 +105,13 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
     };
     let held_bytes = form.inputs.iter().map(|input| {
         let field_bytes = (input.ciphertext_bytes + input.plaintext_bytes) as u64;
-        row_bytes(header_bytes, field_bytes, input.ciphertext_bytes as u64)
+        row_bytes(field_bytes, input.ciphertext_bytes as u64)
     });
-    // Each bid and each posting may be withdrawn beside the quota.
-    let withdrawal_bytes = row_bytes(BID_HEADER_BYTES, 0, 0);
+    // Each bid may be withdrawn beside the quota.
+    let withdrawal_bytes = row_bytes(0, 0);
     let held_bytes = LIVE_ROUNDS * QUOTAS_HELD * (held_bytes.max().unwrap_or(0) + withdrawal_bytes);
-    let sent_posting_bytes = row_bytes_max(form.parameters, form.terms_bytes_max());
-    let posting_bytes = match form.poster {
-        Some(_) => LIVE_ROUNDS * QUOTAS_HELD * COPIES * skew * sent_posting_bytes,
-        None => 0,
-    };
+    let posted_bytes = LIVE_ROUNDS * QUOTAS_HELD * skew * loads::sent_bytes(form);
+    let posting_bytes = COPIES * (posted_bytes + loads::recorded_bytes(form));
 
     let sent = traffic.auctions;
     let listing_bytes = SHEET_BYTES + 8 * form.parameters as u64;
@@ -134,6 +124,7 @@ fn price(program: &Program, engine: &Engine, traffic: TrafficPrice) -> LinearPri
         AUCTION_WEIGHT_BIDS,
         results.bytes_an_auction.saturating_add(listing_bytes),
     );
+    auction_bytes = auction_bytes.saturating_add(bid_bytes.saturating_mul(loads::terms_rows(form)));
     // With groups the engine prices a round by its bids or its auctions, whichever are more. What it
     // gives for an auction is then what the whole round takes at least.
     if form.group_key.is_some() {
@@ -156,10 +147,9 @@ mod tests {
     use bulkhead_mpc_core::TripleLayout;
     use bulkhead_primitives::{Digest, Party, codec::encoded_bytes};
     use bulkhead_protocol::{
-        posting::Posting,
+        load::{LOADS_A_POSTING, LoadRow, Offer, Reference, Span},
         sheet::Bid,
         shuffle::{Fragment, Participation, Row},
-        terms::{PostingId, Terms},
     };
     use std::sync::Arc;
 
@@ -179,14 +169,20 @@ mod tests {
             withdrawn: false,
         };
         let parameters = vec![u64::MAX; program.form.parameters];
-        let terms = Terms {
-            posting: PostingId::new(u64::MAX, u64::MAX, &parameters),
-            input: u8::MAX,
-        };
-        let posting = Posting {
-            reference: u64::MAX,
+        let cancellation = LoadRow {
+            reference: Reference::new(&"x".repeat(64)).unwrap(),
             version: u64::MAX,
-            parameters: Some(parameters),
+            offer: None,
+        };
+        let offer = Offer {
+            parameters,
+            span: Span::once(u64::MAX),
+            seen: u64::MAX,
+            inputs: Vec::new(),
+        };
+        let posting = LoadRow {
+            offer: Some(Box::new(offer)),
+            ..cancellation.clone()
         };
         let inputs = program.form.inputs.iter();
         let field_bytes = inputs
@@ -205,14 +201,16 @@ mod tests {
             plaintext: Vec::new(),
             ciphertext: vec![0; field_bytes],
         };
-        let in_sheet = (encoded_bytes(&bid).max(encoded_bytes(&terms)) + field_bytes) as u64;
+        let in_sheet = (encoded_bytes(&bid) + field_bytes) as u64;
         let in_stream = encoded_bytes(&fragment) as u64;
         let participation = encoded_bytes(&Participation(vec![(party, vec![u32::MAX])])) as u64;
         assert!(participation + size_of::<Digest>() as u64 <= PARTICIPATION_AND_LEAF_BYTES);
 
         let skew = program.first_sharding().intake_skew_max();
         let taken = skew * capacity.bids * (COPIES * in_sheet + in_stream);
-        let posted = skew * capacity.auctions * COPIES * encoded_bytes(&posting) as u64;
+        let rows_bytes = (encoded_bytes(&posting) + program.form.terms_bytes_max()) as u64
+            + (1 + LOADS_A_POSTING) * encoded_bytes(&cancellation) as u64;
+        let posted = skew * capacity.auctions * COPIES * rows_bytes;
         let held = taken + posted + 2 * capacity.bids * in_stream;
         let traffic = engine.traffic_price(bids_max(program)).auctions;
         let sent = match program.form.group_key {

@@ -3,6 +3,7 @@
 //! Motions carry these as plain numbers, so changing a default here changes nothing that is
 //! deployed.
 
+use crate::loads;
 use bulkhead_engine::{Engine, RECIPIENT_BYTES};
 use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::{
@@ -130,7 +131,10 @@ pub fn capacity(
     let auction_bytes = results
         .bytes_an_auction
         .saturating_mul(2 * MEMORY_A_RESULT_BYTE)
-        .saturating_add(listing_bytes);
+        .saturating_add(listing_bytes)
+        .saturating_add(bid_bytes.saturating_mul(loads::terms_rows(schema)))
+        // Loads are held within one quota, however many a round may run.
+        .saturating_add(loads::memory_bytes(program) / CountedQuotas::of(schema).auctions);
     // All stages of a round are open together.
     let stages_with_bids: BTreeSet<_> = schema.inputs.iter().map(|input| input.stage).collect();
     let divisible_bytes = memory_bytes

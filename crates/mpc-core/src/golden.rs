@@ -64,6 +64,7 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
             party,
             key: [7; 32],
         },
+        PrfDomain::Resting { deployment, party },
     ] {
         // A new domain fails to compile here. Add it to the list above too.
         let name = match domain {
@@ -73,6 +74,7 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
             PrfDomain::Triples { .. } => "triples",
             PrfDomain::ProofMasks { .. } => "proof masks",
             PrfDomain::LaterPadKey { .. } => "later pad key",
+            PrfDomain::Resting { .. } => "resting rows",
         };
         vectors.value(&format!("PRSS keys for {name}"), &seeds.derive(&domain));
     }
@@ -80,11 +82,15 @@ fn pin_seeds(vectors: &mut Vectors, seeds: &Seeds) {
         PadDomain::Sheet { header: &GENESIS },
         PadDomain::Output { window, auction: 9 },
         PadDomain::OutputSalt { window, auction: 9 },
+        PadDomain::Resting {
+            name: &crate::RestingName::of(&GENESIS),
+        },
     ] {
         let name = match domain {
             PadDomain::Sheet { .. } => "sheet",
             PadDomain::Output { .. } => "output",
             PadDomain::OutputSalt { .. } => "salt of the output",
+            PadDomain::Resting { .. } => "resting",
         };
         vectors.bytes(
             &format!("first counter of the {name} pad"),

@@ -237,6 +237,13 @@ fn no_two_uses_share_a_mask() {
                     &[0; 400],
                     &mut rows,
                 );
+                let name = Digest::of("row", &(window.round, window.stage, index));
+                let name = crate::RestingName::of(&name);
+                let resting =
+                    crate::PadCache::for_resting(std::sync::Arc::clone(&seeds), window.deployment);
+                resting.mask_resting(party, &name, crate::CircuitsSerial(0), rows.grow(400));
+                // The party has its pad keys, and those must not give it this pad.
+                pads.share_resting(&name, &[0; 400], &mut rows);
             }
             note(&rows.planes[0]);
         }

@@ -41,7 +41,7 @@ fn listed(is_last: bool) -> RoundLoads {
         }],
         terms: vec![SealedTerms {
             party: POSTER,
-            header: Digest::ZERO,
+            pad: PadStart::of(&Digest::ZERO),
             later_key: None,
             rows: vec![row],
         }],
@@ -160,7 +160,7 @@ fn one_shard_takes_each_load_whichever_had_it() {
 #[test]
 fn two_values_never_have_one_name() {
     let pad = SheetPad {
-        header: Digest::ZERO,
+        start: PadStart::of(&Digest::ZERO),
         later_key: None,
         offset: 0,
     };
@@ -169,7 +169,7 @@ fn two_values_never_have_one_name() {
         pad.name(&[2]),
         SheetPad { offset: 1, ..pad }.name(&[1]),
         SheetPad {
-            header: Digest::of("header", &0),
+            start: PadStart::of(&Digest::of("header", &0)),
             ..pad
         }
         .name(&[1]),
