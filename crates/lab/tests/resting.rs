@@ -124,6 +124,15 @@ fn loads_end_in_every_way_and_a_poster_cannot_change_its_terms_for_ever() {
     }
 }
 
+/// Its results may have awarded any of them.
+#[test]
+fn a_rule_that_tells_of_no_award_runs_each_load_once() {
+    let untold = POSTED_TOTAL.replace("output mixed to all;", "output sum to all = mixed;");
+    let staged = stage(0, lasting_market(&untold, 1), async |_| {}).unwrap();
+    assert_took(&staged, &["load-ran", "terms-rested"]);
+    assert_eq!(staged.took("load-ran-again"), 0);
+}
+
 #[test]
 fn within_one_epoch_terms_are_opened_once_and_then_copied() {
     let mut scenario = lasting_market(LANE, 2);
