@@ -7,6 +7,7 @@ use super::{
     recovery::{Awaited, Recovery},
     register::Register,
     reservations::Reservations,
+    signing::loads::PostDraft,
     spending::{Expense, Margin},
     submission::{Content, Obstacle, Submission},
 };
@@ -303,7 +304,11 @@ fn plan(submission: &Arc<Submission>) -> Vec<Need> {
         Content::Bids(..) => strict_quota.is_some_and(|it| it.bids != u64::MAX),
         Content::Loads(..) => strict_quota.is_some_and(|it| it.postings != u64::MAX),
     };
-    if submission.naming.is_some() {
+    // A process that has lost its disk may have saved this very row. A second sheet would void both.
+    let may_be_resent = |post: &PostDraft| post.version.is_some() && !post.terms.is_empty();
+    let may_be_resent =
+        matches!(&submission.content, Content::Loads(_, posts) if posts.iter().any(may_be_resent));
+    if submission.naming.is_some() || may_be_resent {
         // Only those sheets can show that it is a repeat, which must not undo a later amendment.
         calls.push(Call::Recover(window, Patience::Endless));
     } else if needs_range || is_limited {

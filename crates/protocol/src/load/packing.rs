@@ -21,8 +21,8 @@ pub const RUN_END_BYTES_MAX: u64 = 16;
 enum Item {
     /// The end of the run with the next number, after skipping so many.
     RunEnd(AuctionId, RunEnd),
-    /// The same for the usual end, with no run skipped and a winner of the last winner's role.
-    NextAwardedTo(u32),
+    /// The same for the usual end, an award to the party with this number in the last winner's role.
+    AwardedTo(AuctionId, u32),
     /// The rows from here on have this.
     Shape(Shape),
     /// The rows from here on are this party's, and have this pad and a version that [differs](difference) so.
@@ -106,11 +106,12 @@ impl Packer {
     }
 
     fn add_run_end(&mut self, auction: AuctionId, end: RunEnd) {
-        match (auction - self.context.next_auction, end) {
-            (0, RunEnd::Awarded(Some(winner))) if winner.role == self.context.winners_role => {
-                self.add(&Item::NextAwardedTo(winner.number));
+        let skipped = auction - self.context.next_auction;
+        match end {
+            RunEnd::Awarded(Some(winner)) if winner.role == self.context.winners_role => {
+                self.add(&Item::AwardedTo(skipped, winner.number));
             }
-            (skipped, _) => self.add(&Item::RunEnd(skipped, end)),
+            _ => self.add(&Item::RunEnd(skipped, end)),
         }
         self.context.note_run_end(auction, end);
     }
@@ -217,9 +218,13 @@ impl Unpacker<'_> {
         let context = &mut self.context;
         match item {
             Item::RunEnd(skipped, end) => self.add_run_end(skipped, end, report),
-            Item::NextAwardedTo(number) => {
+            Item::AwardedTo(skipped, number) => {
                 let role = context.winners_role;
-                self.add_run_end(0, RunEnd::Awarded(Some(Party { number, role })), report);
+                self.add_run_end(
+                    skipped,
+                    RunEnd::Awarded(Some(Party { number, role })),
+                    report,
+                );
             }
             Item::Shape(shape) => context.shape = shape,
             Item::Source(party, pad, difference) => {

@@ -1,7 +1,10 @@
 //! What the pages of a report carry, and what they cost.
 
 use super::*;
-use crate::{limits::Capacity, load::TermsRow};
+use crate::{
+    limits::Capacity,
+    load::{CarriedPosting, CarriedRows, PostingId, Terms, TermsRow},
+};
 use bulkhead_mpc_core::PadStart;
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::StdRng};
 
@@ -48,7 +51,7 @@ fn the_listing_has_the_terms_of_each_new_load_with_their_place_in_their_pad() {
 
 /// A round of the nation's market. Each of so many shippers posts its share of 50,000 loads in one sheet,
 /// and a few have most of them. Seven in eight of the round before were awarded, among 88,000 carriers.
-fn full_round(shippers: u32, inputs: &[u8]) -> (Ledger, RoundReport) {
+fn full_round(shippers: u32, inputs: &[u8]) -> (Ledger, RoundReport, Vec<Sheet>) {
     let ledger = postable_with(1, None, Quota::UNLIMITED, |it| {
         it.capacity = Capacity::UNLIMITED;
         it.form.party_words = vec![0];
@@ -64,12 +67,14 @@ fn full_round(shippers: u32, inputs: &[u8]) -> (Ledger, RoundReport) {
         references.entry(shipper).or_default().push(reference);
     }
     let mut report = RoundReport::default();
+    let mut sheets = Vec::new();
     for (shipper, own) in references {
         // The first of a range that was reserved at some height of the log in this round.
         let version = (random.random_range(100_000..100_200) << 32) + (1 << 16) + 1;
         let ask = |reference| posting(0, reference, version, Some(random.random_range(80..2_800)));
         let asks = own.into_iter().map(ask).map(|it| with_terms(inputs, it));
         let sheet = sheet_of(&ledger, shard(0, 0), party(0), &Vec::from_iter(asks));
+        sheets.push(sheet.clone());
         for mut row in report_on(&ledger, vec![sheet]).rows {
             row.party = party(shipper);
             row.post.as_mut().unwrap().offer.parameters[0] = row.party.to_word();
@@ -80,7 +85,7 @@ fn full_round(shippers: u32, inputs: &[u8]) -> (Ledger, RoundReport) {
         let winner = Some(party(random.random_range(0..88_000)));
         report.run_ends.push((auction, RunEnd::Awarded(winner)));
     }
-    (ledger, report)
+    (ledger, report, sheets)
 }
 
 /// What format 12 put into the log for such a round. It had neither the terms nor the awards.
@@ -95,10 +100,34 @@ fn bytes_of_postings(report: &RoundReport) -> usize {
     bytes
 }
 
+/// What format 12 sent for the same loads: a sheet of their terms, and then one of the postings.
+fn bytes_of_former_sheets(sheet: &Sheet) -> usize {
+    let [mut postings, mut terms] = [(); 2].map(|()| CarriedRows::default());
+    for row in &sheet.header.loads {
+        let reference = row.reference.as_str().parse().unwrap();
+        let parameters = row.offer.as_ref().unwrap().parameters.clone();
+        let posting = PostingId::new(reference, row.version, &parameters);
+        terms
+            .terms
+            .extend(row.inputs().iter().map(|&input| Terms { posting, input }));
+        postings.postings.push(CarriedPosting {
+            reference,
+            version: row.version,
+            parameters: Some(parameters),
+        });
+    }
+    let mut empty = sheet.clone();
+    empty.header.loads.clear();
+    empty.sealed.clear();
+    let bytes_with = |rows: &CarriedRows| codec::encoded_bytes(&(&empty, rows)) - 2;
+    let of_terms = (!terms.terms.is_empty()).then(|| bytes_with(&terms) + sheet.sealed.len());
+    bytes_with(&postings) + of_terms.unwrap_or(0)
+}
+
 #[test]
-fn fifty_thousand_loads_come_back_whole_and_cost_the_log_no_more_than_postings_did() {
+fn fifty_thousand_loads_come_back_whole_and_cost_no_more_than_postings_did() {
     for inputs in [&[][..], &[1]] {
-        let (ledger, report) = full_round(12_000, inputs);
+        let (ledger, report, sheets) = full_round(12_000, inputs);
         let form = &deployment(&ledger).program.form;
         let pages = report.pages(shard(0, 0), form);
         let mut unpacked = RoundReport::default();
@@ -107,16 +136,24 @@ fn fifty_thousand_loads_come_back_whole_and_cost_the_log_no_more_than_postings_d
             .for_each(|it| unpacked.add_page(&it.bytes, form));
         assert!(unpacked == report);
 
-        let bytes: usize = pages.iter().map(|page| page.bytes.len()).sum();
-        let before = bytes_of_postings(&report);
-        println!("terms {inputs:?}: {bytes} bytes, and {before} before");
-        assert!(bytes <= before);
+        let log: usize = pages.iter().map(|page| page.bytes.len()).sum();
+        let former_log = bytes_of_postings(&report);
+        let sent: usize = sheets.iter().map(codec::encoded_bytes).sum();
+        let formerly_sent: usize = sheets.iter().map(bytes_of_former_sheets).sum();
+        println!("terms {inputs:?}: log {former_log} -> {log}, sheets {formerly_sent} -> {sent}");
+        if inputs.is_empty() {
+            assert!(log <= former_log);
+        } else {
+            // The terms have moved from sheets of their own into the log.
+            assert!(log <= former_log + 50_000 * form.inputs[1].ciphertext_bytes);
+            assert!(log + sent <= former_log + formerly_sent);
+        }
     }
 }
 
 #[test]
 fn no_page_makes_the_ledger_panic() {
-    let (ledger, mut report) = full_round(1, &[1]);
+    let (ledger, mut report, _) = full_round(1, &[1]);
     report.rows.truncate(5);
     report.run_ends.truncate(5);
     let form = &deployment(&ledger).program.form;
