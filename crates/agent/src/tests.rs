@@ -4,23 +4,19 @@ mod clock;
 #[expect(dead_code, reason = "the client's tests use the rest")]
 #[path = "../../client/tests/bidder/exchange.rs"]
 mod exchange;
+mod folder;
 mod groups;
 mod joining;
+mod loads;
+mod readers;
 mod signing;
 mod standing;
 
-use crate::{
-    arrivals::{Arrivals, Position},
-    bidder::{AgentContext, Bidder, TIMEOUT},
-    bids::BidStatus,
-    caller::Caller,
-    orders,
-    problem::Problem,
-};
+use crate::{driver::{AgentContext, Bidder, Duty, TIMEOUT, arrivals::{Arrivals, Position}, sending::BidRequest}, model::{bids::BidStatus, orders, problem::Problem}};
 use axum::response::IntoResponse;
-use bulkhead_client::{Client, Fate, Focus};
+use bulkhead_client::{Client, Config, Fate, Focus};
 use bulkhead_host::Host;
-use bulkhead_primitives::Window;
+use bulkhead_primitives::{Party, Window};
 use bulkhead_protocol::{
     bidder::Reply,
     motion::{Change, Schedule},
@@ -29,16 +25,16 @@ use bulkhead_simulator::{Machine, Simulation};
 use exchange::{CARRIER, Exchange, SHIPPER, WINDOW, send, terms};
 use futures::future::join3;
 use serde_json::json;
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// Starts the carrier's agent, in place of any earlier one.
-async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
-    launch(exchange, home).bidder().await.ok().unwrap()
+async fn start(exchange: &Exchange) -> Arc<Bidder> {
+    launch(exchange).await.bidder().await.ok().unwrap()
 }
 
 /// For round 0.
-fn request_of(input: u8, rows: crate::orders::Rows) -> crate::sending::BidRequest<'static> {
-    crate::sending::BidRequest {
+fn request_of(input: u8, rows: orders::Rows) -> BidRequest {
+    BidRequest {
         name: None,
         round: 0,
         input,
@@ -47,19 +43,15 @@ fn request_of(input: u8, rows: crate::orders::Rows) -> crate::sending::BidReques
     }
 }
 
-fn launch(exchange: &Exchange, home: &Path) -> Arc<AgentContext> {
-    launch_on(exchange.machine(CARRIER).boot(), exchange, home)
-}
 
 /// Starts an agent of the carrier that hears only what `hearing` leaves of each reply.
 async fn start_hearing(
     exchange: &Exchange,
     machine: &Machine,
-    home: &Path,
     hearing: fn(Reply) -> Option<Reply>,
 ) -> Arc<Bidder> {
     let lie: exchange::Flood = Arc::new(move |_, reply| Vec::from_iter(hearing(reply)));
-    let context = launch_on(exchange::boot_lied_to(machine, vec![lie]), exchange, home);
+    let context = launch_on(exchange::boot_lied_to(machine, vec![lie]), exchange).await;
     context.bidder().await.ok().unwrap()
 }
 
@@ -68,13 +60,23 @@ fn no_time(reply: Reply) -> Option<Reply> {
     Some(reply).filter(|it| !matches!(it, Reply::Clock { .. }))
 }
 
-fn launch_on(host: Host, exchange: &Exchange, home: &Path) -> Arc<AgentContext> {
-    let config = exchange.config(CARRIER);
-    let home = home.to_owned();
-    let context = Arc::new(AgentContext::open(host.clone(), &config, &home).unwrap());
+
+async fn launch(exchange: &Exchange) -> Arc<AgentContext> {
+    launch_on(exchange.machine(CARRIER).boot(), exchange).await
+}
+
+async fn launch_on(host: Host, exchange: &Exchange) -> Arc<AgentContext> {
+    launch_as(CARRIER, host, exchange).await
+}
+
+async fn launch_as(party: Party, host: Host, exchange: &Exchange) -> Arc<AgentContext> {
+    launch_with(host, exchange.config(party)).await
+}
+
+async fn launch_with(host: Host, config: Config) -> Arc<AgentContext> {
+    let context = Arc::new(AgentContext::open(host.clone(), config, None).await.unwrap());
     let attending = context.clone();
-    host.spawn(async move { attending.attend(config, &home, Focus::OWN).await })
-        .detach();
+    host.spawn(async move { attending.attend(Focus::OWN, Duty::Standing).await }).detach();
     context
 }
 
@@ -88,7 +90,6 @@ async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
 
 #[test]
 fn the_same_request_again_leaves_one_bid_in_force() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
@@ -99,10 +100,10 @@ fn the_same_request_again_leaves_one_bid_in_force() {
             );
 
             // It is repeated while it is on its way, and again after a crash.
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
             let bids = json!(agent.bids_in_folder(0).await.unwrap());
             assert_eq!(
@@ -110,7 +111,6 @@ fn the_same_request_again_leaves_one_bid_in_force() {
                 (1, &json!("saved"))
             );
 
-            // The agent would archive the result on a real disk, so a plain client takes its place.
             // Nobody is named, and a lone offer is paid the reserve.
             let won = json!([{"winner": "carrier-0"}, {"price": 500, "transit": 1}]);
             assert_eq!(
@@ -123,7 +123,6 @@ fn the_same_request_again_leaves_one_bid_in_force() {
 /// Finding 285. Nothing can be saved any more, and only an agent that has ended is started again.
 #[test]
 fn an_agent_ends_as_soon_as_a_write_has_failed() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
@@ -131,8 +130,8 @@ fn an_agent_ends_as_soon_as_a_write_has_failed() {
             let machine = exchange.machine(CARRIER);
             let host = machine.boot();
             let config = exchange.config(CARRIER);
-            let context = AgentContext::open(host.clone(), &config, home.path()).unwrap();
-            let attending = context.attend(config, home.path(), Focus::OWN);
+            let context = AgentContext::open(host.clone(), config, None).await.unwrap();
+            let attending = context.attend(Focus::OWN, Duty::Standing);
             let failing = async {
                 let agent = context.bidder().await.ok().unwrap();
                 assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
@@ -148,20 +147,19 @@ fn an_agent_ends_as_soon_as_a_write_has_failed() {
             }
 
             machine.set_syncs_failing(false);
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
         });
 }
 
 #[test]
 fn a_bid_that_another_process_outranks_is_not_shown_as_saved() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::open(world).await;
             let world = &exchange.world;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             agent.client.take_stock(WINDOW).await;
             world.sleep(Duration::from_secs(1)).await;
 
@@ -193,12 +191,11 @@ fn a_bid_that_another_process_outranks_is_not_shown_as_saved() {
 /// Finding 232. One slot has four versions, which are given every mixture of fates.
 #[test]
 fn the_list_hides_no_version_that_may_count() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::open(world).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             for price in 1..=4 {
                 send(&agent.client, exchange::offer(0, price)).await;
             }
@@ -225,7 +222,7 @@ fn the_list_hides_no_version_that_may_count() {
                     is_outranked |= ["saved", "contested"].contains(&status);
                 }
 
-                let bid = &json!(agent.latest_bids(&sheets, &Default::default()))[0];
+                let bid = &json!(agent.latest_bids(0, &sheets))[0];
                 let mut shown = vec![bid];
                 shown.extend(bid["undecided"].as_array().into_iter().flatten());
                 shown.extend(Some(&bid["earlier"]).filter(|it| !it.is_null()));
@@ -239,12 +236,11 @@ fn the_list_hides_no_version_that_may_count() {
 /// Finding 178. The first request must ask the operators about an auction, and the others need not.
 #[test]
 fn a_request_that_waits_is_overtaken_only_in_other_slots() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::open(world).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
             exchange.world.sleep(TIMEOUT).await;
             let new = exchange::AUCTIONS as u32;
@@ -283,12 +279,11 @@ fn a_request_that_waits_is_overtaken_only_in_other_slots() {
 /// Finding 176.
 #[test]
 fn the_list_of_bids_has_a_withdrawal_from_another_folder() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::open(world).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
 
             let spare = exchange.world.machine("spare").boot();
@@ -298,7 +293,6 @@ fn the_list_of_bids_has_a_withdrawal_from_another_folder() {
                 ..exchange::offer(0, 0)
             };
             assert_eq!(send(&other.unwrap(), withdrawal).await, Fate::Saved);
-            // The archive is on a real disk, which the simulator cannot wait for.
             let bids = json!(agent.open_bids(0).await.ok().unwrap());
             assert_eq!(bids[0]["withdrawn"], true, "a withdrawn bid is listed");
         });
@@ -319,12 +313,11 @@ fn workers(exchange: &Exchange) -> Vec<Machine> {
 #[test]
 fn a_bid_that_was_called_saved_is_still_so_after_a_crash() {
     for is_listed in [false, true] {
-        let home = tempfile::tempdir().unwrap();
         Simulation::new(1)
             .time_limit(Duration::from_secs(600))
             .run(|world| async {
                 let exchange = Exchange::open(world).await;
-                let agent = start(&exchange, home.path()).await;
+                let agent = start(&exchange).await;
                 if is_listed {
                     offer(&agent, Duration::ZERO).await;
                     while agent.client.sheets(0).await.unwrap()[0].fate.is_none() {
@@ -338,7 +331,7 @@ fn a_bid_that_was_called_saved_is_still_so_after_a_crash() {
                 exchange.machine(CARRIER).crash();
                 on_another_folder(&exchange).await.take_stock(WINDOW).await;
 
-                let agent = start(&exchange, home.path()).await;
+                let agent = start(&exchange).await;
                 exchange.world.sleep(TIMEOUT).await;
                 let bids = json!(agent.open_bids(0).await.ok().unwrap());
                 assert_eq!(bids[0]["status"], "saved");
@@ -359,13 +352,12 @@ fn also_if_it_is_asked_for_before_the_links_are_back() {
 }
 
 fn list_after_a_missed_withdrawal(pause: Duration) {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let mut exchange = Exchange::open(world).await;
             let world = exchange.world.clone();
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
 
             let carrier = exchange.machine(CARRIER);
@@ -415,12 +407,11 @@ fn bring_back(exchange: &Exchange) {
 /// Finding 233.
 #[test]
 fn the_revision_of_the_bids_moves_when_the_agent_may_have_missed_one() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let mut exchange = Exchange::open(world).await;
-            let context = launch(&exchange, home.path());
+            let context = launch(&exchange).await;
             let agent = context.bidder().await.ok().unwrap();
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
             exchange.world.sleep(TIMEOUT).await;
@@ -429,11 +420,11 @@ fn the_revision_of_the_bids_moves_when_the_agent_may_have_missed_one() {
             assert_eq!(send(&other, exchange::offer(0, 300)).await, Fate::Saved);
             exchange.world.sleep(TIMEOUT).await;
 
-            let revision = || json!(context.status(Caller::Owner))["bids_revision"].clone();
+            let revision = || json!(context.status(None))["bids_revision"].clone();
             let before = revision();
             bring_back(&exchange);
             exchange.world.sleep(TIMEOUT * 2).await;
-            assert_eq!(json!(context.status(Caller::Owner))["cluster"], "connected");
+            assert_eq!(json!(context.status(None))["cluster"], "connected");
             assert_ne!(revision(), before, "nothing says to list the bids anew");
         });
 }
@@ -445,12 +436,11 @@ fn status_of<T>(answer: Result<T, Problem>) -> u16 {
 /// Finding 217.
 #[test]
 fn in_an_outage_nothing_that_the_folder_knows_passes_for_the_operators_word() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let mut exchange = Exchange::open(world).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
             exchange.world.sleep(TIMEOUT).await;
             take_out_of_reach(&mut exchange);
@@ -484,7 +474,6 @@ fn a_round_that_opened_while_the_agent_was_out_of_reach_is_not_listed_as_empty()
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let mut exchange = Exchange::open(world).await;
-            // An agent would archive the results of round 0, which the simulator cannot wait for.
             let carrier = exchange.client(CARRIER).await;
             carrier.catch_up(2).await.unwrap();
             take_out_of_reach(&mut exchange);
@@ -527,7 +516,6 @@ program stages() {
 /// Finding 208.
 #[test]
 fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
-    let home = tempfile::tempdir().unwrap();
     let setup = exchange::Setup {
         source: TWO_STAGES,
         auctions: vec![Vec::new()],
@@ -537,7 +525,7 @@ fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::set_up(world, setup).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             let bid = async |wait| {
                 let rows = orders::from_json(br#"[{"auction": 0, "value": 9}]"#);
                 let sent = agent.send(
@@ -559,12 +547,11 @@ fn a_bid_that_is_signed_in_an_outage_is_listed_though_the_rule_has_stages() {
 /// Finding 216. Workers that have restarted cannot confirm the range, so the first bid's check gives it up.
 #[test]
 fn a_bid_that_was_saved_after_a_restart_of_the_workers_can_be_amended_in_an_outage() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let mut exchange = Exchange::open(world).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             exchange.world.sleep(TIMEOUT).await;
             exchange.restart();
             exchange.world.sleep(TIMEOUT).await;
@@ -578,12 +565,11 @@ fn a_bid_that_was_saved_after_a_restart_of_the_workers_can_be_amended_in_an_outa
 /// Finding 247. The operators keep their keys and addresses, and nothing else.
 #[test]
 fn an_agent_does_not_take_a_cluster_that_is_founded_anew_for_its_own() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::open(world).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert!(offer(&agent, TIMEOUT).await == BidStatus::Saved);
 
             for operator in 0..7 {
@@ -597,7 +583,7 @@ fn an_agent_does_not_take_a_cluster_that_is_founded_anew_for_its_own() {
             assert_eq!(status, 503, "a bid in the old cluster is listed as saved");
             assert!(!agent.client.is_in_touch());
 
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             assert_eq!(json!(agent.open_bids(0).await.ok().unwrap()), json!([]));
         });
 }
@@ -605,12 +591,11 @@ fn an_agent_does_not_take_a_cluster_that_is_founded_anew_for_its_own() {
 /// Finding 250.
 #[test]
 fn and_so_can_one_whose_request_did_not_wait() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let mut exchange = Exchange::open(world).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             exchange.world.sleep(TIMEOUT).await;
             exchange.restart();
             exchange.world.sleep(TIMEOUT).await;
@@ -640,9 +625,8 @@ fn a_round_that_is_due_by_the_clock_is_waited_for_and_a_later_one_is_refused() {
             };
             exchange.admin.change(change).await.unwrap();
             exchange.machine(CARRIER).set_skew_millis(30_000);
-            let home = tempfile::tempdir().unwrap();
             let agent =
-                start_hearing(&exchange, &exchange.machine(CARRIER), home.path(), no_time).await;
+                start_hearing(&exchange, &exchange.machine(CARRIER), no_time).await;
             let of_round = |round| Window { round, ..WINDOW };
 
             assert_eq!(status_of(agent.check_open(of_round(3)).await), 409);

@@ -174,3 +174,20 @@ async fn stream_awards(
     });
     Ok(event_stream(pages.try_flatten()))
 }
+
+#[cfg(test)]
+mod tests {
+#[test]
+fn a_time_is_not_taken_for_its_day() {
+    let day = |text: &str| super::day(Some(text.into()), "").ok();
+    assert_eq!(day("2027-01-08").unwrap(), "2027-01-08");
+    for time in [
+        "2027-01-08T19:44:25-11:00",
+        "2027-01-08 19:44",
+        "20270108T19",
+    ] {
+        assert_eq!(day(time), None, "{time}");
+    }
+}
+
+}

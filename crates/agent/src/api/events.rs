@@ -162,3 +162,32 @@ async fn remove_webhook(
     context.store.make(Change::Webhook(None)).await?;
     Ok(Json(None))
 }
+
+#[cfg(test)]
+mod tests {
+use super::check_url;
+
+/// The addresses are only parsed.
+#[test]
+fn prices_leave_the_machine_only_over_tls() {
+    for good in [
+        "https://tms.example/in?a=1",
+        "http://127.0.0.1:80",
+        "http://[::1]/",
+    ] {
+        assert_eq!(check_url(good), Ok(()));
+    }
+    for bad in [
+        "http://tms.example/",
+        "http://127.0.0.1.example/",
+        "http://127.0.0.1@tms.example/",
+        "https://tms.example:99999/",
+        "ftp://127.0.0.1/",
+        "tms.example",
+        "",
+    ] {
+        assert!(check_url(bad).is_err(), "{bad}");
+    }
+}
+
+}

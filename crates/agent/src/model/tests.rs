@@ -1,6 +1,7 @@
-use super::*;
+use super::{awards::Award, *};
+use std::collections::BTreeMap;
 use bulkhead_compiler::{Options, compile};
-use serde_json::json;
+use serde_json::{Value, json};
 
 fn award(origin: &str) -> Award {
     let award = json!({
@@ -10,33 +11,14 @@ fn award(origin: &str) -> Award {
     serde_json::from_value(award).unwrap()
 }
 
-fn ids(awards: Result<Vec<Award>>) -> Vec<u64> {
-    awards.unwrap().iter().map(|award| award.id).collect()
-}
 
-#[tokio::test]
-async fn a_window_that_is_fetched_again_after_a_crash_is_listed_once() {
-    let home = tempfile::tempdir().unwrap();
-    let open = || Awards::open(home.path().join(AWARDS_FOLDER)).unwrap();
-    // Ten windows, so that the files' names do not sort as their numbers do.
-    for round in 0..10 {
-        for _ in 0..2 {
-            let two = vec![award("Reno"), award("Boise")];
-            open()
-                .batches
-                .add(format!("c-d0-{round}-0"), two)
-                .await
-                .unwrap();
-        }
-    }
-    let awards = open();
-    assert_eq!(awards.latest(), 20);
-    assert_eq!(ids(awards.after(10).await), [11, 12]);
-    assert_eq!(ids(awards.after(11).await), [12]);
-    assert_eq!(ids(awards.find(12, 3, |_| true).await), [11, 10, 9]);
+
+#[test]
+fn a_search_finds_names_and_amounts_as_the_page_shows_them() {
     let names = [("Reno".into(), "Alder Paper".into())].into();
-    let is_reno = |award: &Award| award.has_words(&["alder".into(), "$2.5".into()], &names);
-    assert_eq!(ids(awards.find(6, 99, is_reno).await), [5, 3, 1]);
+    let words = ["alder".into(), "$2.5".into()];
+    assert!(award("Reno").has_words(&words, &names));
+    assert!(!award("Boise").has_words(&words, &names));
 }
 
 #[test]
@@ -137,18 +119,6 @@ fn an_invitation_is_no_award() {
     assert_eq!(awarded(source, Value::Null, json!({}), shown), [false; 3]);
 }
 
-#[test]
-fn a_time_is_not_taken_for_its_day() {
-    let day = |text: &str| api::day(Some(text.into()), "").ok();
-    assert_eq!(day("2027-01-08").unwrap(), "2027-01-08");
-    for time in [
-        "2027-01-08T19:44:25-11:00",
-        "2027-01-08 19:44",
-        "20270108T19",
-    ] {
-        assert_eq!(day(time), None, "{time}");
-    }
-}
 
 #[test]
 fn an_auction_without_a_winner_is_no_award_whatever_else_it_tells() {

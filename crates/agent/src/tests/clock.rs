@@ -6,7 +6,6 @@ use bulkhead_primitives::Time;
 #[test]
 fn the_round_and_its_close_go_by_the_operators_time_whatever_two_cheaters_tell() {
     for lie in [Time::default(), Time::NEVER] {
-        let home = tempfile::tempdir().unwrap();
         Simulation::new(1)
             .time_limit(Duration::from_secs(600))
             .run(|world| async {
@@ -31,11 +30,11 @@ fn the_round_and_its_close_go_by_the_operators_time_whatever_two_cheaters_tell()
                 });
                 let machine = exchange.machine(CARRIER);
                 let host = exchange::boot_lied_to(&machine, vec![lying]);
-                let context = launch_on(host, &exchange, home.path());
+                let context = launch_on(host, &exchange).await;
                 for skew_millis in [130_000, -130_000, 0] {
                     machine.set_skew_millis(skew_millis);
                     exchange.world.sleep(Duration::from_secs(5)).await;
-                    let window = &json!(context.status(Caller::Owner))["window"];
+                    let window = &json!(context.status(None))["window"];
                     let left_ms = close.since(exchange.world.now()).as_millis() as u64;
                     let error_ms = window["closes_in_ms"].as_u64().unwrap().abs_diff(left_ms);
                     assert!(window["round"] == 0 && error_ms < 1_000, "{window}");
@@ -46,7 +45,6 @@ fn the_round_and_its_close_go_by_the_operators_time_whatever_two_cheaters_tell()
 
 #[test]
 fn a_late_answer_to_an_earlier_question_does_not_set_the_clock() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
@@ -67,7 +65,7 @@ fn a_late_answer_to_an_earlier_question_does_not_set_the_clock() {
                 reply => vec![reply],
             });
             let host = exchange::boot_lied_to(&exchange.machine(CARRIER), vec![delaying]);
-            let context = launch_on(host, &exchange, home.path());
+            let context = launch_on(host, &exchange).await;
             let client = &context.bidder().await.ok().unwrap().client;
             exchange.world.sleep(Duration::from_secs(20)).await;
             client.set_clock().await;

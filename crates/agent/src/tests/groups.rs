@@ -5,7 +5,6 @@ use bulkhead_protocol::limits::Quota;
 
 #[test]
 fn a_bid_is_not_sent_without_the_limit_that_was_stated_before_it() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
@@ -30,7 +29,7 @@ fn a_bid_is_not_sent_without_the_limit_that_was_stated_before_it() {
                 ..Setup::default()
             };
             let mut exchange = Exchange::set_up(world, setup).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             let arrivals = Arrivals::default();
             let send = async |input: u8, auction: u32| {
                 let body = json!([{"auction": auction, "value": 1}]).to_string();

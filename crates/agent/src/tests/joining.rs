@@ -5,22 +5,13 @@ use bulkhead_client::Error;
 
 #[test]
 fn an_agent_whose_key_is_replaced_while_it_joins_ends_so_that_the_new_key_is_fetched() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::open(world).await;
-            let folder = home.path().to_owned();
-            // The archive is opened between the welcome and the calendar.
-            let is_welcomed = move || {
-                let mut entries = std::fs::read_dir(&folder).unwrap();
-                entries.any(|it| {
-                    it.unwrap()
-                        .file_name()
-                        .to_string_lossy()
-                        .starts_with("archive-")
-                })
-            };
+            // The client opens the journal of its rule once it has been welcomed.
+            let machine = exchange.machine(CARRIER);
+            let is_welcomed = move || machine.image().folders.keys().any(|it| it.starts_with("journal-rule-"));
             let replacing: exchange::Flood = Arc::new(move |_, reply| match reply {
                 Reply::Calendar { .. } => {
                     Vec::from_iter(is_welcomed().then_some(Reply::KeyReplaced))
@@ -29,8 +20,8 @@ fn an_agent_whose_key_is_replaced_while_it_joins_ends_so_that_the_new_key_is_fet
             });
             let host = exchange::boot_lied_to(&exchange.machine(CARRIER), vec![replacing]);
             let config = exchange.config(CARRIER);
-            let context = AgentContext::open(host.clone(), &config, home.path()).unwrap();
-            let attending = context.attend(config, home.path(), Focus::OWN);
+            let context = AgentContext::open(host.clone(), config, None).await.unwrap();
+            let attending = context.attend(Focus::OWN, Duty::Standing);
             let outcome = host.timeout(TIMEOUT, attending).await;
             let Err(error) = outcome.expect("the agent hangs with its old key");
             assert!(

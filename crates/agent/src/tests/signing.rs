@@ -5,7 +5,6 @@ use bulkhead_protocol::limits::Quota;
 
 #[test]
 fn a_request_that_needs_more_of_a_strict_quota_in_an_outage_is_refused_in_time() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
@@ -28,7 +27,7 @@ fn a_request_that_needs_more_of_a_strict_quota_in_an_outage_is_refused_in_time()
                 ..Setup::default()
             };
             let mut exchange = Exchange::set_up(world, setup).await;
-            let agent = start(&exchange, home.path()).await;
+            let agent = start(&exchange).await;
             exchange.world.sleep(TIMEOUT).await;
             take_out_of_reach(&mut exchange);
 
@@ -54,13 +53,12 @@ fn a_request_that_needs_more_of_a_strict_quota_in_an_outage_is_refused_in_time()
 
 #[test]
 fn a_click_that_waits_for_the_network_does_not_outrank_what_another_device_saves_meanwhile() {
-    let home = tempfile::tempdir().unwrap();
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
             let exchange = Exchange::open(world).await;
             let world = &exchange.world;
-            let phone = start(&exchange, home.path()).await;
+            let phone = start(&exchange).await;
             world.sleep(TIMEOUT).await;
             let other = on_another_folder(&exchange).await;
             other.take_stock(WINDOW).await;

@@ -4,8 +4,7 @@ use super::{
     exchange::{self, Setup},
     *,
 };
-use crate::{Agent, SOCKET_FILE, files};
-use bulkhead_client::Config;
+use crate::{Agent, SOCKET_FILE, model::state};
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::Committee;
 use bulkhead_protocol::{
@@ -24,19 +23,16 @@ use std::{
 async fn standing_on(
     exchange: &Exchange,
     machine: &Machine,
-    home: &Path,
     mut terms: Value,
     hearing: fn(Reply) -> Option<Reply>,
 ) -> Arc<Bidder> {
-    let boot = || start_hearing(exchange, machine, home, hearing);
+    let boot = || start_hearing(exchange, machine, hearing);
     terms["limits"] = json!({});
     terms["expires"] = "2999-01-01T00:00:00Z".into();
     let all =
-        json!([{"name": "all", "terms": terms, "won": 0, "uncounted_round": 0, "refoundings": 0}]);
-    let file = boot().await.archive.standing_bids_file();
-    let real_disk = tokio::runtime::Builder::new_current_thread().build();
-    let writing = files::write_checked(file, &all);
-    real_disk.unwrap().block_on(writing).unwrap();
+        json!([{"name": "all", "terms": terms, "won": 0, "uncounted_round": 0}]);
+    let change = state::Change::Standing(0, serde_json::from_value(all).unwrap());
+    boot().await.store.make(change).await.unwrap();
     boot().await
 }
 
@@ -69,9 +65,8 @@ fn folders_that_see_none_of_each_others_sheets_bid_in_the_same_auctions() {
             };
             let mut all = BTreeSet::new();
             for name in ["first", "second", "third"] {
-                let home = tempfile::tempdir().unwrap();
                 let machine = exchange.world.machine(name);
-                let agent = standing_on(&exchange, &machine, home.path(), offers(2), hide_sheets);
+                let agent = standing_on(&exchange, &machine, offers(2), hide_sheets);
                 let agent = agent.await;
                 exchange.world.sleep(TIMEOUT).await;
                 all.extend(saved_auctions(&agent).await);
@@ -100,8 +95,7 @@ fn an_agent_whose_clock_is_a_window_fast_places_its_standing_bids() {
             exchange.admin.change(change).await.unwrap();
             let machine = exchange.machine(CARRIER);
             machine.set_skew_millis(130_000);
-            let home = tempfile::tempdir().unwrap();
-            let agent = standing_on(&exchange, &machine, home.path(), offers(9), no_time).await;
+            let agent = standing_on(&exchange, &machine, offers(9), no_time).await;
             exchange.world.sleep(TIMEOUT).await;
             assert_eq!(saved_auctions(&agent).await, [0, 1, 2].into());
         });
@@ -130,14 +124,13 @@ fn a_window_that_opens_wakes_the_standing_bids() {
                 ..Setup::default()
             };
             let exchange = Exchange::set_up(world, setup).await;
-            let home = tempfile::tempdir().unwrap();
             let terms = json!({"input": "second", "value": 7, "wins_max": 1});
             let no_results = |reply| {
                 let is_result = matches!(reply, Reply::Results(_) | Reply::Extracts(_));
                 (!is_result).then_some(reply)
             };
             let machine = exchange.machine(CARRIER);
-            let agent = standing_on(&exchange, &machine, home.path(), terms, no_results).await;
+            let agent = standing_on(&exchange, &machine, terms, no_results).await;
             exchange.admin.close(WINDOW).await;
             exchange.world.sleep(Duration::from_secs(3)).await;
             assert_eq!(saved_auctions(&agent).await, [0].into());

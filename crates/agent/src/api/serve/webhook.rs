@@ -159,8 +159,11 @@ async fn back_off(context: &AgentContext, error: anyhow::Error, pause: &mut Dura
     *pause = PAUSE_MAX.min(*pause * 2);
 }
 
+#[cfg(test)]
+mod tests;
+
 #[cfg(all(test, target_os = "linux"))]
-mod tests {
+mod user_tests {
     use super::*;
     use std::{
         io::{BufRead, BufReader},

@@ -1,5 +1,5 @@
 use super::{market::Market, *};
-use crate::{
+use crate::model::{
     bids::{Author, Bid},
     program::Auction,
 };
@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 static FREIGHT_RULE: LazyLock<Program> =
-    LazyLock::new(|| compiled(include_str!("../../../../examples/freight.bh")));
+    LazyLock::new(|| compiled(include_str!("../../../../../examples/freight.bh")));
 static FREIGHT: LazyLock<Interface> = LazyLock::new(|| FREIGHT_RULE.interface.clone());
 const ROUND: u64 = 5;
 
@@ -38,16 +38,7 @@ fn terms(changes: Value) -> Result<StandingTerms, String> {
 }
 
 fn standing(changes: Value) -> StandingBid {
-    StandingBid {
-        name: String::new(),
-        terms: terms(changes).unwrap(),
-        won: 0,
-        uncounted_round: ROUND,
-        won_by_round: Vec::new(),
-        refoundings: Some(0),
-        last_unmarked_round: None,
-        last_live_round: None,
-    }
+    StandingBid::new(String::new(), terms(changes).unwrap(), ROUND)
 }
 
 fn load(number: u32) -> Value {
@@ -71,6 +62,7 @@ fn ten_loads() -> Vec<Auction> {
         auction,
         parameters: load(auction),
         inputs: vec!["offers".into()],
+        load: None,
         reference: None,
         is_followed: true,
         first_of_group: 0,
@@ -307,7 +299,7 @@ fn a_preview_tells_a_rate_from_a_price() {
 
 #[test]
 fn it_confirms_its_own_bids_within_its_cap_and_no_others() {
-    let source = include_str!("../../../../examples/freight_confirmed.bh");
+    let source = include_str!("../../../../../examples/freight_confirmed.bh");
     let interface = bulkhead_language::lower(source).unwrap().interface;
     let offer = |(auction, offered): (u32, Option<&str>)| {
         let result = json!({
@@ -425,28 +417,7 @@ fn it_makes_way_for_another_folders_bids_and_withdraws_none_that_was_made_by_han
     assert_eq!(withdrawn, [(2, None)]);
 }
 
-#[test]
-fn a_refounding_takes_back_the_wins_of_void_rounds_once() {
-    let mut counted = StandingBid {
-        won: 6,
-        won_by_round: vec![(1, 1), (3, 2), (4, 3)],
-        ..standing(json!({}))
-    };
-    counted.allow_for(&[3], 3);
-    assert_eq!((counted.won, counted.uncounted_round), (1, 3));
-    counted.uncounted_round = 9;
-    counted.allow_for(&[3], 9);
-    assert_eq!((counted.won, counted.uncounted_round), (1, 9));
-}
 
-#[test]
-fn a_file_of_the_last_release_keeps_its_count_in_a_cluster_that_was_refounded_before() {
-    let terms = terms(json!({})).unwrap();
-    let stored = json!({"name": "lane", "terms": terms, "won": 4, "uncounted_round": 9});
-    let mut standing: StandingBid = serde_json::from_value(stored).unwrap();
-    standing.allow_for(&[3], 9);
-    assert_eq!((standing.won, standing.uncounted_round), (4, 9));
-}
 
 #[test]
 fn without_a_winner_only_the_auctions_that_it_bid_in_count() {
@@ -457,13 +428,15 @@ fn without_a_winner_only_the_auctions_that_it_bid_in_count() {
     let mut all = standing(json!({}));
     all.terms.won_by = None;
     let stages = [serde_json::from_value(results).unwrap()];
-    all.count(&stages, &[1].into(), &FREIGHT, "carrier-0");
-    assert_eq!(all.won, 1);
+    let mut secret = FREIGHT.clone();
+    secret.outputs.clear();
+    all.count(&stages, &[1].into(), &secret, "carrier-0");
+    assert_eq!((all.won, all.wins_left()), (0, 99));
 }
 
 #[test]
 fn a_package_that_is_given_once_beside_single_bids_takes_room() {
-    let source = include_str!("../../../../examples/packages.bh").replace("slots 8", "once");
+    let source = include_str!("../../../../../examples/packages.bh").replace("slots 8", "once");
     let mut package = standing(json!({"wins_max": 1}));
     package.terms.input = "packages".into();
     package.terms.value = json!({"lanes": 1023, "price": 1});
@@ -479,15 +452,15 @@ fn a_package_that_is_given_once_beside_single_bids_takes_room() {
 
 #[test]
 fn trucks_and_rebates_put_no_auction_at_stake() {
-    let rebate = include_str!("../../../../examples/business/volume_rebate.bh").replace(
+    let rebate = include_str!("../../../../../examples/business/volume_rebate.bh").replace(
         "import { Money } from common.haulage;",
         "unit miles; type Money = u32.2;",
     );
     for (source, input) in [
-        (include_str!("../../../../examples/fleet.bh"), "trucks"),
-        (include_str!("../../../../examples/freight.bh"), "fleet"),
+        (include_str!("../../../../../examples/fleet.bh"), "trucks"),
+        (include_str!("../../../../../examples/freight.bh"), "fleet"),
         (
-            include_str!("../../../../examples/freight_confirmed.bh"),
+            include_str!("../../../../../examples/freight_confirmed.bh"),
             "fleet",
         ),
         (&rebate, "promises"),
