@@ -12,7 +12,14 @@ mod readers;
 mod signing;
 mod standing;
 
-use crate::{driver::{AgentContext, Bidder, Duty, TIMEOUT, arrivals::{Arrivals, Position}, sending::BidRequest}, model::{bids::BidStatus, orders, problem::Problem}};
+use crate::{
+    driver::{
+        AgentContext, Bidder, Duty, TIMEOUT,
+        arrivals::{Arrivals, Position},
+        sending::BidRequest,
+    },
+    model::{bids::BidStatus, orders, problem::Problem},
+};
 use axum::response::IntoResponse;
 use bulkhead_client::{Client, Config, Fate, Focus};
 use bulkhead_host::Host;
@@ -43,7 +50,6 @@ fn request_of(input: u8, rows: orders::Rows) -> BidRequest {
     }
 }
 
-
 /// Starts an agent of the carrier that hears only what `hearing` leaves of each reply.
 async fn start_hearing(
     exchange: &Exchange,
@@ -60,7 +66,6 @@ fn no_time(reply: Reply) -> Option<Reply> {
     Some(reply).filter(|it| !matches!(it, Reply::Clock { .. }))
 }
 
-
 async fn launch(exchange: &Exchange) -> Arc<AgentContext> {
     launch_on(exchange.machine(CARRIER).boot(), exchange).await
 }
@@ -74,9 +79,14 @@ async fn launch_as(party: Party, host: Host, exchange: &Exchange) -> Arc<AgentCo
 }
 
 async fn launch_with(host: Host, config: Config) -> Arc<AgentContext> {
-    let context = Arc::new(AgentContext::open(host.clone(), config, None).await.unwrap());
+    let context = Arc::new(
+        AgentContext::open(host.clone(), config, None)
+            .await
+            .unwrap(),
+    );
     let attending = context.clone();
-    host.spawn(async move { attending.attend(Focus::OWN, Duty::Standing).await }).detach();
+    host.spawn(async move { attending.attend(Focus::OWN, Duty::Standing).await })
+        .detach();
     context
 }
 
@@ -130,7 +140,9 @@ fn an_agent_ends_as_soon_as_a_write_has_failed() {
             let machine = exchange.machine(CARRIER);
             let host = machine.boot();
             let config = exchange.config(CARRIER);
-            let context = AgentContext::open(host.clone(), config, None).await.unwrap();
+            let context = AgentContext::open(host.clone(), config, None)
+                .await
+                .unwrap();
             let attending = context.attend(Focus::OWN, Duty::Standing);
             let failing = async {
                 let agent = context.bidder().await.ok().unwrap();
@@ -625,8 +637,7 @@ fn a_round_that_is_due_by_the_clock_is_waited_for_and_a_later_one_is_refused() {
             };
             exchange.admin.change(change).await.unwrap();
             exchange.machine(CARRIER).set_skew_millis(30_000);
-            let agent =
-                start_hearing(&exchange, &exchange.machine(CARRIER), no_time).await;
+            let agent = start_hearing(&exchange, &exchange.machine(CARRIER), no_time).await;
             let of_round = |round| Window { round, ..WINDOW };
 
             assert_eq!(status_of(agent.check_open(of_round(3)).await), 409);

@@ -1,7 +1,13 @@
 //! The API of the owner's own account.
 
 use super::caller::Caller;
-use crate::{driver::{AgentContext, account::{Account, OwnAccount, refusal}}, model::problem::{Kind, Problem}};
+use crate::{
+    driver::{
+        AgentContext,
+        account::{Account, OwnAccount, refusal},
+    },
+    model::problem::{Kind, Problem},
+};
 use axum::{Extension, Json, body::Bytes, extract::State};
 use bulkhead_client::account::{Amendment, RecoveryCode};
 use bulkhead_protocol::account::{self, AccountRecord};
@@ -9,11 +15,6 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
-
-
-
-
-
 
 /// What is left out stays as it is. Another company or carrier number takes the registrar.
 #[derive(Deserialize, ToSchema)]
@@ -45,8 +46,6 @@ struct CodeReplacement {
     /// From `/v1/account/new-code`.
     new_recovery_code: String,
 }
-
-
 
 fn read<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     serde_json::from_slice(body).map_err(|error| Problem::invalid(error.to_string()))
@@ -143,7 +142,10 @@ async fn remove_devices(
             ..Amendment::default()
         })
     };
-    account.change(&removal.recovery_code, amend).await.map(Json)
+    account
+        .change(&removal.recovery_code, amend)
+        .await
+        .map(Json)
 }
 
 /// Draw a new recovery code
@@ -182,5 +184,6 @@ async fn replace_code(
     };
     account
         .change(&replacement.recovery_code, |_| Ok(amendment))
-        .await.map(Json)
+        .await
+        .map(Json)
 }

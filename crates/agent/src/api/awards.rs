@@ -2,7 +2,17 @@
 //! but does not pass a list off as whole while it is known to lack rounds.
 
 use super::{NamesFile, Shared, event_stream, proofs};
-use crate::{driver::AgentContext, model::{awards::Award, digits, events::Event as Told, export, history::Feed, problem::{Kind, Problem}}};
+use crate::{
+    driver::AgentContext,
+    model::{
+        awards::Award,
+        digits,
+        events::Event as Told,
+        export,
+        history::Feed,
+        problem::{Kind, Problem},
+    },
+};
 use axum::{
     Extension, Json,
     extract::{Path, Query, State},
@@ -18,7 +28,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// How many a list has if the caller does not say.
 const PAGE_AWARDS: usize = 1_000;
-
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
@@ -51,7 +60,12 @@ struct Search {
 }
 
 impl Search {
-    async fn run(self, context: &AgentContext, names: &BTreeMap<String, String>, limit: usize) -> Result<Vec<Award>, Problem> {
+    async fn run(
+        self,
+        context: &AgentContext,
+        names: &BTreeMap<String, String>,
+        limit: usize,
+    ) -> Result<Vec<Award>, Problem> {
         let text = self.search.unwrap_or_default().to_lowercase();
         let words: Vec<_> = text.split_whitespace().map(String::from).collect();
         let days = day(self.from, "0000-01-01")?..=day(self.to, "9999-12-31")?;
@@ -67,7 +81,6 @@ impl Search {
         Ok(context.find_awards(before, limit, is_wanted).await?)
     }
 }
-
 
 /// In the form that sorts as text.
 fn day(text: Option<String>, default: &str) -> Result<String, Problem> {
@@ -127,7 +140,12 @@ async fn prove_listed_award(
         return Err(Problem::new(Kind::NotFound, "no award has that id"));
     };
     let bidder = context.bidder().await?;
-    proofs::download(&bidder, &format!("award-{id}.json"), context.prove(&bidder, &award)).await
+    proofs::download(
+        &bidder,
+        &format!("award-{id}.json"),
+        context.prove(&bidder, &award),
+    )
+    .await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -162,6 +180,7 @@ async fn stream_awards(
         },
     };
     context.check_position(seen)?;
+    let host = context.host.clone();
     let pages = stream::try_unfold((context, seen), async |(context, mut seen)| {
         let mut events = Vec::new();
         let told = context.next_events(Feed::Awards, seen).await?;
@@ -172,22 +191,21 @@ async fn stream_awards(
         }
         anyhow::Ok(Some((stream::iter(events), (context, seen))))
     });
-    Ok(event_stream(pages.try_flatten()))
+    Ok(event_stream(host, pages.try_flatten()))
 }
 
 #[cfg(test)]
 mod tests {
-#[test]
-fn a_time_is_not_taken_for_its_day() {
-    let day = |text: &str| super::day(Some(text.into()), "").ok();
-    assert_eq!(day("2027-01-08").unwrap(), "2027-01-08");
-    for time in [
-        "2027-01-08T19:44:25-11:00",
-        "2027-01-08 19:44",
-        "20270108T19",
-    ] {
-        assert_eq!(day(time), None, "{time}");
+    #[test]
+    fn a_time_is_not_taken_for_its_day() {
+        let day = |text: &str| super::day(Some(text.into()), "").ok();
+        assert_eq!(day("2027-01-08").unwrap(), "2027-01-08");
+        for time in [
+            "2027-01-08T19:44:25-11:00",
+            "2027-01-08 19:44",
+            "20270108T19",
+        ] {
+            assert_eq!(day(time), None, "{time}");
+        }
     }
-}
-
 }

@@ -3,13 +3,31 @@
 //! Auctions are numbered afresh in each round, so every bid names its round. One that is late is
 //! refused, and never slides into the next round's auction of the same number.
 
-use super::{Answer, Change, Checking, Naming, ReadBack, Round, Sending, Shared, patience, status_of};
-use crate::{
-    driver::{AgentContext, sending::{BidRequest, Upload}},
-    model::{bids::{Bid, Sent}, orders::{self, NewBid}, problem::Problem, program::Auction},
+use super::{
+    Answer, Change, Checking, Naming, ReadBack, Round, Sending, Shared, patience, status_of,
 };
-use axum::{Json, body::Bytes, extract::{Path, Query, State}, response::{IntoResponse, Response}};
-use bulkhead_language::{interface::{Input, Interface}, table::{AuctionDescription, Parsed}};
+use crate::{
+    driver::{
+        AgentContext,
+        sending::{BidRequest, Upload},
+    },
+    model::{
+        bids::{Bid, Sent},
+        orders::{self, NewBid},
+        problem::Problem,
+        program::Auction,
+    },
+};
+use axum::{
+    Json,
+    body::Bytes,
+    extract::{Path, Query, State},
+    response::{IntoResponse, Response},
+};
+use bulkhead_language::{
+    interface::{Input, Interface},
+    table::{AuctionDescription, Parsed},
+};
 use serde::Deserialize;
 use serde_json::Value;
 use std::sync::Arc;
@@ -195,4 +213,3 @@ async fn withdraw_bid(
     })
     .await
 }
-

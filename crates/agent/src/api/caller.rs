@@ -1,6 +1,9 @@
 //! Whom a request comes from, and what they may do.
 
-use crate::model::{problem::{Kind, Problem}, tokens::Colleague};
+use crate::model::{
+    problem::{Kind, Problem},
+    tokens::Colleague,
+};
 use axum::{
     Extension,
     extract::Request,

@@ -1,7 +1,19 @@
 //! Listing what is offered, and answering.
 
-use super::{Change, Checking, Naming, Round, Sending, Shared, bids::{Options, Target, send}};
-use crate::{driver::{AgentContext, TIMEOUT}, model::{bids::Bid, confirming::{CONFIRM, Confirming, OFFERED}, orders::{self, NewBid, Rows}, problem::{Kind, Problem}, results::Profile}};
+use super::{
+    Change, Checking, Naming, Round, Sending, Shared,
+    bids::{Options, Target, send},
+};
+use crate::{
+    driver::{AgentContext, TIMEOUT},
+    model::{
+        bids::Bid,
+        confirming::{CONFIRM, Confirming, OFFERED},
+        orders::{self, NewBid, Rows},
+        problem::{Kind, Problem},
+        results::Profile,
+    },
+};
 use axum::{
     Json,
     body::Bytes,
@@ -13,7 +25,6 @@ use serde_json::Value;
 use std::{collections::BTreeMap, sync::Arc};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
-
 
 /// An auction that is offered to this party, or to another after this one has bid.
 #[derive(Serialize, ToSchema)]

@@ -1,13 +1,17 @@
 //! The feed and the webhook in the API. They answer from the party's own disk, with or without the cluster.
 
 use super::{Shared, caller::Caller};
-use crate::{driver::AgentContext, model::{events::Event, history::Feed, problem::Problem, state::Change, webhook::Endpoint}};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use crate::{
+    driver::AgentContext,
+    model::{events::Event, history::Feed, problem::Problem, state::Change, webhook::Endpoint},
+};
 use axum::{
     Extension, Json,
     body::Bytes,
-    extract::{Query, State}, http::Uri,
+    extract::{Query, State},
+    http::Uri,
 };
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use std::{net::IpAddr, sync::Arc, time::Duration};
@@ -45,7 +49,6 @@ struct NewWebhook {
     /// The id after which to start. The default is to go on where the last address was, or else to send only what comes from now on.
     after: Option<u64>,
 }
-
 
 #[derive(Serialize, ToSchema)]
 struct WebhookStatus {
@@ -143,7 +146,10 @@ async fn put_webhook(
         let old = state.webhook.as_ref();
         let position = after.or(old.and(state.market.delivered)).or(now);
         let endpoint = Endpoint::after(old, Endpoint { url, secret, user });
-        anyhow::Ok(vec![Change::Webhook(Some(endpoint)), Change::Delivered(position)])
+        anyhow::Ok(vec![
+            Change::Webhook(Some(endpoint)),
+            Change::Delivered(position),
+        ])
     });
     setting.await?;
     *context.webhook_failure.lock() = None;
@@ -165,29 +171,28 @@ async fn remove_webhook(
 
 #[cfg(test)]
 mod tests {
-use super::check_url;
+    use super::check_url;
 
-/// The addresses are only parsed.
-#[test]
-fn prices_leave_the_machine_only_over_tls() {
-    for good in [
-        "https://tms.example/in?a=1",
-        "http://127.0.0.1:80",
-        "http://[::1]/",
-    ] {
-        assert_eq!(check_url(good), Ok(()));
+    /// The addresses are only parsed.
+    #[test]
+    fn prices_leave_the_machine_only_over_tls() {
+        for good in [
+            "https://tms.example/in?a=1",
+            "http://127.0.0.1:80",
+            "http://[::1]/",
+        ] {
+            assert_eq!(check_url(good), Ok(()));
+        }
+        for bad in [
+            "http://tms.example/",
+            "http://127.0.0.1.example/",
+            "http://127.0.0.1@tms.example/",
+            "https://tms.example:99999/",
+            "ftp://127.0.0.1/",
+            "tms.example",
+            "",
+        ] {
+            assert!(check_url(bad).is_err(), "{bad}");
+        }
     }
-    for bad in [
-        "http://tms.example/",
-        "http://127.0.0.1.example/",
-        "http://127.0.0.1@tms.example/",
-        "https://tms.example:99999/",
-        "ftp://127.0.0.1/",
-        "tms.example",
-        "",
-    ] {
-        assert!(check_url(bad).is_err(), "{bad}");
-    }
-}
-
 }

@@ -1,14 +1,16 @@
 //! The agent inside its own page. It listens nowhere, so its only caller is its owner.
 
 use super::{Caller, NamesFile, Site, api, page_request::Head};
-use crate::driver::{AgentContext, Duty, arrivals::{Position, next_serial}};
+use crate::driver::{
+    AgentContext, Duty,
+    arrivals::{Position, next_serial},
+};
 use anyhow::Result;
 use axum::{Extension, Router, body::to_bytes, response::IntoResponse};
 use bulkhead_client::{Config, Focus};
 use bulkhead_host::Host;
 use std::{convert::Infallible, sync::Arc};
 use tower_service::Service;
-
 
 pub struct PageAgent {
     context: Arc<AgentContext>,

@@ -218,7 +218,11 @@ async fn post(
     if options.dry_run {
         drop(arrival);
         notes.extend(bidder.rehearse(&request).await?);
-        return Ok(Json(ReadBack { rows: request.rows, notes }).into_response());
+        return Ok(Json(ReadBack {
+            rows: request.rows,
+            notes,
+        })
+        .into_response());
     }
     let wait = patience(options.wait_ms);
     let mut posted = bidder.post(arrival, change.name, request, wait).await?;
@@ -282,7 +286,9 @@ async fn load(
 ) -> Answer<Load> {
     let references = [reference_in(&reference)?].into();
     let is_checked = matches!(checking.source(), ListSource::Operators);
-    Ok(Json(context.loads(&references, is_checked).await?.remove(0)))
+    Ok(Json(
+        context.loads(&references, is_checked).await?.remove(0),
+    ))
 }
 
 /// Post or change one load
@@ -338,11 +344,14 @@ async fn cancel(
     let arrival = context.arrivals.add(change.position);
     let bidder = context.poster().await?;
     let request = Request::cancelling(references.iter().cloned());
-    let posted = bidder.post(arrival, None, request, patience(wait_ms)).await?;
+    let posted = bidder
+        .post(arrival, None, request, patience(wait_ms))
+        .await?;
     status_of(&posted.sent)?;
     // Nobody may take the freight for being on its way back, while the request can still be lost.
     if posted.sent.status != BidStatus::Saved {
-        let reason = "the cancellation is not saved yet, so the load may go on running; send it again";
+        let reason =
+            "the cancellation is not saved yet, so the load may go on running; send it again";
         return Err(Problem::new(Kind::Unavailable, reason));
     }
     context.loads(&references, false).await
@@ -364,7 +373,9 @@ async fn cancel_load(
     Query(Waiting { wait_ms }): Query<Waiting>,
 ) -> Result<(StatusCode, Json<Load>), Problem> {
     let references = [reference_in(&reference)?].into();
-    let load = cancel(&context, change, references, wait_ms).await?.remove(0);
+    let load = cancel(&context, change, references, wait_ms)
+        .await?
+        .remove(0);
     let status = match load.state {
         LoadState::Cancelled | LoadState::Expired | LoadState::Refused => StatusCode::OK,
         LoadState::Draft | LoadState::Waiting | LoadState::Open => StatusCode::ACCEPTED,
@@ -409,5 +420,9 @@ async fn resume_loads(
     let bidder = context.poster().await?;
     let loads = context.loads(&references, true).await?;
     let request = bidder.request_for_drafts(&loads)?;
-    respond(bidder.post(arrival, None, request, patience(wait_ms)).await?)
+    respond(
+        bidder
+            .post(arrival, None, request, patience(wait_ms))
+            .await?,
+    )
 }

@@ -28,14 +28,18 @@ impl Local {
         let api = api(context.clone(), NamesFile(Some(home.join(NAMES_FILE))));
         let attendance = host.spawn(async move { context.attend(focus, Duty::Errand).await });
         Ok(Self {
-            api: api.layer(Extension(Caller::Owner)).layer(Extension(None::<Site>)),
+            api: api
+                .layer(Extension(Caller::Owner))
+                .layer(Extension(None::<Site>)),
             attendance: Mutex::new(Some(attendance)),
         })
     }
 
     /// Answers as the socket would. It fails only if the agent has ended.
     pub async fn call(&self, mut request: Request<Body>) -> Result<Response> {
-        request.extensions_mut().insert(ConnectInfo(Position::next()));
+        request
+            .extensions_mut()
+            .insert(ConnectInfo(Position::next()));
         let mut api = self.api.clone();
         tokio::select! {
             biased;

@@ -36,18 +36,27 @@ use axum::extract::ConnectInfo;
 
 use crate::{
     driver::{AgentContext, ListSource, TIMEOUT, arrivals::Position, status::Status},
-    model::{bids::{BidStatus, Sent}, problem::{Kind, Problem}, program::Description, schemas},
+    model::{
+        bids::{BidStatus, Sent},
+        problem::{Kind, Problem},
+        program::Description,
+        schemas,
+    },
 };
 use axum::{
     Extension, Json, Router,
     extract::{DefaultBodyLimit, FromRequestParts, State},
     http::{HeaderMap, StatusCode, header, request::Parts},
     middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state},
-    response::{IntoResponse, Response, sse::{Event, Sse}},
+    response::{
+        IntoResponse, Response,
+        sse::{Event, Sse},
+    },
     routing::get,
 };
 use bulkhead_client::RequestName;
-use futures::Stream;
+use bulkhead_host::Host;
+use futures::{Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -133,10 +142,10 @@ async fn status(State(context): Shared, Extension(caller): Extension<Caller>) ->
 /// The deployed program: its inputs, its outputs, and what it releases
 #[utoipa::path(get, path = "/v1/program", responses((status = OK, description = "The program", body = Description)))]
 async fn program(State(context): Shared) -> Answer<Description> {
-    Ok(Json(Description::clone(&context.bidder().await?.description)))
+    Ok(Json(Description::clone(
+        &context.bidder().await?.description,
+    )))
 }
-
-
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -163,9 +172,6 @@ impl Checking {
 pub struct Round {
     pub round: u64,
 }
-
-
-
 
 /// Only [`IntoParams`] reads it.
 #[expect(dead_code)]
@@ -242,19 +248,11 @@ pub enum Sending {
     Unreachable(Problem),
 }
 
-
 fn is_csv(headers: &HeaderMap) -> bool {
     headers
         .get(header::CONTENT_TYPE)
         .is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"))
 }
-
-
-
-
-
-
-
 
 /// That of the answer to a request that has been signed.
 fn status_of(sent: &Sent) -> Result<StatusCode, Problem> {
@@ -262,13 +260,22 @@ fn status_of(sent: &Sent) -> Result<StatusCode, Problem> {
         BidStatus::Saved => Ok(StatusCode::OK),
         BidStatus::Pending => Ok(StatusCode::ACCEPTED),
         BidStatus::Contested => Err(Problem::new(Kind::Outdated, sent.failure())),
-        BidStatus::Unknown | BidStatus::Refused => Err(Problem::new(Kind::Conflict, sent.failure())),
+        BidStatus::Unknown | BidStatus::Refused => {
+            Err(Problem::new(Kind::Conflict, sent.failure()))
+        }
     }
 }
 
-fn event_stream(events: impl Stream<Item = anyhow::Result<Event>> + Send + 'static) -> impl IntoResponse {
-    let stream = Sse::new(events);
-    #[cfg(not(target_family = "wasm"))]
-    let stream = stream.keep_alive(Default::default());
-    stream
+
+/// While there are no events it sends comments, so that nothing on the way takes the connection for dead.
+fn event_stream<S>(host: Host, events: S) -> impl IntoResponse
+where
+    S: Stream<Item = anyhow::Result<Event>> + Send + 'static,
+{
+    const SILENCE_MAX: Duration = Duration::from_secs(15);
+    Sse::new(stream::unfold((host, Box::pin(events)), async |(host, mut events)| {
+        let next = host.timeout(SILENCE_MAX, events.next()).await;
+        let event = next.unwrap_or_else(|| Some(Ok(Event::default().comment(""))))?;
+        Some((event, (host, events)))
+    }))
 }

@@ -1,12 +1,11 @@
 //! What the page says of a request, beside its body. The page's half is `page/api.js`.
 
 use super::{IDEMPOTENCY_KEY, IF_DEPLOYMENT, caller::Caller};
-use crate::{driver::arrivals::Click, model::problem::{Kind, Problem}};
-use axum::{
-    body::Body,
-    extract::Request,
-    http::header,
+use crate::{
+    driver::arrivals::Click,
+    model::problem::{Kind, Problem},
 };
+use axum::{body::Body, extract::Request, http::header};
 use serde::Deserialize;
 
 #[derive(Deserialize)]

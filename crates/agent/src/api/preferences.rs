@@ -3,9 +3,16 @@
 //! A browser's own storage will not do, since it is tied to a port and to one device.
 
 use super::Shared;
-use crate::{driver::AgentContext, model::{problem::Problem, results::Profile, state::Change}};
+use crate::{
+    driver::AgentContext,
+    model::{problem::Problem, results::Profile, state::Change},
+};
 use anyhow::{Context, Result};
-use axum::{Extension, Json, body::Bytes, extract::{DefaultBodyLimit, Path, State}};
+use axum::{
+    Extension, Json,
+    body::Bytes,
+    extract::{DefaultBodyLimit, Path, State},
+};
 use bulkhead_client::Followed;
 use serde_json::{Map, Value};
 use std::{collections::BTreeMap, fs, io::ErrorKind, path::PathBuf, sync::Arc};
@@ -14,8 +21,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// In the party's folder, if it likes: a JSON object such as `{"shipper-3": "Alder Paper"}`.
 pub const NAMES_FILE: &str = "names.json";
 const PREFERENCES_BYTES_MAX: usize = 256 << 10;
-
-
 
 /// A person writes this file, so it is not in the store. A page has none.
 #[derive(Clone, Default)]
@@ -44,8 +49,8 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
         .routes(routes!(names))
         .routes(routes!(preferences, put_preferences))
         .layer(DefaultBodyLimit::max(PREFERENCES_BYTES_MAX))
-.routes(routes!(following, put_following))
-.routes(routes!(profiles))
+        .routes(routes!(following, put_following))
+        .routes(routes!(profiles))
 }
 
 /// What this party calls the others
@@ -54,7 +59,10 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
 #[utoipa::path(get, path = "/v1/names", responses(
     (status = OK, description = "By party", body = BTreeMap<String, String>),
 ))]
-async fn names(State(context): Shared, Extension(file): Extension<NamesFile>) -> Result<Json<BTreeMap<String, String>>, Problem> {
+async fn names(
+    State(context): Shared,
+    Extension(file): Extension<NamesFile>,
+) -> Result<Json<BTreeMap<String, String>>, Problem> {
     Ok(Json(file.read(&context).await?))
 }
 
@@ -76,7 +84,10 @@ async fn put_preferences(
 ) -> Result<Json<Map<String, Value>>, Problem> {
     let preferences: Map<_, _> = serde_json::from_slice(&body)
         .map_err(|error| Problem::invalid(format!("expected a JSON object: {error}")))?;
-    context.store.make(Change::Preferences(preferences.clone())).await?;
+    context
+        .store
+        .make(Change::Preferences(preferences.clone()))
+        .await?;
     Ok(Json(preferences))
 }
 

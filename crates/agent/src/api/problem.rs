@@ -52,4 +52,3 @@ pub async fn restate(response: Response) -> Response {
     };
     (status, Json(Problem::new(Kind::Malformed, error))).into_response()
 }
-

@@ -1,6 +1,9 @@
 //! Proofs to download, which `bulkhead verify` checks.
 
-use crate::{driver::{AgentContext, Bidder, TIMEOUT}, model::problem::{Kind, Problem}};
+use crate::{
+    driver::{AgentContext, Bidder, TIMEOUT},
+    model::problem::{Kind, Problem},
+};
 use axum::{
     extract::{Path, Query, State},
     http::header,
@@ -75,7 +78,8 @@ pub async fn download(
     let proof = match proved.ok_or_else(Problem::unreachable)? {
         Ok(proof) => proof,
         Err(
-            error @ (Error::Unknown | Error::NoSuchAuction(_)
+            error @ (Error::Unknown
+            | Error::NoSuchAuction(_)
             | Error::NoSavedBid(_)
             | Error::NoReceipts(_)
             | Error::NoVoucher

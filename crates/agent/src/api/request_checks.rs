@@ -1,6 +1,9 @@
 //! What every request and every answer passes through, so that no route can forget it.
 
-use crate::model::{digits, orders, problem::{Kind, Problem}};
+use crate::model::{
+    digits, orders,
+    problem::{Kind, Problem},
+};
 use axum::{
     body::{Body, Bytes, to_bytes},
     extract::{FromRequest, MatchedPath, Query, Request, State},
@@ -69,7 +72,6 @@ pub async fn keep_digits(response: Response) -> Response {
     head.headers.remove(header::CONTENT_LENGTH);
     Response::from_parts(head, Body::from(digits::quote_large_integers(&json)))
 }
-
 
 /// Any list may lack what a lost round had, and a list has no field in which to say so.
 pub async fn tell_of_losses(State(context): super::Shared, mut response: Response) -> Response {

@@ -1,12 +1,17 @@
 //! The API of results.
 
-use crate::driver::one_version::OneVersion;
 use super::{Answer, Round, Shared, event_stream, proofs};
+use crate::driver::one_version::OneVersion;
 use crate::{
     driver::{AgentContext, Bidder, TIMEOUT},
     model::{digits, problem::Problem, results::Results},
 };
-use axum::{Json, extract::{Path, Query, State}, http::HeaderMap, response::{IntoResponse, sse::Event}};
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    http::HeaderMap,
+    response::{IntoResponse, sse::Event},
+};
 use bulkhead_primitives::Window;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
@@ -52,7 +57,13 @@ struct Start {
 }
 
 /// `ROUND-STAGE`, and `@MARKET` unless that is the cluster's first.
-fn id_of(Window { deployment, round, stage }: Window) -> String {
+fn id_of(
+    Window {
+        deployment,
+        round,
+        stage,
+    }: Window,
+) -> String {
     match deployment {
         0 => format!("{round}-{stage}"),
         _ => format!("{round}-{stage}@{deployment}"),
@@ -100,5 +111,5 @@ async fn stream_results(
         let next = window.next(bidder.client.rules().of(0).stages);
         anyhow::Ok(Some((event, (bidder, next))))
     });
-    Ok(event_stream(events.take_until(replaced)))
+    Ok(event_stream(context.host.clone(), events.take_until(replaced)))
 }

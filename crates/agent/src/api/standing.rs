@@ -1,7 +1,17 @@
 //! The API of standing bids.
 
 use super::{ConnectInfo, Shared};
-use crate::{driver::{AgentContext, Bidder, arrivals::{Arrival, Position, SlotId}, standing::StandingReport}, model::{problem::Problem, standing::{StandingBid, preview::Preview, terms::StandingTerms}}};
+use crate::{
+    driver::{
+        AgentContext, Bidder,
+        arrivals::{Arrival, Position, SlotId},
+        standing::StandingReport,
+    },
+    model::{
+        problem::Problem,
+        standing::{StandingBid, preview::Preview, terms::StandingTerms},
+    },
+};
 use axum::{
     Json,
     body::Bytes,
@@ -15,7 +25,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 const NAME_BYTES_MAX: usize = 100;
 
-
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
         .routes(routes!(list_standing_bids))
@@ -28,8 +37,6 @@ struct Name {
     /// Any words of the party's own.
     name: String,
 }
-
-
 
 /// This party's standing bids
 #[utoipa::path(get, path = "/v1/standing-bids", responses(
@@ -118,12 +125,15 @@ async fn put_standing_bid(
     }
     if options.dry_run {
         drop(arrival);
-        return Ok(Json(bidder.rehearse_standing_bid(standing, options.new).await?).into_response());
+        return Ok(
+            Json(bidder.rehearse_standing_bid(standing, options.new).await?).into_response(),
+        );
     }
-    let kept = bidder.put_standing_bid(arrival, standing, options.new, options.unmatched).await?;
+    let kept = bidder
+        .put_standing_bid(arrival, standing, options.new, options.unmatched)
+        .await?;
     Ok(Json(kept).into_response())
 }
-
 
 /// Remove a standing bid
 ///

@@ -3,9 +3,18 @@
 use super::{IF_DEPLOYMENT, Shared, caller::Caller};
 use crate::{
     driver::{AgentContext, MEANT, other_version, versions::none_offered},
-    model::{problem::Problem, successor::{Acceptance, Offer}},
+    model::{
+        problem::Problem,
+        successor::{Acceptance, Offer},
+    },
 };
-use axum::{Extension, Json, body::Bytes, extract::{Request, State}, middleware::Next, response::{IntoResponse, Response}};
+use axum::{
+    Extension, Json,
+    body::Bytes,
+    extract::{Request, State},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
 use std::sync::Arc;
 use utoipa_axum::{router::OpenApiRouter, routes};
 

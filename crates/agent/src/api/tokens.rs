@@ -1,8 +1,18 @@
 //! The API of colleagues' tokens.
 
 use super::{Shared, caller::Caller};
-use crate::{driver::AgentContext, model::{problem::{Kind, Problem}, tokens::{Colleague, Tokens as Colleagues, hash}}};
-use axum::{Extension, Json, body::Bytes, extract::{Path, State}};
+use crate::{
+    driver::AgentContext,
+    model::{
+        problem::{Kind, Problem},
+        tokens::{Colleague, Tokens as Colleagues, hash},
+    },
+};
+use axum::{
+    Extension, Json,
+    body::Bytes,
+    extract::{Path, State},
+};
 use rand::RngExt;
 use serde::Serialize;
 use std::sync::Arc;
@@ -10,8 +20,6 @@ use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const NAME_CHARS_MAX: usize = 64;
-
-
 
 /// What colleagues need to know.
 #[derive(Clone)]
@@ -39,10 +47,6 @@ struct Sharing {
     /// Those whose tokens came with a restored or copied folder, and do not work until they are resumed.
     held: Vec<Colleague>,
 }
-
-
-
-
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
@@ -135,10 +139,7 @@ async fn revoke_token(
     let mut revoked = None;
     let remove = |colleagues: &mut Colleagues, held: &mut Colleagues| {
         let Some((_, colleague)) = take(colleagues, &name).or_else(|| take(held, &name)) else {
-            return Err(Problem::new(
-                Kind::NotFound,
-                "no token has that name",
-            ));
+            return Err(Problem::new(Kind::NotFound, "no token has that name"));
         };
         revoked = Some(colleague);
         Ok(())

@@ -4,13 +4,29 @@
 //! device cannot shut the others out.
 
 use super::TIMEOUT;
-use crate::model::{problem::{Kind, Problem}, results::Profile};
-use bulkhead_client::{Config, Error, account::{AccountError, AccountKeys, Amendment, REMOVAL_LOST, RecoveryCode, Registry}};
+use crate::model::{
+    problem::{Kind, Problem},
+    results::Profile,
+};
+use bulkhead_client::{
+    Config, Error,
+    account::{AccountError, AccountKeys, Amendment, REMOVAL_LOST, RecoveryCode, Registry},
+};
 use bulkhead_host::Host;
 use bulkhead_primitives::SecretKey;
-use bulkhead_protocol::{account::{self, AccountRecord}, genesis::Cluster, registry::{AccountView, Membership}};
+use bulkhead_protocol::{
+    account::{self, AccountRecord},
+    genesis::Cluster,
+    registry::{AccountView, Membership},
+};
 use serde::Serialize;
-use std::{sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}}, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
@@ -173,4 +189,3 @@ pub fn refusal(error: AccountError) -> Problem {
         error => Problem::invalid(error.to_string()),
     }
 }
-

@@ -2,7 +2,11 @@
 
 use super::{Bidder, ListSource, TIMEOUT};
 use crate::{
-    model::{bids::{Author, Bid, latest_bids}, page::Page, problem::Problem},
+    model::{
+        bids::{Author, Bid, latest_bids},
+        page::Page,
+        problem::Problem,
+    },
     store::Shelf,
 };
 use anyhow::Result;
@@ -81,7 +85,6 @@ impl Bidder {
         }
         Ok(Some(bids))
     }
-
 
     fn author_of(&self, sheet: &SheetWithValues) -> Author {
         match (sheet.origin, self.client.is_standing(&sheet.sheet)) {

@@ -1,8 +1,6 @@
 //! Giving readers the events and awards that the folder has. This needs no operator, unless a page is damaged.
 
 use super::{AgentContext, Bidder, TIMEOUT};
-use bulkhead_client::{Client, Config, Error, proof::Proof};
-use bulkhead_primitives::Window;
 use crate::{
     model::{
         awards::Award,
@@ -15,6 +13,8 @@ use crate::{
     store::Shelf,
 };
 use anyhow::{Context, Result};
+use bulkhead_client::{Client, Config, Error, proof::Proof};
+use bulkhead_primitives::Window;
 use bulkhead_protocol::{ledger::OPEN_ROUNDS, timing};
 use std::{sync::Arc, time::Duration};
 
@@ -188,7 +188,10 @@ impl AgentContext {
         let mut client = bidder.client.clone();
         if Page::of(award.id).source() == Source::Import {
             _alone = self.other_market.lock().await;
-            let config = Config { deployment: award.deployment.clone(), ..self.config.clone() };
+            let config = Config {
+                deployment: award.deployment.clone(),
+                ..self.config.clone()
+            };
             // The name may stand for this very market in a cluster that is gone.
             let version = bidder.under(award.round).await;
             if version.is_ok_and(|it| it.description.deployment == award.deployment) {
@@ -196,7 +199,11 @@ impl AgentContext {
             }
             client = Client::start(self.host.clone(), config).await?;
         }
-        let window = Window { deployment: client.welcome().deployment, round: award.round, stage: award.stage };
+        let window = Window {
+            deployment: client.welcome().deployment,
+            round: award.round,
+            stage: award.stage,
+        };
         client.prove_award(window, award.auction).await
     }
 

@@ -1,7 +1,7 @@
 //! An open round's auctions.
 
 use super::{Bidder, ListSource, TIMEOUT};
-use crate::model::{problem::Problem, program::Auction, state::Change};
+use crate::model::{loads::Run, problem::Problem, program::Auction, state::Change};
 use bulkhead_client::{Followed, Listing};
 use bulkhead_primitives::AuctionId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,11 +9,20 @@ use std::collections::{BTreeMap, BTreeSet};
 impl Bidder {
     /// As the party wrote it.
     pub fn following(&self) -> Followed {
-        self.store.state().market.orders(self.first_round).following.clone()
+        self.store
+            .state()
+            .market
+            .orders(self.first_round)
+            .following
+            .clone()
     }
 
     pub(super) fn following_revision(&self) -> u64 {
-        self.store.state().market.orders(self.first_round).following_revision
+        self.store
+            .state()
+            .market
+            .orders(self.first_round)
+            .following_revision
     }
 
     /// The agent lists no other auctions from then on, and its standing bids see no others.
@@ -50,7 +59,10 @@ impl Bidder {
     pub fn load_in(&self, round: u64, auction: AuctionId) -> (Option<u64>, Option<String>) {
         let id = self.client.load_of(round, auction);
         let loads = &self.store.state().market.loads;
-        (id, id.and_then(|it| loads.reference_of(it)).map(String::from))
+        (
+            id,
+            loads.reference_in(id, Run { round, auction }).map(String::from),
+        )
     }
 
     /// The round that takes bids now has all its loads a moment after it has opened. A later one
@@ -58,9 +70,7 @@ impl Bidder {
     pub async fn listing_with_loads(&self, round: u64) -> Result<Listing, Problem> {
         let current = self.client.current_window();
         if current.is_some_and(|(window, _)| window.round >= round) {
-            let listed = self
-                .host
-                .timeout(TIMEOUT, self.await_listing(round));
+            let listed = self.host.timeout(TIMEOUT, self.await_listing(round));
             listed.await.ok_or_else(Problem::unreachable)?;
         }
         self.listing(round).await
@@ -96,7 +106,8 @@ impl Bidder {
                 auction,
                 parameters: interface.words_to_json(&shape, words),
                 inputs,
-                load, reference,
+                load,
+                reference,
                 is_followed: self.client.follows(words),
                 first_of_group: first_of_group[&auction],
             }
@@ -140,4 +151,3 @@ impl Bidder {
         }
     }
 }
-

@@ -1,12 +1,12 @@
 //! Posting, changing and cancelling loads. The agent signs only within a request: a load exists once its row is
 //! saved, and the operators do the rest.
 
-use crate::driver::one_version::OneVersion;
 use super::{
     AgentContext, Bidder, TIMEOUT,
     arrivals::{Arrival, SlotId},
     sending::not_sent,
 };
+use crate::driver::one_version::OneVersion;
 use crate::model::{
     bids::{BidStatus, Sent, judge},
     load_rows::{Intent, Plan, Request},
@@ -15,10 +15,10 @@ use crate::model::{
     state::Change,
 };
 use anyhow::Result;
-use serde_json::{Map, Value};
 use bulkhead_client::{Order, PostOptions, RequestName};
 use bulkhead_protocol::{bidder::Interest, ledger::OPEN_ROUNDS, load::Reference, timing};
 use serde::Serialize;
+use serde_json::{Map, Value};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use utoipa::ToSchema;
 
@@ -45,10 +45,17 @@ impl AgentContext {
     }
 
     /// The last load under each of these references.
-    pub async fn loads(&self, references: &BTreeSet<Reference>, is_checked: bool) -> Result<Vec<Load>, Problem> {
+    pub async fn loads(
+        &self,
+        references: &BTreeSet<Reference>,
+        is_checked: bool,
+    ) -> Result<Vec<Load>, Problem> {
         let unlisted = self.unlisted_rows(is_checked).await?;
         let loads = &self.store.state().market.loads;
-        references.iter().map(|it| loads.find(it, &unlisted)).collect()
+        references
+            .iter()
+            .map(|it| loads.find(it, &unlisted))
+            .collect()
     }
 
     /// What the party has signed of its loads since the last listing, on any folder. Without the operators, this
@@ -119,7 +126,7 @@ impl Bidder {
             rows.is_cancelled = pending.row.offer.is_none();
             if let Some(offer) = &pending.row.offer {
                 let version = self.under(pending.window.round).await?;
-let load = version.describe_load(reference, &offer.parameters, offer.span)?;
+                let load = version.describe_load(reference, &offer.parameters, offer.span)?;
                 rows.posted = Some((load, offer.seen));
             }
         }
@@ -136,7 +143,12 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
         self.check_drafts(request).await?;
         let unlisted = self.unlisted_rows().await?;
         let now = self.client.exchange_time();
-        let plan = request.plan(&self.store.state().market.loads, &unlisted, self.interface(), now)?;
+        let plan = request.plan(
+            &self.store.state().market.loads,
+            &unlisted,
+            self.interface(),
+            now,
+        )?;
         // They would refuse it only after the close.
         if plan.seen + OPEN_ROUNDS < self.calendar().open.round {
             return Err(Problem::unreachable());
@@ -152,28 +164,53 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
     }
 
     /// Terms are bids in a load's auction, which rest there for its later runs.
-    pub async fn change_terms(&self, arrival: Arrival, name: Option<RequestName>, load: Load, inputs: Map<String, Value>, wait: Duration) -> Result<Posted, Problem> {
+    pub async fn change_terms(
+        &self,
+        arrival: Arrival,
+        name: Option<RequestName>,
+        load: Load,
+        inputs: Map<String, Value>,
+        wait: Duration,
+    ) -> Result<Posted, Problem> {
         if !load.state.is_live() || load.cancel_requested {
-            let reason = format!("nothing was sent, because load {} runs no more", load.reference);
+            let reason = format!(
+                "nothing was sent, because load {} runs no more",
+                load.reference
+            );
             return Err(Problem::new(Kind::Conflict, reason));
         }
         if inputs.is_empty() {
             return Err(Problem::invalid("give your inputs by name"));
         }
-        let intent = Intent { is_unusual: true, ..Intent::default() };
+        let intent = Intent {
+            is_unusual: true,
+            ..Intent::default()
+        };
         let rows = vec![(0, Ok(load.row_with(inputs.clone())))];
         let request = Request::of(rows, intent, self.interface(), self.client.party())?;
         let current = self.client.current_window().map(|(window, _)| window);
-        let Some(run) = load.run.filter(|it| current == Some(self.window(it.round, 0))) else {
+        let Some(run) = load
+            .run
+            .filter(|it| current == Some(self.window(it.round, 0)))
+        else {
             return self.post(arrival, name, request, wait).await;
         };
         // A row that is not listed yet will replace the load, with the terms that it has.
         let is_replaced = self.unlisted_rows().await?.contains_key(&load.reference);
         let window = self.window(run.round, 0);
         let order = |(input, value): (&String, &Value)| {
-            Ok(Order { auction: run.auction, input: self.input(input)?, slot: 0, version: None, value: Some(value.clone()) })
+            Ok(Order {
+                auction: run.auction,
+                input: self.input(input)?,
+                slot: 0,
+                version: None,
+                value: Some(value.clone()),
+            })
         };
-        let orders = inputs.iter().map(order).collect::<Result<Vec<_>, Problem>>()?;
+        let orders = inputs
+            .iter()
+            .map(order)
+            .collect::<Result<Vec<_>, Problem>>()?;
         let rows = vec![0; orders.len()];
         arrival.set_slots([SlotId::Load(load.reference.clone())].into());
         self.check_admitted()?;
@@ -182,24 +219,39 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
         arrival.turn(Some(window)).await?;
         let client = self.client.for_request();
         let signing = client.unless_unanswered(TIMEOUT, client.submit_named(window, name, orders));
-        let sent = self.await_saved(window, signing.await, "load", &rows, wait).await?;
+        let sent = self
+            .await_saved(window, signing.await, "load", &rows, wait)
+            .await?;
         if is_replaced && sent.status == BidStatus::Saved {
             return self.post(arrival, None, request, wait).await;
         }
         let saved = usize::from(sent.status == BidStatus::Saved);
-        let sent = Sent { postings: Some(1), saved, ..sent };
-        Ok(Posted { sent, new: 0, ended: Vec::new() })
+        let sent = Sent {
+            postings: Some(1),
+            saved,
+            ..sent
+        };
+        Ok(Posted {
+            sent,
+            new: 0,
+            ended: Vec::new(),
+        })
     }
 
     /// The request that posts those of these loads that are drafts, as they were given to the earlier release.
     pub fn request_for_drafts(&self, loads: &[Load]) -> Result<Request, Problem> {
         let drafts = &self.store.state().market.loads.drafts;
         let row = |(row, load): (usize, &Load)| {
-            let draft = drafts.get(&load.reference).filter(|_| load.state == LoadState::Draft)?;
+            let draft = drafts
+                .get(&load.reference)
+                .filter(|_| load.state == LoadState::Draft)?;
             Some((row, Ok(load.row_with(draft.inputs.clone()))))
         };
         let rows = loads.iter().enumerate().filter_map(row).collect();
-        let intent = Intent { is_unusual: true, ..Intent::default() };
+        let intent = Intent {
+            is_unusual: true,
+            ..Intent::default()
+        };
         Request::of(rows, intent, self.interface(), self.client.party())
     }
 
@@ -221,14 +273,23 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
             let calendar = self.calendar();
             // In our turn, no other request for these references is signed between our look and our signing.
             arrival.turn(Some(calendar.open)).await?;
-            let Plan { posts, rows, seen, new, ended, notes } = self.plan(&request).await?;
+            let Plan {
+                posts,
+                rows,
+                seen,
+                new,
+                ended,
+                notes,
+            } = self.plan(&request).await?;
             let count = posts.len();
             let mut sent = Sent::of_nothing();
             if count > 0 {
                 let signing = client.post(posts, PostOptions { seen, name });
                 let signed = client.unless_unanswered(TIMEOUT, signing).await;
                 let signed = signed.map_err(|error| not_sent(error, "load", &rows))?;
-                sent = self.await_saved(signed.window, Ok(signed.tickets), "load", &rows, wait).await?;
+                sent = self
+                    .await_saved(signed.window, Ok(signed.tickets), "load", &rows, wait)
+                    .await?;
             }
             // Unlike a bid, a load is for no window in particular.
             if sent.is_all_late && !sent.repeat {
@@ -239,24 +300,46 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
             if sent.status == BidStatus::Saved {
                 self.let_go_of_drafts(&request).await?;
             }
-            let sent = Sent { postings: Some(count), notes, ..sent };
+            let sent = Sent {
+                postings: Some(count),
+                notes,
+                ..sent
+            };
             return Ok(Posted { sent, new, ended });
         }
     }
 
     /// A repeat tells what became of the first request, although some of its loads may have ended since.
-    async fn repeat_of(&self, name: Option<RequestName>, request: &Request, wait: Duration) -> Result<Option<Posted>, Problem> {
+    async fn repeat_of(
+        &self,
+        name: Option<RequestName>,
+        request: &Request,
+        wait: Duration,
+    ) -> Result<Option<Posted>, Problem> {
         let Some(name) = name else {
             return Ok(None);
         };
         let (rows, posts) = request.all_posts();
         // With other rows, the first may have passed over some. The signing finds that out.
-        let Ok(Some(first)) = self.client.earlier_post(self.calendar().open, name, &posts).await else {
+        let Ok(Some(first)) = self
+            .client
+            .earlier_post(self.calendar().open, name, &posts)
+            .await
+        else {
             return Ok(None);
         };
-        let sent = self.await_saved(first.window, Ok(first.tickets), "load", &rows, wait).await?;
-        let sent = Sent { postings: Some(rows.len()), ..sent };
-        Ok(Some(Posted { sent, new: 0, ended: Vec::new() }))
+        let sent = self
+            .await_saved(first.window, Ok(first.tickets), "load", &rows, wait)
+            .await?;
+        let sent = Sent {
+            postings: Some(rows.len()),
+            ..sent
+        };
+        Ok(Some(Posted {
+            sent,
+            new: 0,
+            ended: Vec::new(),
+        }))
     }
 
     /// The exchange keeps a reference from two awards only among its loads. An earlier release ran a draft as plain
@@ -282,7 +365,8 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
             running
         };
         let running = self.host.timeout(TIMEOUT, looking).await.ok_or_else(|| {
-            let reason = "nothing was sent, because the agent has yet to read the rounds that it has missed";
+            let reason =
+                "nothing was sent, because the agent has yet to read the rounds that it has missed";
             Problem::new(Kind::Unavailable, reason)
         })?;
         for draft in drafts {
@@ -323,7 +407,10 @@ let load = version.describe_load(reference, &offer.parameters, offer.span)?;
                     cancelled.push(Load { state, ..draft });
                 }
             }
-            Ok(vec![Change::DraftsPosted(posted), Change::DraftsEnded(cancelled)])
+            Ok(vec![
+                Change::DraftsPosted(posted),
+                Change::DraftsEnded(cancelled),
+            ])
         });
         letting_go.await
     }

@@ -22,7 +22,15 @@ mod tokens;
 pub mod versions;
 
 use crate::{
-    model::{events::Event as Told, history::Summary, page::Page, problem::{Kind, Problem}, program::Description, results::Results, state::Change},
+    model::{
+        events::Event as Told,
+        history::Summary,
+        page::Page,
+        problem::{Kind, Problem},
+        program::Description,
+        results::Results,
+        state::Change,
+    },
     store::{Roll, Store},
 };
 use account::OwnAccount;
@@ -38,13 +46,18 @@ use profiles::ListedProfiles;
 use standing::StandingBids;
 use std::{
     collections::BTreeMap,
-    convert::Infallible, ops::Deref, path::Path,
-    sync::{Arc, OnceLock, atomic::{AtomicBool, AtomicU64, Ordering::Relaxed}},
+    convert::Infallible,
+    ops::Deref,
+    path::Path,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
+use tokens::TokenKeeper;
 use tokio::sync::{RwLock, watch};
 use versions::Upgrade;
-use tokens::TokenKeeper;
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -149,7 +162,10 @@ tokio::task_local! {
 }
 
 pub fn other_version() -> Problem {
-    Problem::new(Kind::Outdated, "nothing was done, because that runs another version of the rule")
+    Problem::new(
+        Kind::Outdated,
+        "nothing was done, because that runs another version of the rule",
+    )
 }
 
 /// Fails if the request has named another version than this.
@@ -185,9 +201,9 @@ impl AgentContext {
             bids_revision: Arc::default(),
             events_wanted_from: watch::Sender::new(u64::MAX),
             last_page: Mutex::default(),
-could_start: OnceLock::new(),
-other_market: Default::default(),
-webhook_failure: Mutex::default(),
+            could_start: OnceLock::new(),
+            other_market: Default::default(),
+            webhook_failure: Mutex::default(),
         })
     }
 
@@ -202,10 +218,7 @@ webhook_failure: Mutex::default(),
             account.check_no_removal_lost()?;
         }
         if self.is_unknown.load(Relaxed) {
-            return Err(Problem::new(
-                Kind::Unavailable,
-                Error::Unknown.to_string(),
-            ));
+            return Err(Problem::new(Kind::Unavailable, Error::Unknown.to_string()));
         }
         Err(Problem::unreachable())
     }
@@ -242,7 +255,8 @@ webhook_failure: Mutex::default(),
                 outcome = Box::pin(self.serve(client.clone(), focus.clone(), duty)) => outcome,
             };
             // If the owner has removed a device from here, it must hear that this is done.
-            if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account) {
+            if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account)
+            {
                 self.bidder.send_replace(None);
                 account.at_rest().await;
             }
@@ -263,7 +277,10 @@ webhook_failure: Mutex::default(),
                 revision.fetch_add(1, Relaxed);
             }
         });
-        let config = Config { observer: Some(observer), ..self.config.clone() };
+        let config = Config {
+            observer: Some(observer),
+            ..self.config.clone()
+        };
         loop {
             let outcome = Client::start(self.host.clone(), config.clone()).await;
             let is_unknown = matches!(outcome, Err(Error::Unknown));
@@ -285,8 +302,6 @@ webhook_failure: Mutex::default(),
         }
     }
 
-
-
     async fn serve(&self, client: Client, focus: Focus, duty: Duty) -> Result<Infallible> {
         let bidder = self.enter(&client, focus).await?;
         tokio::select! {
@@ -300,7 +315,11 @@ webhook_failure: Mutex::default(),
         }
     }
 
-    async fn bid_under_each_version(&self, mut bidder: Arc<Bidder>, duty: Duty) -> Result<Infallible> {
+    async fn bid_under_each_version(
+        &self,
+        mut bidder: Arc<Bidder>,
+        duty: Duty,
+    ) -> Result<Infallible> {
         loop {
             self.bidder.send_replace(Some(bidder.clone()));
             let round = tokio::select! {
@@ -318,14 +337,20 @@ webhook_failure: Mutex::default(),
         let cluster = client.roster().origin().to_string();
         let party = client.party().to_word();
         let market = format!("{cluster:.16}-d{}-p{party}", joined.deployment);
+        let ancestors = client.roster().lineage().0.iter();
         let entering = Change::Enter {
             market: market.clone(),
             first_round: client.welcome().since.round,
+            lineage: ancestors.map(|it| it.first_void_round(joined.deployment)).collect(),
             position: Page::listing(joined.round).start(),
         };
         self.store.make(entering).await?;
         let (round, stage) = self.store.state().market.history.next_stage();
-        let unread = Window { round, stage, ..joined };
+        let unread = Window {
+            round,
+            stage,
+            ..joined
+        };
         let membership = Arc::new(Membership {
             host: self.host.clone(),
             store: self.store.clone(),
@@ -417,8 +442,7 @@ impl Bidder {
             return Err(Problem::new(Kind::Forbidden, reason));
         }
         let accepted = self.client.check_rule_accepted();
-        accepted
-            .map_err(|why| Problem::new(Kind::Conflict, format!("nothing was sent: {why}")))
+        accepted.map_err(|why| Problem::new(Kind::Conflict, format!("nothing was sent: {why}")))
     }
 
     /// As [`Self::check_open`], for a window in which something is to be signed.
@@ -473,7 +497,4 @@ impl Bidder {
             calendar = self.client.calendar_after(&calendar).await;
         }
     }
-
-
 }
-

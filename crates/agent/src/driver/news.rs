@@ -1,8 +1,8 @@
 //! A party's *news*: the ends of its loads, and its wins of others'. The exchange links them in a chain, so a folder
 //! that has missed a year asks only for the rounds that concern it.
 
-use crate::driver::one_version::OneVersion;
 use super::{Bidder, format_time};
+use crate::driver::one_version::OneVersion;
 use crate::model::{
     confirming::Confirming,
     events::Event,
@@ -29,7 +29,6 @@ impl Bidder {
     fn last_listing_read(&self) -> u64 {
         self.store.state().market.loads.listed
     }
-
 
     /// A poster reads each listing as it is made. Ends only if the disk fails.
     pub(super) async fn follow_listings(&self) -> Result<Infallible> {
@@ -81,7 +80,10 @@ impl Bidder {
     /// Waits until the state has the party's loads as this round's listing has left them.
     pub(super) async fn await_own_loads(&self, round: u64) {
         // A version's first listing ends the loads of the one before.
-        let was_poster = round > 0 && round == self.first_round && !self.may_post() && self.under(round - 1).await.is_ok_and(|it| it.may_post());
+        let was_poster = round > 0
+            && round == self.first_round
+            && !self.may_post()
+            && self.under(round - 1).await.is_ok_and(|it| it.may_post());
         if self.may_post() || was_poster {
             self.until_listing_is_read(round).await;
         }
@@ -91,7 +93,6 @@ impl Bidder {
         let has_it = |state: &State| (state.market.loads.listed >= round).then_some(());
         self.store.until(has_it).await;
     }
-
 
     fn is_chained(&self) -> bool {
         recognition::is_chained(self.interface(), &self.description)
@@ -121,12 +122,16 @@ impl Bidder {
             listings.replaced.extend(replaced);
         }
         for live in &update.began {
-            listings.began.push(self.listed_load(&live.load, live.last_run).await?);
+            listings
+                .began
+                .push(self.listed_load(&live.load, live.last_run).await?);
         }
         let changes = vec![Change::Listed(listings), Change::Read(reading)];
         // Another task may have read them meanwhile.
         let is_next = |state: &State| state.market.loads.listed == seen;
-        self.store.change(|state| Ok(if is_next(state) { changes } else { Vec::new() })).await
+        self.store
+            .change(|state| Ok(if is_next(state) { changes } else { Vec::new() }))
+            .await
     }
 
     /// Makes the page of a listing again.
@@ -138,18 +143,13 @@ impl Bidder {
         Ok(())
     }
 
-    async fn keep_ends(
-        &self,
-        news: &News,
-        ended: &[Load],
-    ) -> Result<Option<(Page, Summary)>> {
-        let events = ended.iter().filter_map(|it| Event::of_load(&self.market, it));
+    async fn keep_ends(&self, news: &News, ended: &[Load]) -> Result<Option<(Page, Summary)>> {
+        let events = ended
+            .iter()
+            .filter_map(|it| Event::of_load(&self.market, it));
         self.keep_events(Page::listing(news.round), events.collect())
             .await
     }
-
-
-
 
     /// The rounds that this update shows to have had no award for the party.
     async fn without_awards(&self, seen: u64, update: &LoadUpdate) -> Result<Reading> {
@@ -158,8 +158,14 @@ impl Bidder {
             busy.insert(*rounds.start()..rounds.end().saturating_add(1));
         }
         for news in &update.news {
-            let may_be_award = |it: &&load::End| matches!(it.ending, Ending::Awarded(_) | Ending::Ran | Ending::Lost);
-            let runs = news.ends.iter().filter(may_be_award).filter_map(|it| it.last_run);
+            let may_be_award = |it: &&load::End| {
+                matches!(it.ending, Ending::Awarded(_) | Ending::Ran | Ending::Lost)
+            };
+            let runs = news
+                .ends
+                .iter()
+                .filter(may_be_award)
+                .filter_map(|it| it.last_run);
             for run in runs.chain(news.wins.iter().map(|it| it.run)) {
                 busy.insert(run.round..run.round + 1);
             }

@@ -7,14 +7,13 @@
 //! A window's pages are on disk before the state names them, and the state before anybody is shown them. So a crash
 //! can only make the agent read a window again, which gives the same events with the same ids.
 
-use crate::driver::one_version::OneVersion;
 use super::{Bidder, TIMEOUT};
+use crate::driver::one_version::OneVersion;
 use crate::{
     model::{
         confirming::Confirming,
         events::{self, Event, Stage},
         history::{Feed, Reading, Summary},
-        loads::Run,
         page::{Page, ids_through},
         results::Results,
         state::Change,
@@ -108,7 +107,8 @@ impl Bidder {
     async fn read_rounds(&self, rounds: BTreeSet<u64>, patience: Duration) -> Result<bool> {
         let read = async |round| {
             let outcome = self.host.timeout(patience, self.read_round(round)).await?;
-            let warn = |error: &_| tracing::warn!("round {round} cannot be read for now: {error:#}");
+            let warn =
+                |error: &_| tracing::warn!("round {round} cannot be read for now: {error:#}");
             outcome.inspect_err(warn).ok()
         };
         let readings = stream::iter(rounds).map(read);
@@ -129,7 +129,10 @@ impl Bidder {
     pub(super) async fn reread(&self, round: u64, stage: u8) -> Result<()> {
         let window = self.window(round, stage);
         let version = self.under(round).await?;
-        version.read(window, &version.past_results(window).await?).await.map(drop)
+        version
+            .read(window, &version.past_results(window).await?)
+            .await
+            .map(drop)
     }
 
     async fn read_round(&self, round: u64) -> Result<Reading> {
@@ -151,7 +154,10 @@ impl Bidder {
         self.await_own_loads(round).await;
         let mut offers = None;
         if let Some(rule) = Confirming::of(self.interface()).filter(|it| it.winner_stage == stage) {
-            offers = Some(self.past_results(self.window(round, rule.offer_stage)).await?);
+            offers = Some(
+                self.past_results(self.window(round, rule.offer_stage))
+                    .await?,
+            );
         }
         let seconds = self.time_of(window).unix_micros / 1_000_000;
         let mut reading = Reading::default();
@@ -161,7 +167,9 @@ impl Bidder {
                 rule: &self.description,
                 interface: self.interface(),
                 name: self.name_of(window),
-                time: super::format_time(Time { unix_micros: seconds * 1_000_000 })?,
+                time: super::format_time(Time {
+                    unix_micros: seconds * 1_000_000,
+                })?,
                 results,
                 offers: offers.as_ref(),
                 loads: &state.market.loads,
@@ -198,7 +206,7 @@ impl Bidder {
         Ok(Some((page, Summary::of(&events))))
     }
 
-    /// An earlier release posted drafts as auctions without a load, so only their parameters show an award.
+    /// No news tells of an award from before loads had ids.
     async fn end_drafts_like(&self, events: &[Event]) -> Result<()> {
         let awards = events.iter().filter_map(Event::award);
         let awards = Vec::from_iter(awards.filter(|it| it.load.is_none()));
@@ -206,14 +214,7 @@ impl Bidder {
             return Ok(());
         }
         let ending = self.store.change(|state| {
-            let mut ended = Vec::new();
-            for award in awards {
-                let run = Run {
-                    round: award.round,
-                    auction: award.auction,
-                };
-                ended.extend(state.market.loads.drafts_like(&award.parameters, run));
-            }
+            let ended = Vec::from_iter(awards.iter().flat_map(|it| state.market.loads.ended_by(it)));
             let change = (!ended.is_empty()).then_some(Change::DraftsEnded(ended));
             Ok(Vec::from_iter(change))
         });
@@ -273,7 +274,8 @@ impl Bidder {
     }
 
     async fn keep_results(&self, window: Window, results: &Results) -> Result<()> {
-        if results.auctions.is_empty() {
+        let kept = self.kept_results(window).await;
+        if results.auctions.is_empty() && kept.is_none() {
             let mut empty = self.empty_results.lock();
             empty.insert(window, results.clone());
             if empty.len() > EMPTY_WINDOWS_MAX {
@@ -282,7 +284,7 @@ impl Bidder {
             return Ok(());
         }
         self.empty_results.lock().remove(&window);
-        if self.kept_results(window).await.is_some() {
+        if kept.is_some_and(|it| it.has_the_head_of(results)) {
             return Ok(());
         }
         let page = Page::stage(window.round, window.stage);
@@ -293,7 +295,12 @@ impl Bidder {
         self.store.read(&self.market, shelf, page).await
     }
 
-    pub(super) async fn keep(&self, shelf: Shelf, page: Page, value: &impl Serialize) -> Result<()> {
+    pub(super) async fn keep(
+        &self,
+        shelf: Shelf,
+        page: Page,
+        value: &impl Serialize,
+    ) -> Result<()> {
         self.store.keep(&self.market, shelf, page, value).await
     }
 
@@ -317,7 +324,9 @@ impl Bidder {
         if window.round < schedule.round {
             return now;
         }
-        schedule.close_of(window, self.client.rules().of(0).stages).min(now)
+        schedule
+            .close_of(window, self.client.rules().of(0).stages)
+            .min(now)
     }
 
     /// Whether the folder has the awards of every window that was over when the agent joined, and of every round

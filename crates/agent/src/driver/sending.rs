@@ -1,8 +1,16 @@
 //! Checking a request's bids, signing them, and waiting for them to be saved.
 
-use super::{Bidder, TIMEOUT, arrivals::{Arrival, SlotId}, dropping};
 use super::bid_files;
-use crate::{model::{bids::{BidStatus, Sent, canonical_value, judge}, orders::{self, Rows}, problem::{Complaint, Doubt, Kind, Problem}}};
+use super::{
+    Bidder, TIMEOUT,
+    arrivals::{Arrival, SlotId},
+    dropping,
+};
+use crate::model::{
+    bids::{BidStatus, Sent, canonical_value, judge},
+    orders::{self, Rows},
+    problem::{Complaint, Doubt, Kind, Problem},
+};
 use anyhow::{Result, anyhow};
 use bulkhead_client::{Error, Fate, Order, Origin, RequestName, SheetWithValues, Ticket};
 use bulkhead_primitives::Window;
@@ -35,7 +43,6 @@ pub struct Upload {
     pub may_revive: bool,
 }
 
-
 /// One row of a request, as the agent has understood it.
 #[derive(Serialize, ToSchema)]
 pub struct ReadBid {
@@ -45,8 +52,6 @@ pub struct ReadBid {
     /// Null for a withdrawal.
     value: Option<Value>,
 }
-
-
 
 /// `what` is `bid` or `load`, and `numbers` has each order's row.
 pub(super) fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
@@ -240,8 +245,7 @@ impl Bidder {
         }
         let orders = checked?;
         let signing = self.signing.read().await;
-        let submitted =
-            dropping::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
+        let submitted = dropping::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
         if matches!(submitted, Err(Error::Unanswered)) {
             arrival.note_outage();
         }
@@ -346,7 +350,9 @@ impl Bidder {
             status,
             saved,
             repeat,
-reason, is_all_late, ..Sent::of_nothing()
+            reason,
+            is_all_late,
+            ..Sent::of_nothing()
         })
     }
 

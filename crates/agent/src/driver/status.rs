@@ -1,7 +1,7 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
-use crate::driver::one_version::OneVersion;
 use super::{AgentContext, Bidder};
+use crate::driver::one_version::OneVersion;
 use crate::model::{events::LostRound, history::Feed, state::Market, tokens::Colleague};
 use bulkhead_primitives::{Committee, Time, Window};
 use bulkhead_protocol::timing;
@@ -125,7 +125,12 @@ impl AgentContext {
             last_round: bidder.and_then(Bidder::last_round),
             last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),
             latest_results: bidder
-                .and_then(|bidder| bidder.awaited.borrow().previous(bidder.client.rules().of(0).stages))
+                .and_then(|bidder| {
+                    bidder
+                        .awaited
+                        .borrow()
+                        .previous(bidder.client.rules().of(0).stages)
+                })
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision,
             following_revision,
@@ -140,7 +145,9 @@ impl AgentContext {
                 .and_then(|bidder| bidder.upgrade.offer())
                 .map(|offer| offer.deployment.clone()),
             unaccepted_rule: bidder
-                .filter(|bidder| bidder.client.check_rule_accepted().is_err() && bidder.upgrade.offer().is_none())
+                .filter(|bidder| {
+                    bidder.client.check_rule_accepted().is_err() && bidder.upgrade.offer().is_none()
+                })
                 .map(|bidder| bidder.description.hash.clone()),
             has_account: self.account.is_some(),
             colleague,
@@ -149,8 +156,6 @@ impl AgentContext {
 }
 
 impl Bidder {
-
-
     fn open_window(&self) -> Option<OpenWindow> {
         let (window, close) = self.client.current_window()?;
         let closes_in_ms = if close == Time::NEVER {

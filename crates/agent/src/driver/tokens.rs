@@ -1,7 +1,11 @@
 //! Which of the colleagues' tokens count.
 
 use crate::{
-    model::{problem::Problem, state::Change, tokens::{Colleague, Tokens, hash}},
+    model::{
+        problem::Problem,
+        state::Change,
+        tokens::{Colleague, Tokens, hash},
+    },
     store::{Roll, Store},
 };
 use anyhow::Result;
@@ -30,13 +34,19 @@ impl TokenKeeper {
                 "colleagues' tokens are from a copy of the folder, and may have been revoked since; resume them, or make new ones"
             );
         }
-        Ok(Self { host, store, roll: Arc::new(Mutex::new(roll)), in_force: watch::Sender::new(in_force) })
+        Ok(Self {
+            host,
+            store,
+            roll: Arc::new(Mutex::new(roll)),
+            in_force: watch::Sender::new(in_force),
+        })
     }
 
     pub fn in_force_and_held(&self) -> (Tokens, Tokens) {
         let all = self.store.state().tokens.clone();
         let in_force = self.in_force.borrow();
-        all.into_iter().partition(|(hash, _)| in_force.contains(hash))
+        all.into_iter()
+            .partition(|(hash, _)| in_force.contains(hash))
     }
 
     pub fn holder(&self, token: &[u8]) -> Option<Colleague> {
@@ -54,7 +64,10 @@ impl TokenKeeper {
 
     /// A change is on disk before it takes effect, so no restart brings a revoked token back.
     /// `edit` gets those in force, and those that are held.
-    pub async fn change(&self, edit: impl FnOnce(&mut Tokens, &mut Tokens) -> Result<(), Problem>) -> Result<(), Problem> {
+    pub async fn change(
+        &self,
+        edit: impl FnOnce(&mut Tokens, &mut Tokens) -> Result<(), Problem>,
+    ) -> Result<(), Problem> {
         let roll = self.roll.clone().lock_owned().await;
         let (mut tokens, mut held) = self.in_force_and_held();
         edit(&mut tokens, &mut held)?;
@@ -70,7 +83,9 @@ impl TokenKeeper {
             anyhow::Ok(())
         };
         // It goes on if the caller hangs up, or else this write could land on top of a later one.
-        self.host.spawn_heavy(async move { done.send(committing.await).ok() }).detach();
+        self.host
+            .spawn_heavy(async move { done.send(committing.await).ok() })
+            .detach();
         Ok(outcome.await.map_err(anyhow::Error::from)??)
     }
 }

@@ -3,8 +3,8 @@
 //! The calendar names a version only on the word of t + 1 operators. The agent then fetches its source, compiles it,
 //! and works out the differences itself. Until the owner has accepted it, the client signs nothing in its rounds.
 
-use crate::driver::one_version::OneVersion;
 use super::{Bidder, Membership, Version, standing::StandingBids};
+use crate::driver::one_version::OneVersion;
 use crate::model::{
     problem::{Kind, Problem},
     program::Description,
@@ -16,7 +16,6 @@ use bulkhead_host::Host;
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
 use tokio::sync::Notify;
-
 
 /// The version that waits for the owner's acceptance, if one does.
 #[derive(Default)]
@@ -43,7 +42,11 @@ impl Upgrade {
 impl Membership {
     /// It waits for the operators only to fetch a version for the first time. Of a round that has not opened,
     /// it gives the latest that is known.
-    pub(super) async fn under(self: &Arc<Self>, client: &Client, round: u64) -> Result<Arc<Bidder>> {
+    pub(super) async fn under(
+        self: &Arc<Self>,
+        client: &Client,
+        round: u64,
+    ) -> Result<Arc<Bidder>> {
         let rule = client.rules().of(round);
         let known = self.versions.lock().get(&rule.first_round).cloned();
         let version = match known {
@@ -52,10 +55,20 @@ impl Membership {
                 let client = client.under_program(rule.program).await?;
                 let description = Arc::new(describe(&self.host, &client).await?);
                 let mut versions = self.versions.lock();
-                let followed = self.store.state().market.orders(rule.first_round).following.clone();
+                let followed = self
+                    .store
+                    .state()
+                    .market
+                    .orders(rule.first_round)
+                    .following
+                    .clone();
                 let filter = client.filter(&followed);
                 client.follow(filter.map_err(|problem| anyhow!("in what is followed: {problem}"))?);
-                let version = Version { client, description, standing: Arc::new(StandingBids::new(self.store.clone(), rule.first_round)) };
+                let version = Version {
+                    client,
+                    description,
+                    standing: Arc::new(StandingBids::new(self.store.clone(), rule.first_round)),
+                };
                 versions.entry(rule.first_round).or_insert(version).clone()
             }
         };
@@ -71,13 +84,20 @@ impl Membership {
 
 async fn describe(host: &Host, client: &Client) -> Result<Description> {
     let client = client.clone();
-    let describing = host.compute(move || Description::of(client.program(), client.engine(), client.party()));
-    describing.await.context("cannot describe the rule; it may need a newer release")
+    let describing =
+        host.compute(move || Description::of(client.program(), client.engine(), client.party()));
+    describing
+        .await
+        .context("cannot describe the rule; it may need a newer release")
 }
 
 impl Bidder {
-    pub async fn offer_successors(&self) -> Result<Infallible> { std::future::pending().await }
-    pub async fn await_next_version(&self) -> u64 { std::future::pending().await }
+    pub async fn offer_successors(&self) -> Result<Infallible> {
+        std::future::pending().await
+    }
+    pub async fn await_next_version(&self) -> u64 {
+        std::future::pending().await
+    }
     /// The same under the version of this round.
     pub async fn under(&self, round: u64) -> Result<Arc<Self>> {
         Box::pin(self.membership.under(&self.client, round)).await
@@ -89,15 +109,21 @@ impl Bidder {
         self.under(round).await
     }
 
-
     /// It is safe to repeat.
     pub async fn accept(&self, acceptance: &Acceptance) -> Result<(), Problem> {
         let upgrade = &self.upgrade;
-        let offered = upgrade.offer.lock().as_ref().map(|(client, _)| client.clone());
+        let offered = upgrade
+            .offer
+            .lock()
+            .as_ref()
+            .map(|(client, _)| client.clone());
         let mut candidates = Vec::from_iter(offered.clone());
         candidates.extend(upgrade.accepted.lock().iter().cloned());
         candidates.push(self.client.clone());
-        let Some(client) = candidates.into_iter().find(|it| acceptance.is_of(it.program())) else {
+        let Some(client) = candidates
+            .into_iter()
+            .find(|it| acceptance.is_of(it.program()))
+        else {
             let other = Problem::new(Kind::Conflict, "another version is on offer");
             return Err(offered.map_or_else(none_offered, |_| other));
         };
@@ -107,17 +133,17 @@ impl Bidder {
             return Err(Problem::new(Kind::Conflict, reason));
         }
         client.accept_rule().await.map_err(anyhow::Error::from)?;
-        upgrade.offer.lock().take_if(|(it, _)| acceptance.is_of(it.program()));
+        upgrade
+            .offer
+            .lock()
+            .take_if(|(it, _)| acceptance.is_of(it.program()));
         upgrade.accepted.lock().push(client);
         upgrade.changed.notify_one();
         self.standing.look_again();
         Ok(())
     }
-
-
 }
 
 pub fn none_offered() -> Problem {
     Problem::new(Kind::NotFound, "no new version is on offer")
 }
-

@@ -204,7 +204,6 @@ pub fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
     }
 }
 
-
 /// The last word in each slot, by auction, input and slot.
 pub fn latest_bids(
     interface: &Interface,
@@ -212,63 +211,62 @@ pub fn latest_bids(
     author_of: impl Fn(&SheetWithValues) -> Author,
     reference_of: impl Fn(AuctionId) -> Option<String>,
 ) -> Vec<Bid> {
-        let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for progress in sheets {
-            let filled = &progress.sheet;
-            for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
-                let value = value
-                    .as_deref()
-                    .and_then(|text| canonical(interface, bid.input, text));
-                let content = Content {
-                    version: bid.version,
-                    withdrawn: bid.withdrawn,
-                    value: value.unwrap_or_default(),
-                };
-                slots
-                    .entry((bid.auction, bid.input, bid.slot))
-                    .or_default()
-                    .push((content, progress));
-            }
-        }
-
-        let mut latest = Vec::new();
-        for ((auction, input, slot), mut versions) in slots {
-            let Some(input) = interface.inputs.get(usize::from(input)) else {
-                continue;
+    let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for progress in sheets {
+        let filled = &progress.sheet;
+        for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
+            let value = value
+                .as_deref()
+                .and_then(|text| canonical(interface, bid.input, text));
+            let content = Content {
+                version: bid.version,
+                withdrawn: bid.withdrawn,
+                value: value.unwrap_or_default(),
             };
-            // A sheet that was struck with its key has a copy with the same versions.
-            let may_count = |it: &Progress| !matches!(it.fate, Some(Fate::Refused(_)));
-            versions.sort_by_key(|(content, it)| (content.version, may_count(it)));
-            let Some((content, progress)) = versions.pop() else {
-                continue;
-            };
-            let (status, refusal) = judge(progress.fate);
-            let objection = progress.objection.map(|objection| objection.to_string());
-            let lower = versions
-                .into_iter()
-                .rev()
-                .map(|(content, it)| (content, judge(it.fate).0));
-            let (earlier, undecided) =
-                status.leaves_in_play(lower, |content, status| EarlierBid { content, status });
-            latest.push(Bid {
-                auction,
-                input: input.name.clone(),
-                slot,
-                reference: reference_of(auction),
-                content,
-                status,
-                receipts: progress.receipts,
-                reason: refusal.or(objection),
-                earlier,
-                undecided,
-                sheet: Some(progress.sheet.id),
-                author: author_of(&progress.sheet),
-                is_objected_to: progress.objection.is_some_and(Refusal::is_objection),
-            });
+            slots
+                .entry((bid.auction, bid.input, bid.slot))
+                .or_default()
+                .push((content, progress));
         }
-        latest
     }
 
+    let mut latest = Vec::new();
+    for ((auction, input, slot), mut versions) in slots {
+        let Some(input) = interface.inputs.get(usize::from(input)) else {
+            continue;
+        };
+        // A sheet that was struck with its key has a copy with the same versions.
+        let may_count = |it: &Progress| !matches!(it.fate, Some(Fate::Refused(_)));
+        versions.sort_by_key(|(content, it)| (content.version, may_count(it)));
+        let Some((content, progress)) = versions.pop() else {
+            continue;
+        };
+        let (status, refusal) = judge(progress.fate);
+        let objection = progress.objection.map(|objection| objection.to_string());
+        let lower = versions
+            .into_iter()
+            .rev()
+            .map(|(content, it)| (content, judge(it.fate).0));
+        let (earlier, undecided) =
+            status.leaves_in_play(lower, |content, status| EarlierBid { content, status });
+        latest.push(Bid {
+            auction,
+            input: input.name.clone(),
+            slot,
+            reference: reference_of(auction),
+            content,
+            status,
+            receipts: progress.receipts,
+            reason: refusal.or(objection),
+            earlier,
+            undecided,
+            sheet: Some(progress.sheet.id),
+            author: author_of(&progress.sheet),
+            is_objected_to: progress.objection.is_some_and(Refusal::is_objection),
+        });
+    }
+    latest
+}
 
 /// What became of the bids or loads of one request. They may travel apart, and then the round's list tells of each.
 #[derive(Serialize, ToSchema)]
@@ -297,7 +295,16 @@ pub struct Sent {
 
 impl Sent {
     pub fn of_nothing() -> Self {
-        Self { status: BidStatus::Saved, bids: None, postings: None, saved: 0, repeat: false, notes: Vec::new(), reason: None, is_all_late: false }
+        Self {
+            status: BidStatus::Saved,
+            bids: None,
+            postings: None,
+            saved: 0,
+            repeat: false,
+            notes: Vec::new(),
+            reason: None,
+            is_all_late: false,
+        }
     }
 
     pub fn failure(&self) -> String {
@@ -317,4 +324,3 @@ impl Sent {
         format!("{} of {sent} were saved: {reason}{advice}", self.saved)
     }
 }
-

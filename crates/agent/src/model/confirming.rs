@@ -61,4 +61,3 @@ impl AuctionResult {
         self.public.as_ref()?.get(output)?.as_str()
     }
 }
-

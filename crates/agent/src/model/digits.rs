@@ -30,7 +30,6 @@ pub fn to_json(value: &impl Serialize) -> anyhow::Result<String> {
     Ok(String::from_utf8(json)?)
 }
 
-
 /// It works on the text, since a tree of 200,000 bids would take ten times the memory.
 pub fn quote_large_integers(json: &[u8]) -> Vec<u8> {
     let mut quoted = Vec::with_capacity(json.len());
@@ -64,7 +63,6 @@ fn token_length(json: &[u8]) -> usize {
     }
     json.len().min(end + 1)
 }
-
 
 #[cfg(test)]
 mod tests {

@@ -4,7 +4,7 @@ use super::{
     awards::Award,
     confirming::{Confirming, OFFERED, WINNER},
     export,
-    loads::{Load, LoadState, Loads},
+    loads::{Load, LoadState, Loads, Run},
     page::Page,
     program::Description,
     recognition::is_award_under,
@@ -201,7 +201,7 @@ impl Stage<'_> {
                     outputs.extend(some.clone());
                 }
             }
-            let reference = result.load.and_then(|id| self.loads.reference_of(id));
+            let reference = self.loads.reference_in(result.load, Run { round: self.results.round, auction: result.auction });
             let award = Award {
                 id: 0,
                 time: self.time.clone(),

@@ -1,6 +1,11 @@
 //! An award as a row of named cells, for searching and for spreadsheets.
 
-use super::{awards::Award, program::Description, results::Profile, spreadsheet::{self, flatten}};
+use super::{
+    awards::Award,
+    program::Description,
+    results::Profile,
+    spreadsheet::{self, flatten},
+};
 use anyhow::Result;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -23,9 +28,7 @@ impl Award {
             .into_iter()
             .zip(first)
             .collect();
-        cells.extend(
-            self.reference.clone().map(|it| ("reference".into(), it)),
-        );
+        cells.extend(self.reference.clone().map(|it| ("reference".into(), it)));
         flatten("parameters".into(), &self.parameters, &mut cells);
         for (name, value) in &self.outputs {
             flatten(format!("outputs.{name}"), value, &mut cells);

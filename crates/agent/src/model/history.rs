@@ -35,6 +35,8 @@ pub struct History {
     with_all_events: RangeSet<u64>,
     /// These count as read, and are asked for once more at each start.
     lost: BTreeSet<LostRound>,
+    /// How many clusters came before the one whose rounds these are. Only a folder of an earlier release can be behind.
+    pub ancestors: Option<usize>,
 }
 
 /// What has been learnt of some rounds. Its pages are on disk by then.
@@ -88,6 +90,19 @@ impl History {
             with_all_events: vec![0..Page::listing(first_round).start()],
             ..Reading::default()
         });
+    }
+
+    /// Forgets the rounds that have run again in a later cluster, and gives the position before them. `first_rounds`
+    /// has the first round after each of the present cluster's ancestors.
+    pub fn follow_lineage(&mut self, first_rounds: &[u64]) -> Option<u64> {
+        let known = self.ancestors.replace(first_rounds.len())?;
+        let round = *first_rounds.iter().skip(known).min()?;
+        let first = Page::listing(round);
+        self.pages.split_off(&first);
+        self.with_all_awards.remove(first.start()..u64::MAX);
+        self.with_all_events.remove(first.start()..u64::MAX);
+        self.lost.retain(|it| it.round < round);
+        Some(first.start())
     }
 
     pub fn take_in(&mut self, reading: Reading) {
@@ -181,7 +196,11 @@ impl History {
         let known = self.with_all_awards.get(&first.start());
         let mut pages = self.pages.range(first..);
         let awarded = pages.find(|(_, summary)| summary.last_award > 0);
-        let lost = self.lost.iter().map(|it| it.round).filter(|it| *it >= round);
+        let lost = self
+            .lost
+            .iter()
+            .map(|it| it.round)
+            .filter(|it| *it >= round);
         let awarded = awarded.map(|(page, _)| round_at(page.start()));
         let unknown = known.map_or(round, |ids| round_at(ids.end));
         lost.chain(awarded).fold(unknown, u64::min)
@@ -189,7 +208,10 @@ impl History {
 
     /// The last page that has an award, and may have one with a lower id than this.
     pub fn awards_before(&self, id: u64) -> Option<Page> {
-        let earlier = (Bound::Unbounded, Bound::Included(Page::of(id.checked_sub(2)?)));
+        let earlier = (
+            Bound::Unbounded,
+            Bound::Included(Page::of(id.checked_sub(2)?)),
+        );
         let mut pages = self.pages.range(earlier);
         let (&page, _) = pages.rfind(|(_, summary)| summary.last_award > 0)?;
         Some(page)

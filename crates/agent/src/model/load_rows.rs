@@ -38,7 +38,10 @@ pub struct NewLoad {
 
 /// The poster's own name for a load, such as `PO-4711`. A number stands for its digits.
 #[derive(Deserialize, ToSchema)]
-#[serde(untagged, expecting = "expected text or a whole number as the reference")]
+#[serde(
+    untagged,
+    expecting = "expected text or a whole number as the reference"
+)]
 pub enum GivenReference {
     Text(String),
     Number(u64),
@@ -113,7 +116,11 @@ pub fn reference(text: &str) -> Result<Reference, String> {
     Reference::new(text.trim()).map_err(|flaw| flaw.to_string())
 }
 
-pub fn read(text: &[u8], is_csv: bool, interface: &Interface) -> Result<Parsed<table::Posting>, Problem> {
+pub fn read(
+    text: &[u8],
+    is_csv: bool,
+    interface: &Interface,
+) -> Result<Parsed<table::Posting>, Problem> {
     if is_csv {
         orders::check_lines(text, "loads")?;
         return table::postings(text, interface).map_err(Problem::invalid);
@@ -122,7 +129,11 @@ pub fn read(text: &[u8], is_csv: bool, interface: &Interface) -> Result<Parsed<t
         if load.withdraw == load.parameters.is_some() {
             return Err("give either `parameters` or `\"withdraw\": true`".into());
         }
-        Ok(table::Posting { reference: load.reference.into(), parameters: load.parameters, inputs: load.inputs })
+        Ok(table::Posting {
+            reference: load.reference.into(),
+            parameters: load.parameters,
+            inputs: load.inputs,
+        })
     };
     let rows = orders::json_rows(text, "loads")?.into_iter();
     Ok(Vec::from_iter(rows.map(|(row, load)| (row, load.and_then(read)))).into())
@@ -131,7 +142,11 @@ pub fn read(text: &[u8], is_csv: bool, interface: &Interface) -> Result<Parsed<t
 impl Load {
     /// The row that would post it again, with these inputs.
     pub fn row_with(&self, inputs: Map<String, Value>) -> (table::Posting, Span) {
-        let posting = table::Posting { reference: self.reference.to_string(), parameters: Some(self.parameters.clone()), inputs };
+        let posting = table::Posting {
+            reference: self.reference.to_string(),
+            parameters: Some(self.parameters.clone()),
+            inputs,
+        };
         (posting, self.span.clone())
     }
 }
@@ -144,7 +159,9 @@ impl Span {
         let time = text.parse::<jiff::Timestamp>().ok();
         let micros = time.and_then(|it| it.as_microsecond().try_into().ok());
         let advice = "`expires` must be a time with its zone, such as 2027-01-12T18:00:00Z";
-        Ok(Some(Time { unix_micros: micros.ok_or(advice)? }))
+        Ok(Some(Time {
+            unix_micros: micros.ok_or(advice)?,
+        }))
     }
 
     pub fn check(&self) -> Result<(), String> {
@@ -160,10 +177,22 @@ impl Span {
 
 impl Row {
     fn cancelling(row: usize, reference: Reference) -> Self {
-        Self { row, post: Post::cancel(reference.clone()), reference, parameters: None, inputs: Map::new() }
+        Self {
+            row,
+            post: Post::cancel(reference.clone()),
+            reference,
+            parameters: None,
+            inputs: Map::new(),
+        }
     }
 
-    fn of(row: usize, posting: table::Posting, span: &Span, interface: &Interface, party: Party) -> Result<Self, String> {
+    fn of(
+        row: usize,
+        posting: table::Posting,
+        span: &Span,
+        interface: &Interface,
+        party: Party,
+    ) -> Result<Self, String> {
         let mut read = Self::cancelling(row, reference(&posting.reference)?);
         let Some(parameters) = posting.parameters else {
             return Ok(read);
@@ -174,10 +203,14 @@ impl Row {
         let mut inputs = BTreeMap::new();
         for (name, value) in posting.inputs {
             let index = interface.input_named(&name)?;
-            if let Err(mismatch) = interface.from_json(&interface.inputs[usize::from(index)].shape, &value) {
+            if let Err(mismatch) =
+                interface.from_json(&interface.inputs[usize::from(index)].shape, &value)
+            {
                 flaws.push(mismatch.within(name).to_string());
             } else if !interface.posted_inputs().any(|it| it.name == name) {
-                flaws.push(format!("`{name}` cannot go with a load, so give it in the load's auction"));
+                flaws.push(format!(
+                    "`{name}` cannot go with a load, so give it in the load's auction"
+                ));
             } else {
                 let canonical = canonical_value(interface, index, &value);
                 read.inputs.insert(name, canonical.unwrap_or_default());
@@ -200,7 +233,10 @@ impl Row {
     }
 
     fn complaint(&self, error: String) -> Complaint {
-        Complaint { row: self.row, error }
+        Complaint {
+            row: self.row,
+            error,
+        }
     }
 
     /// What is well formed, and yet often a slip.
@@ -221,12 +257,18 @@ impl Row {
 
 impl Request {
     /// Or else each row that is wrong, and why. That needs no operator.
-    pub fn of(rows: Rows<(table::Posting, Span)>, intent: Intent, interface: &Interface, party: Party) -> Result<Self, Problem> {
+    pub fn of(
+        rows: Rows<(table::Posting, Span)>,
+        intent: Intent,
+        interface: &Interface,
+        party: Party,
+    ) -> Result<Self, Problem> {
         let mut taken = BTreeMap::new();
         let mut checked = Vec::new();
         let mut complaints = Vec::new();
         for (row, posting) in rows {
-            let read = posting.and_then(|(posting, span)| Row::of(row, posting, &span, interface, party));
+            let read =
+                posting.and_then(|(posting, span)| Row::of(row, posting, &span, interface, party));
             let read = read.and_then(|it| match taken.insert(it.reference.clone(), row) {
                 Some(earlier) => Err(format!("row {earlier} has the same reference")),
                 None => Ok(it),
@@ -239,12 +281,20 @@ impl Request {
         if !complaints.is_empty() {
             return Err(Problem::in_rows("load", complaints));
         }
-        Ok(Self { rows: checked, intent })
+        Ok(Self {
+            rows: checked,
+            intent,
+        })
     }
 
     pub fn cancelling(references: impl Iterator<Item = Reference>) -> Self {
-        let rows = references.enumerate().map(|(row, it)| Row::cancelling(row, it));
-        Self { rows: rows.collect(), intent: Intent::default() }
+        let rows = references
+            .enumerate()
+            .map(|(row, it)| Row::cancelling(row, it));
+        Self {
+            rows: rows.collect(),
+            intent: Intent::default(),
+        }
     }
 
     pub fn references(&self) -> impl Iterator<Item = &Reference> {
@@ -262,8 +312,17 @@ impl Request {
     }
 
     /// A row for a live load is signed even if nothing in it is new, since nobody may learn whether its terms are.
-    pub fn plan(&self, loads: &Loads, unlisted: &UnlistedRows, interface: &Interface, now: Time) -> Result<Plan, Problem> {
-        let mut plan = Plan { seen: loads.listed, ..Plan::default() };
+    pub fn plan(
+        &self,
+        loads: &Loads,
+        unlisted: &UnlistedRows,
+        interface: &Interface,
+        now: Time,
+    ) -> Result<Plan, Problem> {
+        let mut plan = Plan {
+            seen: loads.listed,
+            ..Plan::default()
+        };
         let mut wrong = Vec::new();
         let mut odd = Vec::new();
         let yesterday = yesterday(now);
@@ -271,7 +330,10 @@ impl Request {
             if row.parameters.is_none() {
                 let load = loads.find(&row.reference, unlisted)?;
                 if !load.state.is_live() && load.state != LoadState::Draft {
-                    plan.pass_over(row, format!("load {} has ended as `{}`", row.reference, load.state));
+                    plan.pass_over(
+                        row,
+                        format!("load {} has ended as `{}`", row.reference, load.state),
+                    );
                     continue;
                 }
             } else if let Some(load) = loads.get(&row.reference, unlisted) {
@@ -281,19 +343,30 @@ impl Request {
                     Effect::Replaces => {}
                     Effect::TendersAgain(_) if is_undone => {}
                     Effect::TendersAgain(reason) if self.intent.is_single => {
-                        return Err(Problem::new(Kind::Conflict, format!("nothing was sent: {reason}")));
+                        return Err(Problem::new(
+                            Kind::Conflict,
+                            format!("nothing was sent: {reason}"),
+                        ));
                     }
                     // This is a file that is sent once more.
-                    Effect::TendersAgain(reason) if row.parameters.as_ref() == Some(&load.parameters) => {
+                    Effect::TendersAgain(reason)
+                        if row.parameters.as_ref() == Some(&load.parameters) =>
+                    {
                         plan.pass_over(row, reason);
                         continue;
                     }
                     Effect::TendersAgain(reason) => {
-                        wrong.push(row.complaint(format!("{reason}. If this is other freight, use another reference")));
+                        wrong.push(row.complaint(format!(
+                            "{reason}. If this is other freight, use another reference"
+                        )));
                     }
                 }
             } else {
                 plan.new += 1;
+            }
+            // If rounds are closed by hand, nothing else would tell before the next close.
+            if row.post.load.as_ref().is_some_and(|it| it.expires.is_some_and(|time| time < now)) {
+                wrong.push(row.complaint(format!("load {} has expired already", row.reference)));
             }
             odd.extend(row.oddities(interface, &yesterday));
             plan.posts.push(row.post.clone());
@@ -307,7 +380,10 @@ impl Request {
             return Err(Problem::in_doubt(reason, [Doubt::Unusual].into(), odd));
         }
         if plan.ended.len() > 1 {
-            plan.notes.push(format!("so were {} more that have ended", plan.ended.len() - 1));
+            plan.notes.push(format!(
+                "so were {} more that have ended",
+                plan.ended.len() - 1
+            ));
         }
         Ok(plan)
     }
@@ -316,11 +392,11 @@ impl Request {
 impl Plan {
     fn pass_over(&mut self, row: &Row, reason: String) {
         if self.ended.is_empty() {
-            self.notes.push(format!("a row was passed over, since {reason}"));
+            self.notes
+                .push(format!("a row was passed over, since {reason}"));
         }
         self.ended.push(row.reference.clone());
     }
-
 }
 
 /// In UTC, as a date is written. Somewhere it is still that day.
@@ -349,4 +425,3 @@ fn oddities(name: &str, shape: &Shape, value: &Value, yesterday: &str) -> Vec<St
         _ => Vec::new(),
     }
 }
-

@@ -3,7 +3,10 @@
 //! The operators run each load, and end it. They also refuse a reference from a poster that has not read how its last
 //! load ended. So all that is left to decide here is whether a poster that *has* read an award means to tender again.
 
-use super::{problem::{Kind, Problem}, spreadsheet::{self, Cells}};
+use super::{awards::Award, 
+    problem::{Kind, Problem},
+    spreadsheet::{self, Cells},
+};
 use bulkhead_protocol::load::{self, Ending, Obstacle, Reference, RowRefusal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -139,6 +142,8 @@ pub struct Loads {
     /// The ids and references of those that have ended and still have their parameters, the earliest first.
     whole: VecDeque<(Option<u64>, Reference)>,
     pub drafts: BTreeMap<Reference, Draft>,
+    /// By round and auction, the references of an earlier release's last postings, which run without a load.
+    pub earlier_postings: BTreeMap<u64, BTreeMap<u32, Reference>>,
 }
 
 /// What posting a reference would do.
@@ -203,19 +208,41 @@ impl Load {
             Ending::Cancelled => (LoadState::Cancelled, None),
             Ending::Ran => (LoadState::Ran, None),
             Ending::Expired(None) => expired("no round was left for it"),
-            Ending::Expired(Some(Obstacle::NoRoom)) => expired("your other loads filled your share of its last round"),
-            Ending::Expired(Some(Obstacle::KeyTaken)) => expired("another auction of its last round had the same key of persistent state"),
-            Ending::Expired(Some(Obstacle::TooManyKeys)) => expired("your quota has no room for another key of persistent state"),
+            Ending::Expired(Some(Obstacle::NoRoom)) => {
+                expired("your other loads filled your share of its last round")
+            }
+            Ending::Expired(Some(Obstacle::KeyTaken)) => {
+                expired("another auction of its last round had the same key of persistent state")
+            }
+            Ending::Expired(Some(Obstacle::TooManyKeys)) => {
+                expired("your quota has no room for another key of persistent state")
+            }
             Ending::TermsSpent => expired("it has run with changed terms as often as a load may"),
             Ending::Retired => expired("the rule is retired"),
             Ending::NewVersion => expired("a new version of the rule has begun; post it again"),
             Ending::Revoked => expired("the exchange has revoked this party"),
-            Ending::Lost => (LoadState::Unknown, Some("the operators have lost its terms, and maybe the results of its last auction")),
-            Ending::Refused(RowRefusal::Stale) => refused("its reference had just ended, or may have; look at that load, and post it again if you mean to"),
-            Ending::Refused(RowRefusal::TooManyLoads) => refused("your quota has no room for more loads"),
-            Ending::Refused(RowRefusal::Equivocated) => refused("your key signed two different loads as one version"),
+            Ending::Lost => (
+                LoadState::Unknown,
+                Some(
+                    "the operators have lost its terms, and maybe the results of its last auction",
+                ),
+            ),
+            Ending::Refused(RowRefusal::Stale) => refused(
+                "its reference had just ended, or may have; look at that load, and post it again if you mean to",
+            ),
+            Ending::Refused(RowRefusal::TooManyLoads) => {
+                refused("your quota has no room for more loads")
+            }
+            Ending::Refused(RowRefusal::Equivocated) => {
+                refused("your key signed two different loads as one version")
+            }
         };
-        Some(Self { state, reason: reason.map(String::from), ended_in: Some(round), ..self })
+        Some(Self {
+            state,
+            reason: reason.map(String::from),
+            ended_in: Some(round),
+            ..self
+        })
     }
 
     /// `again` has the ids of the ended loads that the caller means to tender again. An id, unlike a flag, does not
@@ -273,8 +300,12 @@ impl Load {
 }
 
 impl Loads {
-    pub fn reference_of(&self, id: u64) -> Option<&str> {
-        self.references.get(&id).map(Reference::as_str)
+
+    /// That of the party's own auction.
+    pub fn reference_in(&self, load: Option<u64>, run: Run) -> Option<&str> {
+        let earlier = || self.earlier_postings.get(&run.round)?.get(&run.auction);
+        let reference = load.and_then(|id| self.references.get(&id));
+        reference.or_else(earlier).map(Reference::as_str)
     }
 
     pub fn take_in(&mut self, listings: Listings) {
@@ -296,7 +327,11 @@ impl Loads {
         }
         for load in self.latest.values_mut().filter(|it| it.state.is_live()) {
             let is_open = load.run.is_some_and(|run| run.round == listings.round);
-            load.state = if is_open { LoadState::Open } else { LoadState::Waiting };
+            load.state = if is_open {
+                LoadState::Open
+            } else {
+                LoadState::Waiting
+            };
         }
     }
 
@@ -357,7 +392,12 @@ impl Loads {
     }
 
     pub fn find(&self, reference: &Reference, unlisted: &UnlistedRows) -> Result<Load, Problem> {
-        let unknown = || Problem::new(Kind::NotFound, format!("no load has the reference {reference}, so nothing was done"));
+        let unknown = || {
+            Problem::new(
+                Kind::NotFound,
+                format!("no load has the reference {reference}, so nothing was done"),
+            )
+        };
         self.get(reference, unlisted).ok_or_else(unknown)
     }
 
@@ -373,16 +413,28 @@ impl Loads {
             .filter_map(|reference| self.get(reference, unlisted))
     }
 
-    /// The drafts that this award, of an auction from before loads had ids, may have been for. They run no more.
-    pub fn drafts_like(&self, parameters: &Value, run: Run) -> impl Iterator<Item = Load> {
-        let is_like = move |it: &&Draft| {
-            it.unread_round <= run.round && it.load.parameters == *parameters
+
+    /// What an award of an auction without a load has made of the drafts, which an earlier release posted in that way.
+    pub fn ended_by(&self, award: &Award) -> Vec<Load> {
+        let run = Some(Run { round: award.round, auction: award.auction });
+        if let Some(reference) = award.reference.as_deref().and_then(|it| Reference::new(it).ok()) {
+            let known = self.drafts.get(&reference).map(|it| it.load.clone());
+            let posting = || Load::new(reference.clone(), award.deployment.clone(), award.parameters.clone(), Span::default());
+            let is_ended = self.latest.get(&reference).is_some_and(|it| !it.state.is_unsold());
+            let awarded = Load { state: LoadState::Awarded, run, ..known.unwrap_or_else(posting) };
+            return Vec::from_iter((!is_ended).then_some(awarded));
+        }
+        // An award's parameters name the poster too.
+        let is_like = |draft: &&Draft| {
+            let mut fields = draft.load.parameters.as_object().into_iter().flatten();
+            draft.unread_round <= award.round && fields.all(|(name, value)| award.parameters[name] == *value)
         };
-        self.drafts.values().filter(is_like).map(move |it| Load {
+        let unknown = |draft: &Draft| Load {
             state: LoadState::Unknown,
             reason: Some("an auction just like it was awarded".into()),
-            run: Some(run),
-            ..it.load.clone()
-        })
+            run,
+            ..draft.load.clone()
+        };
+        self.drafts.values().filter(is_like).map(unknown).collect()
     }
 }

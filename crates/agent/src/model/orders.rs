@@ -209,7 +209,7 @@ mod tests {
 
     /// What carrier-0 would send to lane's auctions 0 to 9 as `offers`, or else the error's JSON.
     fn offers(read: impl Fn(&Interface) -> Result<Rows, Problem>) -> Value {
-        let interface = bulkhead_language::lower(include_str!("../../../examples/lane.bh"))
+        let interface = bulkhead_language::lower(include_str!("../../../../examples/lane.bh"))
             .unwrap()
             .interface;
         let [carrier, shipper] =

@@ -22,8 +22,13 @@ pub struct Page(u64);
 pub enum Source {
     /// A folder of an earlier release had them, and they have no place in this market's record.
     Import,
-    Listing { round: u64 },
-    Stage { round: u64, stage: u8 },
+    Listing {
+        round: u64,
+    },
+    Stage {
+        round: u64,
+        stage: u8,
+    },
 }
 
 impl Page {

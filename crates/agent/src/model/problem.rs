@@ -166,5 +166,3 @@ impl From<anyhow::Error> for Problem {
         Self::new(Kind::Failure, format!("{error:#}"))
     }
 }
-
-

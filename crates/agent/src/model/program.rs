@@ -5,10 +5,8 @@
 
 use super::{confirming::Confirming, digits, schemas::documented};
 use anyhow::Result;
-use bulkhead_engine::Engine;
-use bulkhead_primitives::Party;
-use bulkhead_protocol::motion::Program;
 use bulkhead_compiler::{Split, explain::ReleaseKind};
+use bulkhead_engine::Engine;
 use bulkhead_language::{
     Source, date,
     documentation::{Documentation, Notes},
@@ -17,6 +15,8 @@ use bulkhead_language::{
     scalar::Scalar,
     table,
 };
+use bulkhead_primitives::Party;
+use bulkhead_protocol::motion::Program;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use utoipa::ToSchema;
@@ -355,4 +355,3 @@ fn enum_schema(interface: &Interface, Enumeration { name, variants }: &Enumerati
     };
     json!({"title": name, "oneOf": variants.iter().map(form).collect::<Vec<_>>()})
 }
-

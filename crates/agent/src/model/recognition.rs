@@ -1,6 +1,10 @@
 //! Which results are awards. The agent knows no rule, so it goes by the outputs' types, and by the name `winner`.
 
-use super::{program::Description, confirming::{Confirming, WINNER, public_party}, results::AuctionResult};
+use super::{
+    confirming::{Confirming, WINNER, public_party},
+    program::Description,
+    results::AuctionResult,
+};
 use bulkhead_client::account::{is_something, parties_named};
 use bulkhead_language::interface::{Interface, Output, Shape};
 use serde_json::Value;
@@ -68,7 +72,9 @@ pub fn is_award_under(interface: &Interface, rule: &Description, result: &Auctio
     match chained_output(interface).filter(|_| is_of_others && is_chained(interface, rule)) {
         Some(winner) => {
             let outputs = [&result.public, &result.private].into_iter().flatten();
-            outputs.filter_map(|it| it.get(&winner.name)).any(|it| it == party)
+            outputs
+                .filter_map(|it| it.get(&winner.name))
+                .any(|it| it == party)
         }
         None => is_award(interface, party, result),
     }

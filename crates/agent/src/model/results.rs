@@ -81,18 +81,24 @@ impl Results {
     }
 
     pub fn lost(Window { round, stage, .. }: Window) -> Self {
-        Self { round, stage, lost: true, proof: Proof::default(), auctions: Vec::new() }
+        Self {
+            round,
+            stage,
+            lost: true,
+            proof: Proof::default(),
+            auctions: Vec::new(),
+        }
+    }
+
+    pub fn has_the_head_of(&self, other: &Self) -> bool {
+        self.proof.head == other.proof.head
     }
 
     /// Whoever would conclude something from the absence of an auction must ask this first.
     pub fn is_lost(&self) -> bool {
         self.lost
     }
-
 }
-
-
-
 
 impl AuctionResult {
     fn of(engine: &Engine, opened: &Opened) -> Result<AuctionResult> {
@@ -106,7 +112,7 @@ impl AuctionResult {
             .collect();
         let mut result = AuctionResult {
             auction: opened.auction,
-load: opened.load,
+            load: opened.load,
             parameters,
             public: None,
             private: None,
@@ -123,7 +129,6 @@ load: opened.load,
         }
         Ok(result)
     }
-
 }
 
 /// Who a party is. It wrote this itself, so show it only as text. A field may be empty.
@@ -162,4 +167,3 @@ impl Profile {
         ]
     }
 }
-

@@ -117,7 +117,6 @@ pub fn widen(openapi: &mut Value) {
     });
 }
 
-
 /// Calls `change` on a value and on all that is inside it.
 fn visit(value: &mut Value, change: &impl Fn(&mut Value)) {
     change(value);

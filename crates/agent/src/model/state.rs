@@ -1,7 +1,7 @@
 //! All that a folder keeps but its pages, and each way in which that changes.
 
 use super::{
-    history::{History, Reading},
+    history::{History, Reading, Summary}, page::Page,
     loads::{Listings, Load, Loads},
     standing::StandingBid,
     tokens::Tokens,
@@ -23,6 +23,9 @@ pub struct State {
     pub market: Market,
     /// By name. One folder may serve in several markets and clusters in turn.
     pub other_markets: BTreeMap<String, Market>,
+    /// An earlier release listed all markets' events together. So each market shows those of the others from that
+    /// time, on these pages.
+    pub imported: BTreeMap<String, (Page, Summary)>,
 }
 
 /// What belongs to one party in one market of one cluster.
@@ -54,6 +57,8 @@ pub enum Change {
     Enter {
         market: String,
         first_round: u64,
+        /// The first round after each of the cluster's ancestors.
+        lineage: Vec<u64>,
         position: u64,
     },
     Read(Reading),
@@ -80,7 +85,11 @@ impl Change {
 
 impl Market {
     pub fn orders(&self, version: u64) -> &Orders {
-        static NONE: Orders = Orders { standing: Vec::new(), following: Followed::new(), following_revision: 0 };
+        static NONE: Orders = Orders {
+            standing: Vec::new(),
+            following: Followed::new(),
+            following_revision: 0,
+        };
         self.orders.get(&version).unwrap_or(&NONE)
     }
 }
@@ -92,11 +101,14 @@ impl State {
             Change::Enter {
                 market,
                 first_round,
+                lineage,
                 position,
             } => {
                 self.enter(market);
                 self.market.history.begin_at(first_round);
-                self.market.delivered.get_or_insert(position);
+                let void_from = self.market.history.follow_lineage(&lineage);
+                let delivered = self.market.delivered.unwrap_or(position);
+                self.market.delivered = Some(delivered.min(void_from.unwrap_or(u64::MAX)));
             }
             Change::Read(reading) => market.history.take_in(reading),
             Change::Listed(listings) => market.loads.take_in(listings),
@@ -106,12 +118,14 @@ impl State {
                 }
             }
             Change::DraftsEnded(loads) => loads.into_iter().for_each(|it| market.loads.put(it)),
-            Change::Standing(version, all) => market.orders.entry(version).or_default().standing = all,
+            Change::Standing(version, all) => {
+                market.orders.entry(version).or_default().standing = all
+            }
             Change::Following(version, followed) => {
-let orders = market.orders.entry(version).or_default();
-orders.following = followed;
-orders.following_revision += 1;
-}
+                let orders = market.orders.entry(version).or_default();
+                orders.following = followed;
+                orders.following_revision += 1;
+            }
             Change::Tokens(tokens) => self.tokens = tokens,
             Change::Preferences(preferences) => self.preferences = preferences,
             Change::Webhook(endpoint) => self.webhook = endpoint,
@@ -119,13 +133,17 @@ orders.following_revision += 1;
         }
     }
 
-    fn enter(&mut self, name: String) {
+    pub fn enter(&mut self, name: String) {
         if self.market.name.is_empty() && !self.other_markets.contains_key(&name) {
             self.market.name = name;
         } else if self.market.name != name {
             let next = self.other_markets.remove(&name).unwrap_or_default();
             let last = std::mem::replace(&mut self.market, Market { name, ..next });
-            self.other_markets.insert(last.name.clone(), last);
+            if !last.name.is_empty() {
+self.other_markets.insert(last.name.clone(), last);
+}
         }
+        let others = self.imported.iter().filter(|(it, _)| **it != self.market.name);
+        self.market.history.take_in(Reading { pages: others.map(|(_, page)| *page).collect(), ..Reading::default() });
     }
 }

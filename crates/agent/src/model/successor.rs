@@ -88,5 +88,3 @@ fn without_lines(sentence: &str) -> String {
     }
     plain
 }
-
-

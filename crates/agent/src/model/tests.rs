@@ -1,7 +1,7 @@
 use super::{awards::Award, *};
-use std::collections::BTreeMap;
 use bulkhead_compiler::{Options, compile};
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 
 fn award(origin: &str) -> Award {
     let award = json!({
@@ -10,8 +10,6 @@ fn award(origin: &str) -> Award {
     });
     serde_json::from_value(award).unwrap()
 }
-
-
 
 #[test]
 fn a_search_finds_names_and_amounts_as_the_page_shows_them() {
@@ -118,7 +116,6 @@ fn an_invitation_is_no_award() {
     let shown = json!({"load": {"stops": ["Reno"], "pickup": "2027-03-01"}});
     assert_eq!(awarded(source, Value::Null, json!({}), shown), [false; 3]);
 }
-
 
 #[test]
 fn an_auction_without_a_winner_is_no_award_whatever_else_it_tells() {

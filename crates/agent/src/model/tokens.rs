@@ -26,4 +26,3 @@ pub type Tokens = BTreeMap<String, Colleague>;
 pub fn hash(token: &[u8]) -> String {
     blake3::hash(token).to_string()
 }
-

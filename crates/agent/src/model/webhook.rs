@@ -18,6 +18,9 @@ impl Endpoint {
         let Some(same) = old.filter(|it| it.url == new.url) else {
             return new;
         };
-        Self { user: new.user.or(same.user), ..same.clone() }
+        Self {
+            user: new.user.or(same.user),
+            ..same.clone()
+        }
     }
 }

@@ -107,7 +107,12 @@ impl Store {
         let prefix = prefix_of(first_key);
         let mut names = BTreeSet::from_iter(host.journals().await?);
         names.retain(|name| name.starts_with(&prefix));
-        let generation_of = |name: &String| name.strip_prefix(&prefix)?.strip_prefix("state-")?.parse().ok();
+        let generation_of = |name: &String| {
+            name.strip_prefix(&prefix)?
+                .strip_prefix("state-")?
+                .parse()
+                .ok()
+        };
         let generations = BTreeSet::<u64>::from_iter(names.iter().filter_map(generation_of));
         let mut found = None;
         for generation in generations.into_iter().rev() {
@@ -130,7 +135,10 @@ impl Store {
             Some(found) => found,
             None => {
                 let state = State::default();
-                (Writer::begin(host, &prefix, 0, encode(&state)?).await?, state)
+                (
+                    Writer::begin(host, &prefix, 0, encode(&state)?).await?,
+                    state,
+                )
             }
         };
         Ok(Self(Arc::new(Shared {

@@ -3,7 +3,7 @@
 //! A page is written before the state names it. One that is damaged counts as missing, and the operators can give it again.
 
 use super::{Store, decode, encode};
-use crate::model::page::Page;
+use crate::model::page::{Page, Source};
 use anyhow::Result;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -27,11 +27,17 @@ impl Store {
             Shelf::AllResults => "all-results",
             Shelf::Bids => "bids",
         };
+        let market = if page.source() == Source::Import { "imported" } else { market };
         format!("{}{market}-{shelf}-{:x}", self.0.prefix, page.start())
     }
 
     /// `None` if it was never kept, or is damaged.
-    pub async fn read<T: DeserializeOwned>(&self, market: &str, shelf: Shelf, page: Page) -> Option<T> {
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        market: &str,
+        shelf: Shelf,
+        page: Page,
+    ) -> Option<T> {
         let name = self.name_of(market, shelf, page);
         let names = self.0.pages.lock().await;
         if !names.contains(&name) {
@@ -47,7 +53,13 @@ impl Store {
     }
 
     /// Durably, in the place of whatever was there.
-    pub async fn keep(&self, market: &str, shelf: Shelf, page: Page, value: &impl Serialize) -> Result<()> {
+    pub async fn keep(
+        &self,
+        market: &str,
+        shelf: Shelf,
+        page: Page,
+        value: &impl Serialize,
+    ) -> Result<()> {
         let name = self.name_of(market, shelf, page);
         let record = encode(value)?;
         let mut names = self.0.pages.clone().lock_owned().await;

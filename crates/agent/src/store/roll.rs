@@ -4,7 +4,11 @@
 use anyhow::{Context, Result};
 use bulkhead_primitives::PublicKey;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, fs, io, path::{Path, PathBuf}};
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 /// Without a folder it keeps nothing. A page has none, and no port at which a token could count.
 #[derive(Default)]
@@ -47,7 +51,9 @@ impl Roll {
         };
         let content = |file| {
             let hashes = hashes.clone();
-            serde_json::to_vec(&RollFile { content: Content { file, hashes } })
+            serde_json::to_vec(&RollFile {
+                content: Content { file, hashes },
+            })
         };
         replace(path, content).with_context(|| format!("cannot write {}", path.display()))
     }
@@ -60,19 +66,27 @@ fn identity(path: &Path) -> io::Result<String> {
     use std::{os::unix::fs::MetadataExt, time::UNIX_EPOCH};
     let metadata = fs::metadata(path)?;
     let made = metadata.created().ok();
-    Ok(match made.and_then(|it| it.duration_since(UNIX_EPOCH).ok()) {
-        Some(time) => format!("made at {}", time.as_nanos()),
-        None => format!("inode {}", metadata.ino()),
-    })
+    Ok(
+        match made.and_then(|it| it.duration_since(UNIX_EPOCH).ok()) {
+            Some(time) => format!("made at {}", time.as_nanos()),
+            None => format!("inode {}", metadata.ino()),
+        },
+    )
 }
 
 /// The new content depends on the new file's identity. The old file is emptied, since a hard link to it has its identity.
 #[cfg(unix)]
-fn replace(path: &Path, content: impl FnOnce(String) -> serde_json::Result<Vec<u8>>) -> io::Result<()> {
+fn replace(
+    path: &Path,
+    content: impl FnOnce(String) -> serde_json::Result<Vec<u8>>,
+) -> io::Result<()> {
     use std::{io::Write, os::unix::fs::DirBuilderExt};
     let mut folder = std::path::absolute(path)?;
     folder.pop();
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&folder)?;
     fs::File::open(folder.join(".."))?.sync_all()?;
     let old = fs::File::options().write(true).open(path).ok();
     let mut draft = tempfile::NamedTempFile::new_in(&folder)?;

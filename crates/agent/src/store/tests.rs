@@ -121,7 +121,8 @@ fn damage_to_the_state_is_refused_and_a_damaged_page_counts_as_missing() {
         take_step(&store, 1).await.unwrap();
         let page = Page::listing(1);
         let folders = machine.image().folders.into_keys();
-        let journals = Vec::from_iter(folders.filter_map(|it| Some(it.strip_prefix("journal-")?.to_owned())));
+        let journals =
+            Vec::from_iter(folders.filter_map(|it| Some(it.strip_prefix("journal-")?.to_owned())));
         assert!(journals.len() == 2 && journals.iter().all(|it| machine.rot(it)));
         assert_eq!(store.read::<u64>(MARKET, Shelf::Events, page).await, None);
         store.keep(MARKET, Shelf::Events, page, &7).await.unwrap();
@@ -149,5 +150,16 @@ fn a_webhook_that_is_removed_leaves_no_address_on_the_disk() {
         assert!(is_on_disk());
         store.make(Change::Webhook(None)).await.unwrap();
         assert!(!is_on_disk());
+    });
+}
+
+#[test]
+fn a_caller_that_hangs_up_hides_no_change_on_the_disk() {
+    Simulation::new(1).run(|world| async move {
+        let store = open(&world.machine("bidder").boot()).await.unwrap();
+        let changing = store.make(Change::Delivered(Some(7)));
+        assert!(futures::FutureExt::now_or_never(changing).is_none());
+        store.at_rest().await;
+        assert_eq!(store.state().market.delivered, Some(7));
     });
 }

@@ -19,14 +19,15 @@ pub const CONFIRMED: &str = "
     committee 7 tolerating 2; family Carrier; family Shipper;
     program lane(shipper: Shipper, miles: u16) posted by shipper {
         stage bidding;
-        input offers: [u8] once from Carrier {read: all, trust: sender};
+        input offers: [u8] once from Carrier {read: sender, trust: sender};
         let offers = endorse offers to {trust: all};
-        let offered = offers.min_by(|offer| offer.value).map(|offer| offer.sender);
+        let offered = declassify offers.min_by(|offer| offer.value).map(|offer| offer.sender) to {read: all};
         output offered to all;
         stage confirming;
-        input confirm: [bool] once from Carrier {read: all, trust: sender};
+        input confirm: [bool] once from Carrier {read: sender, trust: sender};
         let answers = endorse confirm to {trust: all};
-        output winner to all = offered.filter(|it| answers.any(|answer| answer.value && answer.sender == it));
+        let winner = offered.filter(|it| answers.any(|answer| answer.value && answer.sender == it));
+        output winner to all = declassify winner to {read: all};
     }";
 
 pub struct Folder {
@@ -169,5 +170,8 @@ impl Folder {
 
 /// The values at one place in each item.
 pub fn column(items: &[Value], pointer: &str) -> Value {
-    items.iter().map(|it| it.pointer(pointer).cloned().unwrap_or_default()).collect()
+    items
+        .iter()
+        .map(|it| it.pointer(pointer).cloned().unwrap_or_default())
+        .collect()
 }

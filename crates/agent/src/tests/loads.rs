@@ -4,7 +4,8 @@ use super::{exchange::Setup, folder::*, *};
 use bulkhead_protocol::limits::Quota;
 use serde_json::Value;
 
-const FILE: &str = "reference,miles,terms.reserve,terms.max_transit\nPO-4711,320,900,24\n0071,90,100,24\n";
+const FILE: &str =
+    "reference,miles,terms.reserve,terms.max_transit\nPO-4711,320,900,24\n0071,90,100,24\n";
 
 fn body(miles: u32, reserve: u32) -> Value {
     json!({"parameters": {"miles": miles}, "inputs": {"terms": {"reserve": reserve, "max_transit": 24}}})
@@ -23,10 +24,18 @@ fn a_saved_load_runs_with_its_shipper_away_until_it_is_awarded_or_expires() {
     in_market(1, Setup::default(), async |mut market| {
         let shipper = market.folder(SHIPPER, "office").await;
         let carrier = market.folder(CARRIER, "cab").await;
-        let posted = shipper.must("POST", "loads?last_round=4", FILE.into()).await;
-        assert_eq!((&posted["status"], &posted["new"]), (&json!("saved"), &json!(2)));
+        let posted = shipper
+            .must("POST", "loads?last_round=4", FILE.into())
+            .await;
+        assert_eq!(
+            (&posted["status"], &posted["new"]),
+            (&json!("saved"), &json!(2))
+        );
         let load = shipper.get("loads/PO-4711").await;
-        assert_eq!((&load["state"], &load["id"]), (&json!("waiting"), &Value::Null));
+        assert_eq!(
+            (&load["state"], &load["id"]),
+            (&json!("waiting"), &Value::Null)
+        );
         shipper.machine.wipe();
 
         let mut ids = Vec::new();
@@ -36,7 +45,10 @@ fn a_saved_load_runs_with_its_shipper_away_until_it_is_awarded_or_expires() {
             assert_eq!(column(&auctions, "/reference"), json!([null, null]));
             ids.push(column(&auctions, "/load"));
         }
-        assert!(ids[0][0].is_u64() && ids.iter().all(|it| *it == ids[0]), "{ids:?}");
+        assert!(
+            ids[0][0].is_u64() && ids.iter().all(|it| *it == ids[0]),
+            "{ids:?}"
+        );
         market.bid(&carrier, offer_of(500)).await;
         market.close(3).await;
 
@@ -45,8 +57,14 @@ fn a_saved_load_runs_with_its_shipper_away_until_it_is_awarded_or_expires() {
         assert_eq!(loads["counts"], json!({"awarded": 1, "expired": 1}));
         assert_eq!(loads["loads"][0]["run"]["round"], 3);
         let events = shipper.events_after(0).await;
-        assert_eq!(column(&events, "/type"), json!(["award.made", "load.awarded", "load.expired"]));
-        assert_eq!(column(&events, "/data/reference"), json!(["PO-4711", "PO-4711", "0071"]));
+        assert_eq!(
+            column(&events, "/type"),
+            json!(["award.made", "load.awarded", "load.expired"])
+        );
+        assert_eq!(
+            column(&events, "/data/reference"),
+            json!(["PO-4711", "PO-4711", "0071"])
+        );
         let won = carrier.list("awards").await;
         assert_eq!(column(&won, "/reference"), json!([null]));
         assert_eq!(won[0]["load"], loads["loads"][0]["id"]);
@@ -68,9 +86,16 @@ fn a_load_keeps_to_its_first_round_and_interval_and_by_default_runs_once() {
             assert_eq!(is_open, round == 2 || round == 4);
             listed.push(column(&auctions, "/reference"));
         }
-        assert_eq!(json!(listed), json!([["once"], ["spaced"], [], ["spaced"], [], []]));
+        assert_eq!(
+            json!(listed),
+            json!([["once"], ["spaced"], [], ["spaced"], [], []])
+        );
         assert_eq!(shipper.get("loads").await["counts"], json!({"expired": 2}));
-        for late in ["last_round=6", "expires=1970-01-01T00:00:00Z", "every=0&last_round=9"] {
+        for late in [
+            "last_round=6",
+            "expires=1970-01-01T00:00:00Z",
+            "every=0&last_round=9",
+        ] {
             let path = format!("loads/late?{late}");
             assert_eq!(shipper.ask("PUT", &path, body(1, 1)).await.0, 422, "{late}");
         }
@@ -92,12 +117,18 @@ fn a_file_that_is_sent_again_while_its_loads_are_in_auction_or_afterwards_gets_n
             market.close(1).await;
             let other = market.folder(SHIPPER, "laptop").await;
             let again = other.must("POST", path, FILE.into()).await;
-            assert_eq!((&again["ended"], &again["saved"]), (&json!(["PO-4711"]), &json!(1)));
+            assert_eq!(
+                (&again["ended"], &again["saved"]),
+                (&json!(["PO-4711"]), &json!(1))
+            );
         }
         assert_eq!(carrier.list("awards").await.len(), 1);
         assert_eq!(state(&shipper, "PO-4711").await, "awarded");
         let events = shipper.events_after(0).await;
-        assert_eq!(column(&events, "/type"), json!(["award.made", "load.awarded", "load.refused"]));
+        assert_eq!(
+            column(&events, "/type"),
+            json!(["award.made", "load.awarded", "load.refused"])
+        );
         let other_freight = FILE.replace("320", "321");
         let (status, refusal) = shipper.ask("POST", path, other_freight.into()).await;
         assert_eq!((status, &refusal["rows"][0]["row"]), (422, &json!(2)));
@@ -117,9 +148,15 @@ fn a_load_is_tendered_again_only_on_the_word_of_one_who_has_seen_its_last_end() 
         let again = async || format!("&again={}", shipper.get("loads/PO-1").await["id"]);
         assert_eq!(put("").await, 200);
         market.close(1).await;
-        assert_eq!(shipper.ask("DELETE", "loads/PO-1", Value::Null).await.0, 202);
+        assert_eq!(
+            shipper.ask("DELETE", "loads/PO-1", Value::Null).await.0,
+            202
+        );
         market.close(1).await;
-        assert_eq!(shipper.must("DELETE", "loads/PO-1", Value::Null).await["state"], "cancelled");
+        assert_eq!(
+            shipper.must("DELETE", "loads/PO-1", Value::Null).await["state"],
+            "cancelled"
+        );
         assert_eq!(put("").await, 409);
         let after_the_cancellation = again().await;
         assert_eq!(put(&after_the_cancellation).await, 200);
@@ -127,7 +164,10 @@ fn a_load_is_tendered_again_only_on_the_word_of_one_who_has_seen_its_last_end() 
         market.bid(&carrier, offer_of(500)).await;
         market.close(1).await;
         assert_eq!(put(&after_the_cancellation).await, 409);
-        assert_eq!(shipper.ask("DELETE", "loads/PO-1", Value::Null).await.0, 409);
+        assert_eq!(
+            shipper.ask("DELETE", "loads/PO-1", Value::Null).await.0,
+            409
+        );
         // The truck has fallen off.
         assert_eq!(put(&again().await).await, 200);
         market.close(1).await;
@@ -140,7 +180,9 @@ fn a_restored_folder_neither_revives_a_load_nor_shows_it_as_live() {
     in_market(1, Setup::default(), async |mut market| {
         let shipper = market.folder(SHIPPER, "office").await;
         let carrier = market.folder(CARRIER, "cab").await;
-        shipper.must("POST", "loads?last_round=99", FILE.into()).await;
+        shipper
+            .must("POST", "loads?last_round=99", FILE.into())
+            .await;
         market.close(1).await;
         let backup = shipper.machine.image();
         market.bid(&carrier, offer_of(500)).await;
@@ -148,10 +190,15 @@ fn a_restored_folder_neither_revives_a_load_nor_shows_it_as_live() {
         market.close(9).await;
         shipper.machine.restore(&backup);
         let shipper = market.folder(SHIPPER, "office").await;
-        let again = shipper.must("POST", "loads?last_round=99", FILE.into()).await;
+        let again = shipper
+            .must("POST", "loads?last_round=99", FILE.into())
+            .await;
         assert_eq!(again["ended"], json!(["PO-4711", "0071"]));
         market.close(1).await;
-        assert_eq!(shipper.get("loads").await["counts"], json!({"awarded": 1, "cancelled": 1}));
+        assert_eq!(
+            shipper.get("loads").await["counts"],
+            json!({"awarded": 1, "cancelled": 1})
+        );
         assert_eq!(carrier.get("rounds/11/auctions").await, json!([]));
     });
 }
@@ -166,11 +213,15 @@ fn new_terms_count_at_once_and_a_change_counts_from_the_next_round() {
             let path = format!("loads/{reference}?last_round=9");
             shipper.must("PUT", &path, body(100, 1)).await;
         }
-        shipper.must("PUT", "loads/waiting?first_round=2", body(100, 1)).await;
+        shipper
+            .must("PUT", "loads/waiting?first_round=2", body(100, 1))
+            .await;
         market.close(1).await;
         shipper.must("PUT", "loads/open/terms", terms(600)).await;
         shipper.must("PUT", "loads/waiting/terms", terms(700)).await;
-        shipper.must("PUT", "loads/changed?last_round=9", body(200, 1)).await;
+        shipper
+            .must("PUT", "loads/changed?last_round=9", body(200, 1))
+            .await;
         for _ in 0..2 {
             market.bid(&carrier, offer_of(500)).await;
             market.close(1).await;
@@ -180,65 +231,112 @@ fn new_terms_count_at_once_and_a_change_counts_from_the_next_round() {
         assert_eq!(column(&awards, "/outputs/price"), json!([700, 600]));
         let auctions = carrier.list("rounds/3/auctions").await;
         assert_eq!(column(&auctions, "/parameters/miles"), json!([200]));
-        assert_eq!(shipper.ask("PUT", "loads/open/terms", terms(1)).await.0, 409);
+        assert_eq!(
+            shipper.ask("PUT", "loads/open/terms", terms(1)).await.0,
+            409
+        );
     });
 }
 
 #[test]
 fn a_full_quota_refuses_a_load_at_once_and_no_cancellation() {
-    let quota = Quota { postings: 2, ..Quota::UNLIMITED };
-    in_market(1, Setup { quota, ..Setup::default() }, async |mut market| {
-        let shipper = market.folder(SHIPPER, "office").await;
-        shipper.must("POST", "loads?last_round=9", FILE.into()).await;
-        market.close(1).await;
-        let more = FILE.replace("PO-", "A").replace("007", "B");
-        shipper.must("POST", "loads?last_round=9", more.into()).await;
-        for path in ["loads/third?dry_run=true", "loads/third"] {
-            let (status, refusal) = shipper.ask("PUT", path, body(1, 1)).await;
-            assert!(status == 422 && refusal.to_string().contains("quota"), "{path}: {refusal}");
-        }
-        let all = json!(["PO-4711", "0071", "A4711", "B1"]);
-        let cancelled = shipper.must("POST", "loads/cancel", all).await;
-        assert_eq!(column(cancelled.as_array().unwrap(), "/cancel_requested"), json!(vec![true; 4]));
-        market.close(1).await;
-        assert_eq!(shipper.get("loads").await["counts"], json!({"cancelled": 4}));
-        assert_eq!(shipper.ask("DELETE", "loads/third", Value::Null).await.0, 404);
-    });
+    let quota = Quota {
+        postings: 2,
+        ..Quota::UNLIMITED
+    };
+    in_market(
+        1,
+        Setup {
+            quota,
+            ..Setup::default()
+        },
+        async |mut market| {
+            let shipper = market.folder(SHIPPER, "office").await;
+            shipper
+                .must("POST", "loads?last_round=9", FILE.into())
+                .await;
+            market.close(1).await;
+            let more = FILE.replace("PO-", "A").replace("007", "B");
+            shipper
+                .must("POST", "loads?last_round=9", more.into())
+                .await;
+            for path in ["loads/third?dry_run=true", "loads/third"] {
+                let (status, refusal) = shipper.ask("PUT", path, body(1, 1)).await;
+                assert!(
+                    status == 422 && refusal.to_string().contains("quota"),
+                    "{path}: {refusal}"
+                );
+            }
+            let all = json!(["PO-4711", "0071", "A4711", "B1"]);
+            let cancelled = shipper.must("POST", "loads/cancel", all).await;
+            assert_eq!(
+                column(cancelled.as_array().unwrap(), "/cancel_requested"),
+                json!(vec![true; 4])
+            );
+            market.close(1).await;
+            assert_eq!(
+                shipper.get("loads").await["counts"],
+                json!({"cancelled": 4})
+            );
+            assert_eq!(
+                shipper.ask("DELETE", "loads/third", Value::Null).await.0,
+                404
+            );
+        },
+    );
 }
 
 #[test]
 fn a_cancellation_that_is_not_saved_is_not_called_so() {
     in_market(1, Setup::default(), async |mut market| {
         let shipper = market.folder(SHIPPER, "office").await;
-        shipper.must("PUT", "loads/PO-1?last_round=9", body(1, 1)).await;
+        shipper
+            .must("PUT", "loads/PO-1?last_round=9", body(1, 1))
+            .await;
         market.close(1).await;
         market.cut_off(&shipper);
         market.exchange.world.sleep(3 * TIMEOUT).await;
-        assert_eq!(shipper.ask("DELETE", "loads/PO-1", Value::Null).await.0, 503);
+        assert_eq!(
+            shipper.ask("DELETE", "loads/PO-1", Value::Null).await.0,
+            503
+        );
         assert_eq!(state(&shipper, "PO-1").await, "open");
     });
 }
 
 #[test]
 fn a_load_is_posted_while_a_round_confirms_and_runs_again_if_it_is_dropped() {
-    in_market(1, Setup { source: CONFIRMED, ..Setup::default() }, async |mut market| {
-        let shipper = market.folder(SHIPPER, "office").await;
-        let carrier = market.folder(CARRIER, "cab").await;
-        market.close(1).await;
-        let load = json!({"parameters": {"miles": 5}});
-        shipper.must("PUT", "loads/PO-1?last_round=9", load).await;
-        market.close(1).await;
-        for answer in ["rounds/1/drop", "rounds/2/confirm"] {
-            market.bid(&carrier, json!(9)).await;
+    in_market(
+        1,
+        Setup {
+            source: CONFIRMED,
+            ..Setup::default()
+        },
+        async |mut market| {
+            let shipper = market.folder(SHIPPER, "office").await;
+            let carrier = market.folder(CARRIER, "cab").await;
             market.close(1).await;
-            carrier.must("POST", answer, json!([0])).await;
+            let load = json!({"parameters": {"miles": 5}});
+            shipper.must("PUT", "loads/PO-1?last_round=9", load).await;
             market.close(1).await;
-        }
-        let events = shipper.events_after(0).await;
-        let types = ["award.offered", "award.dropped", "award.offered", "award.made", "load.awarded"];
-        assert_eq!(column(&events, "/type"), json!(types));
-        assert_eq!(column(&events, "/data/reference"), json!(vec!["PO-1"; 5]));
-    });
+            for answer in ["rounds/1/drop", "rounds/2/confirm"] {
+                market.bid(&carrier, json!(9)).await;
+                market.close(1).await;
+                carrier.must("POST", answer, json!([0])).await;
+                market.close(1).await;
+            }
+            let events = shipper.events_after(0).await;
+            let types = [
+                "award.offered",
+                "award.dropped",
+                "award.offered",
+                "award.made",
+                "load.awarded",
+            ];
+            assert_eq!(column(&events, "/type"), json!(types));
+            assert_eq!(column(&events, "/data/reference"), json!(vec!["PO-1"; 5]));
+        },
+    );
 }
 
 /// The winner of this rule is in no public output. `AWARDED` stands for what it tells the operators.
@@ -251,7 +349,7 @@ const SECRET: &str = "
         let deal = best.map(|best| best.sender);
         output awarded to operators = declassify AWARDED to {read: operators};
         output deal to shipper = declassify deal to {read: shipper};
-        let won = offers.by_sender(|carrier, _| deal == some(carrier));
+        let won = offers.by_sender(|carrier, _| deal.filter(|it| it == carrier).is_some());
         output won to each = declassify won to {read: each};
     }";
 
@@ -259,23 +357,43 @@ const SECRET: &str = "
 fn trade_in_secret(awarded: &str, wins_max: u32) -> Value {
     let source = SECRET.replace("AWARDED", awarded).leak();
     let mut report = Value::Null;
-    in_market(1, Setup { source, ..Setup::default() }, async |mut market| {
-        let shipper = market.folder(SHIPPER, "office").await;
-        let carrier = market.folder(CARRIER, "cab").await;
-        let terms = json!({"input": "offers", "value": 50, "limits": {}, "wins_max": wins_max, "expires": "2999-01-01T00:00:00Z"});
-        carrier.must("PUT", "standing-bids/all?unmatched=true", terms).await;
-        for (path, miles) in [("loads/short", 10), ("loads/long?last_round=5", 100)] {
-            shipper.must("PUT", path, json!({"parameters": {"miles": miles}})).await;
+    in_market(
+        1,
+        Setup {
+            source,
+            ..Setup::default()
+        },
+        async |mut market| {
+            let shipper = market.folder(SHIPPER, "office").await;
+            let carrier = market.folder(CARRIER, "cab").await;
+            let terms = json!({"input": "offers", "value": 50, "limits": {}, "wins_max": wins_max, "expires": "2999-01-01T00:00:00Z"});
+            carrier
+                .must("PUT", "standing-bids/all?unmatched=true", terms)
+                .await;
+            for (path, miles) in [("loads/short", 10), ("loads/long?last_round=5", 100)] {
+                shipper
+                    .must("PUT", path, json!({"parameters": {"miles": miles}}))
+                    .await;
+                market.close(1).await;
+                market.exchange.world.sleep(TIMEOUT).await;
+            }
             market.close(1).await;
-            market.exchange.world.sleep(TIMEOUT).await;
-        }
-        market.close(1).await;
-        assert_eq!(shipper.get("loads").await["counts"], json!({"awarded": 1, "expired": 1}));
-        assert_eq!(column(&shipper.list("awards").await, "/reference"), json!(["long"]));
-        report = carrier.get("standing-bids").await[0].clone();
-        let carrier = market.folder(CARRIER, "new cab").await;
-        assert_eq!(column(&carrier.list("awards").await, "/parameters/miles"), json!([100]));
-    });
+            assert_eq!(
+                shipper.get("loads").await["counts"],
+                json!({"awarded": 1, "expired": 1})
+            );
+            assert_eq!(
+                column(&shipper.list("awards").await, "/reference"),
+                json!(["long"])
+            );
+            report = carrier.get("standing-bids").await[0].clone();
+            let carrier = market.folder(CARRIER, "new cab").await;
+            assert_eq!(
+                column(&carrier.list("awards").await, "/parameters/miles"),
+                json!([100])
+            );
+        },
+    );
     json!([report["won"], report["secretly_lost"], report["state"]])
 }
 

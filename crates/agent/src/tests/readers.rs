@@ -23,7 +23,9 @@ fn told(events: &[Value]) -> Vec<Value> {
 async fn trade(market: &mut Market, shipper: &Folder, carrier: &Folder) {
     let round = market.window.round;
     let load = |name| json!({"reference": format!("{name}-{round}"), "parameters": {"miles": 5}});
-    shipper.must("POST", "loads", json!([load("A"), load("B")])).await;
+    shipper
+        .must("POST", "loads", json!([load("A"), load("B")]))
+        .await;
     market.close(2).await;
     market.bid(carrier, json!(9)).await;
     market.close(1).await;
@@ -35,37 +37,49 @@ async fn trade(market: &mut Market, shipper: &Folder, carrier: &Folder) {
 /// Findings 1726, 1961, 1962, 2001 and 2003.
 #[test]
 fn a_folder_that_is_restored_or_new_resumes_at_any_id_that_another_has_given() {
-    in_market(1, Setup { source: CONFIRMED, ..Setup::default() }, async |mut market| {
-        let shipper = market.folder(SHIPPER, "office").await;
-        let carrier = market.folder(CARRIER, "cab").await;
-        trade(&mut market, &shipper, &carrier).await;
-        let backups = [shipper.machine.image(), carrier.machine.image()];
-        for _ in 0..2 {
+    in_market(
+        1,
+        Setup {
+            source: CONFIRMED,
+            ..Setup::default()
+        },
+        async |mut market| {
+            let shipper = market.folder(SHIPPER, "office").await;
+            let carrier = market.folder(CARRIER, "cab").await;
             trade(&mut market, &shipper, &carrier).await;
-        }
-        market.close(16).await;
-        trade(&mut market, &shipper, &carrier).await;
-        let parties = [(SHIPPER, &shipper, 24), (CARRIER, &carrier, 16)];
-        for ((party, first, count), backup) in parties.into_iter().zip(backups) {
-            let events = first.events_after(0).await;
-            let awards = first.stream("awards/stream?after=0").await;
-            assert_eq!((events.len(), awards.len()), (count, 4));
-            for disk in [backup, Default::default()] {
-                for (place, event) in events.iter().enumerate().step_by(5) {
-                    market.exchange.world.machine("other").restore(&disk);
-                    let other = market.folder(party, "other").await;
-                    let path = format!("awards/stream?after={}", id(event));
-                    let (rest, streamed) = futures::join!(other.events_after(id(event)), other.stream(&path));
-                    assert_eq!(told(&rest), told(&events[place + 1..]));
-                    let later = awards.iter().map(id).filter(|it| *it > id(event));
-                    assert_eq!(column(&streamed, "/id"), Value::from_iter(later));
+            let backups = [shipper.machine.image(), carrier.machine.image()];
+            for _ in 0..2 {
+                trade(&mut market, &shipper, &carrier).await;
+            }
+            market.close(16).await;
+            trade(&mut market, &shipper, &carrier).await;
+            let parties = [(SHIPPER, &shipper, 24), (CARRIER, &carrier, 16)];
+            for ((party, first, count), backup) in parties.into_iter().zip(backups) {
+                let events = first.events_after(0).await;
+                let awards = first.stream("awards/stream?after=0").await;
+                assert_eq!((events.len(), awards.len()), (count, 4));
+                for disk in [backup, Default::default()] {
+                    for (place, event) in events.iter().enumerate().step_by(5) {
+                        market.exchange.world.machine("other").restore(&disk);
+                        let other = market.folder(party, "other").await;
+                        let path = format!("awards/stream?after={}", id(event));
+                        let (rest, streamed) =
+                            futures::join!(other.events_after(id(event)), other.stream(&path));
+                        assert_eq!(told(&rest), told(&events[place + 1..]));
+                        let later = awards.iter().map(id).filter(|it| *it > id(event));
+                        assert_eq!(column(&streamed, "/id"), Value::from_iter(later));
+                    }
                 }
             }
-        }
-        for path in ["events?after=41", "awards/stream?after=41", "events?after=9000000000000"] {
-            assert_eq!(carrier.ask("GET", path, Value::Null).await.0, 422, "{path}");
-        }
-    });
+            for path in [
+                "events?after=41",
+                "awards/stream?after=41",
+                "events?after=9000000000000",
+            ] {
+                assert_eq!(carrier.ask("GET", path, Value::Null).await.0, 422, "{path}");
+            }
+        },
+    );
 }
 
 /// Has a carrier win a load of `lane`, two rounds from now.
@@ -74,7 +88,9 @@ async fn award_one(market: &mut Market, shipper: &Folder, carrier: &Folder) {
     let path = format!("loads/PO-{}", market.window.round);
     shipper.must("PUT", &path, load).await;
     market.close(1).await;
-    market.bid(carrier, json!({"linehaul": 5, "fuel": 0, "transit": 1})).await;
+    market
+        .bid(carrier, json!({"linehaul": 5, "fuel": 0, "transit": 1}))
+        .await;
     market.close(1).await;
 }
 
@@ -154,13 +170,18 @@ fn an_idle_folder_does_not_grow() {
         award_one(&mut market, &shipper, &carrier).await;
         let size = |folder: &Folder| {
             let files = Vec::from_iter(folder.machine.image().folders.into_values().flatten());
-            (files.len(), files.iter().map(|(_, it)| it.len()).sum::<usize>())
+            (
+                files.len(),
+                files.iter().map(|(_, it)| it.len()).sum::<usize>(),
+            )
         };
         market.close(4).await;
         let before = [&shipper, &carrier].map(size);
         for _ in 0..12 {
             market.close(10).await;
-            for ((files, bytes), (files_before, bytes_before)) in [&shipper, &carrier].map(size).into_iter().zip(before) {
+            for ((files, bytes), (files_before, bytes_before)) in
+                [&shipper, &carrier].map(size).into_iter().zip(before)
+            {
                 assert!(files <= files_before, "{files} files");
                 assert!(bytes < bytes_before + 24_000, "{bytes} bytes");
             }
@@ -178,7 +199,12 @@ fn a_damaged_page_is_made_again_and_in_an_outage_the_feed_stops_at_it_and_not_be
         }
         let events = shipper.events_after(0).await;
         let mut disk = shipper.machine.image();
-        let pages = Vec::from_iter(disk.folders.keys().filter(|it| it.contains("-events-")).cloned());
+        let pages = Vec::from_iter(
+            disk.folders
+                .keys()
+                .filter(|it| it.contains("-events-"))
+                .cloned(),
+        );
         assert_eq!((events.len(), pages.len()), (4, 4));
         disk.folders.remove(&pages[2]);
         disk.folders.retain(|it, _| !it.contains("-results-"));
@@ -197,7 +223,10 @@ fn a_damaged_page_is_made_again_and_in_an_outage_the_feed_stops_at_it_and_not_be
             let path = format!("events?after={}", id(&events[1]));
             let (status, problem) = again.ask("GET", &path, Value::Null).await;
             let advice = format!("go on after {}", id(&events[2]));
-            assert!(status == 500 && problem["error"].as_str().unwrap().ends_with(&advice), "{problem}");
+            assert!(
+                status == 500 && problem["error"].as_str().unwrap().ends_with(&advice),
+                "{problem}"
+            );
         }
     });
 }
@@ -206,51 +235,73 @@ fn a_damaged_page_is_made_again_and_in_an_outage_the_feed_stops_at_it_and_not_be
 #[test]
 fn through_faults_each_reader_gets_what_an_undisturbed_folder_has_once_and_in_order() {
     for seed in 0..3 {
-        in_market(seed, Setup { source: CONFIRMED, ..Setup::default() }, async |mut market| {
-            let shipper = market.folder(SHIPPER, "office").await;
-            let carrier = market.folder(CARRIER, "cab").await;
-            let world = market.exchange.world.clone();
-            let configs = [SHIPPER, CARRIER].map(|it| market.exchange.config(it));
-            let is_over = std::cell::Cell::new(false);
-            let follow = async |number: usize| {
-                let machine = world.machine(&format!("shaken {number}"));
-                let mut rng = world.rng();
-                let mut backup = machine.image();
-                let mut got: Vec<Value> = Vec::new();
-                loop {
-                    let is_last = is_over.get();
-                    let context = launch_with(machine.boot(), configs[number].clone()).await;
-                    machine.set_disk_full(!is_last && rng.random_ratio(1, 6));
-                    let reading = async {
-                        loop {
-                            let after = got.last().map_or(0, id);
-                            let events = context.events(after, 3, TIMEOUT).await.unwrap();
-                            got.extend(events.iter().map(|it| json!(it)));
+        in_market(
+            seed,
+            Setup {
+                source: CONFIRMED,
+                ..Setup::default()
+            },
+            async |mut market| {
+                let shipper = market.folder(SHIPPER, "office").await;
+                let carrier = market.folder(CARRIER, "cab").await;
+                let world = market.exchange.world.clone();
+                let configs = [SHIPPER, CARRIER].map(|it| market.exchange.config(it));
+                let is_over = std::cell::Cell::new(false);
+                let follow = async |number: usize| {
+                    let machine = world.machine(&format!("shaken {number}"));
+                    let mut rng = world.rng();
+                    let mut backup = machine.image();
+                    let mut got: Vec<Value> = Vec::new();
+                    loop {
+                        let is_last = is_over.get();
+                        let context = launch_with(machine.boot(), configs[number].clone()).await;
+                        machine.set_disk_full(!is_last && rng.random_ratio(1, 6));
+                        let reading = async {
+                            loop {
+                                let after = got.last().map_or(0, id);
+                                let events = context.events(after, 3, TIMEOUT).await.unwrap();
+                                got.extend(events.iter().map(|it| json!(it)));
+                            }
+                        };
+                        let life = if is_last {
+                            60_000
+                        } else {
+                            rng.random_range(0..3_000)
+                        };
+                        world
+                            .host()
+                            .timeout(Duration::from_millis(life), reading)
+                            .await;
+                        machine.set_disk_full(false);
+                        match rng.random_range(0..6) {
+                            _ if is_last => return got,
+                            0 => machine.restore(&backup),
+                            1 => machine.wipe(),
+                            2 => backup = machine.image(),
+                            3 => drop(machine.kill()),
+                            _ => machine.crash(),
                         }
-                    };
-                    let life = if is_last { 60_000 } else { rng.random_range(0..3_000) };
-                    world.host().timeout(Duration::from_millis(life), reading).await;
-                    machine.set_disk_full(false);
-                    match rng.random_range(0..6) {
-                        _ if is_last => return got,
-                        0 => machine.restore(&backup),
-                        1 => machine.wipe(),
-                        2 => backup = machine.image(),
-                        3 => drop(machine.kill()),
-                        _ => machine.crash(),
                     }
-                }
-            };
-            let trading = async {
-                for _ in 0..5 {
-                    trade(&mut market, &shipper, &carrier).await;
-                }
-                is_over.set(true);
-            };
-            let (of_shipper, of_carrier, ()) = futures::join!(follow(0), follow(1), trading);
-            assert_eq!((of_shipper.len(), of_carrier.len()), (30, 20), "{seed}");
-            assert_eq!(told(&of_shipper), told(&shipper.events_after(0).await), "{seed}");
-            assert_eq!(told(&of_carrier), told(&carrier.events_after(0).await), "{seed}");
-        });
+                };
+                let trading = async {
+                    for _ in 0..5 {
+                        trade(&mut market, &shipper, &carrier).await;
+                    }
+                    is_over.set(true);
+                };
+                let (of_shipper, of_carrier, ()) = futures::join!(follow(0), follow(1), trading);
+                assert_eq!((of_shipper.len(), of_carrier.len()), (30, 20), "{seed}");
+                assert_eq!(
+                    told(&of_shipper),
+                    told(&shipper.events_after(0).await),
+                    "{seed}"
+                );
+                assert_eq!(
+                    told(&of_carrier),
+                    told(&carrier.events_after(0).await),
+                    "{seed}"
+                );
+            },
+        );
     }
 }

@@ -29,8 +29,7 @@ async fn standing_on(
     let boot = || start_hearing(exchange, machine, hearing);
     terms["limits"] = json!({});
     terms["expires"] = "2999-01-01T00:00:00Z".into();
-    let all =
-        json!([{"name": "all", "terms": terms, "won": 0, "uncounted_round": 0}]);
+    let all = json!([{"name": "all", "terms": terms, "won": 0, "uncounted_round": 0}]);
     let change = state::Change::Standing(0, serde_json::from_value(all).unwrap());
     boot().await.store.make(change).await.unwrap();
     boot().await

@@ -1,7 +1,9 @@
 //! Seven real operators in the simulator, with `lane` deployed. A test may rewrite what a bidder
 //! hears.
 
-use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order, Post};
+use bulkhead_client::{
+    Admin, Client, Config, Ending, Error, Fate, Focus, NewLoad, Order, Post, PostOptions, Ticket,
+};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, backend::Connection};
 use bulkhead_mpc_core::TripleLayout;
@@ -12,6 +14,7 @@ use bulkhead_protocol::{
     extract::Extract,
     genesis::{Cluster, Contact},
     limits::Quota,
+    load,
     motion::{Bidder, Change, Schedule},
     operator::Policy,
 };
@@ -138,16 +141,31 @@ pub fn withdrawal(auction: u32) -> Order {
 
 /// A posting of the shipper's, with terms if it has a reserve.
 pub fn load(reference: u64, miles: u64, reserve: Option<u32>) -> Post {
-    let mut post = Post::new(reference, vec![SHIPPER.to_word(), miles]);
     let terms = reserve.and_then(|reserve| terms(0, reserve).value);
-    post.inputs.extend(terms.map(|terms| (0, terms)));
-    post
+    let load = NewLoad {
+        parameters: vec![SHIPPER.to_word(), miles],
+        inputs: terms.map(|terms| (0, terms)).into_iter().collect(),
+        ..NewLoad::default()
+    };
+    Post::of(reference, load)
 }
 
-/// Posts one auction, and waits for the fate of its posting.
+/// Signs the posts as one that has read no news.
+pub async fn sign_posts(client: &Client, posts: Vec<Post>) -> Result<Vec<Ticket>, Error> {
+    Ok(client.post(posts, PostOptions::default()).await?.tickets)
+}
+
+/// Posts one load, and waits for the fate of its row.
 pub async fn post(client: &Client, post: Post) -> Fate {
-    let mut tickets = client.post(WINDOW, vec![post]).await.unwrap();
+    let mut tickets = sign_posts(client, vec![post]).await.unwrap();
     tickets.remove(0).verdict().await.unwrap().fate
+}
+
+/// How the party's loads have ended by the listing of this round, each with its reference.
+pub async fn ends(client: &Client, round: u64) -> Vec<(String, load::Ending)> {
+    let update = client.loads_since(0, round).await.unwrap();
+    let ends = update.news.into_iter().flat_map(|news| news.ends);
+    Vec::from_iter(ends.map(|end| (end.load.reference.to_string(), end.ending)))
 }
 
 /// Submits one order, and waits for its fate.

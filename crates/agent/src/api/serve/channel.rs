@@ -8,7 +8,11 @@
 //! then the body. An answer's associated data is its request's nonce, so it passes for no other.
 
 use super::socket::Backlog;
-use crate::{api::{BODY_BYTES_MAX, Caller, page_request::Head}, driver::arrivals::{Click, Position, next_serial}, model::problem::{Kind, Problem}};
+use crate::{
+    api::{BODY_BYTES_MAX, Caller, page_request::Head},
+    driver::arrivals::{Click, Position, next_serial},
+    model::problem::{Kind, Problem},
+};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use axum::{
     Extension,
@@ -175,12 +179,7 @@ pub async fn translate(
     outer: Request,
     api: Next,
 ) -> Result<Vec<u8>, Problem> {
-    let refusal = || {
-        Problem::new(
-            Kind::Malformed,
-            "the agent's page did not make this",
-        )
-    };
+    let refusal = || Problem::new(Kind::Malformed, "the agent's page did not make this");
     let message = to_bytes(outer.into_body(), MESSAGE_BYTES_MAX).await;
     let message = message.map_err(|_| refusal())?;
     let (nonce, head, body) = channel.decrypt(&message).ok_or_else(refusal)?;

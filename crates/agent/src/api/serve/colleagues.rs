@@ -4,8 +4,17 @@
 //! through a [channel](super::channel) as the owner's does, which keeps its clicks in order. It gets
 //! the channel's key for its token. A colleague's program sends plain requests with the token.
 
-use super::{channel::{Channel, ChannelKey}, guard::{protect, token_in, unauthorized}, socket::Backlog, tls::Visit};
-use crate::{api::Caller, driver::AgentContext, model::problem::{Kind, Problem}};
+use super::{
+    channel::{Channel, ChannelKey},
+    guard::{protect, token_in, unauthorized},
+    socket::Backlog,
+    tls::Visit,
+};
+use crate::{
+    api::Caller,
+    driver::AgentContext,
+    model::problem::{Kind, Problem},
+};
 use axum::{
     Extension, Json,
     body::Body,

@@ -16,12 +16,6 @@ pub use tls::Remote;
 
 use super::{Caller, NAMES_FILE, NamesFile, Site, api};
 use crate::driver::{AgentContext, Duty, arrivals::Position};
-use channel::{Channel, ChannelKey};
-use colleagues::Colleagues;
-use connections::Connections;
-use guard::Guard;
-use socket::{Backlog, Socket, Unix};
-use tls::{TlsPort, Visit};
 use anyhow::{Context, Result};
 use axum::{
     Extension, Router,
@@ -32,6 +26,11 @@ use axum::{
 };
 use bulkhead_client::{Client, Config, Focus};
 use bulkhead_host::{Host, PlainListener};
+use channel::{Channel, ChannelKey};
+use colleagues::Colleagues;
+use connections::Connections;
+use guard::Guard;
+use socket::{Backlog, Socket, Unix};
 use std::{
     convert::Infallible,
     fs,
@@ -44,6 +43,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use tls::{TlsPort, Visit};
 use tokio::net::{TcpListener, UnixListener};
 
 /// In the bidder's folder while the agent runs. It is all that programs are told of: unlike a port, no other
@@ -86,7 +86,9 @@ impl Agent {
             .unzip();
         let context = Arc::new(AgentContext::open(host, config, Some(home)).await?);
         let folder = home.to_owned();
-        context.could_start.get_or_init(|| Arc::new(move || could_start(&folder)));
+        context
+            .could_start
+            .get_or_init(|| Arc::new(move || could_start(&folder)));
         Ok(Self {
             context,
             site: None,

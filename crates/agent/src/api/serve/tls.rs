@@ -1,6 +1,9 @@
 //! The port for other machines. There is none unless the owner asks for it.
 
-use super::{connections::{Connection, Connections, Handle}, socket::{Backlog, Socket, Tcp}};
+use super::{
+    connections::{Connection, Connections, Handle},
+    socket::{Backlog, Socket, Tcp},
+};
 use crate::{api::Site, driver::arrivals::Position};
 use anyhow::{Context, Result};
 use axum::{
@@ -109,7 +112,7 @@ async fn self_signed(name: &str, home: &Path) -> Result<PathBuf> {
         let made = rcgen::generate_simple_self_signed([name.to_owned()])?;
         let pem = made.cert.pem() + &made.signing_key.serialize_pem();
         super::write_privately(&file, pem.as_bytes())
-.with_context(|| format!("cannot write {}", file.display()))?;
+            .with_context(|| format!("cannot write {}", file.display()))?;
     }
     Ok(file)
 }

@@ -4,7 +4,16 @@
 //! the last one can come again, and none comes after a later one. No redirect or proxy is followed.
 
 use super::loopback;
-use crate::{driver::AgentContext, model::{digits, events::Event, history::Feed, state::{Change, State}, webhook::Endpoint}};
+use crate::{
+    driver::AgentContext,
+    model::{
+        digits,
+        events::Event,
+        history::Feed,
+        state::{Change, State},
+        webhook::Endpoint,
+    },
+};
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
 use axum::{
@@ -91,7 +100,6 @@ impl Sender {
     }
 }
 
-
 /// Where to send, and after which id.
 fn task_of(state: &State) -> Option<(Endpoint, u64)> {
     Some((state.webhook.clone()?, state.market.delivered?))
@@ -116,7 +124,11 @@ pub async fn deliver(context: &AgentContext) -> Result<Infallible> {
 
 /// `expected` has the positions that the state has, or is about to have, by this delivery's own doing. It ends if
 /// the state has another.
-async fn deliver_to(context: &AgentContext, endpoint: &Endpoint, expected: &Mutex<[u64; 2]>) -> Result<()> {
+async fn deliver_to(
+    context: &AgentContext,
+    endpoint: &Endpoint,
+    expected: &Mutex<[u64; 2]>,
+) -> Result<()> {
     let mut sender = Sender::new(endpoint);
     let mut pause = PAUSE_MIN;
     let mut delivered = expected.lock()[0];
@@ -138,7 +150,9 @@ async fn deliver_to(context: &AgentContext, endpoint: &Endpoint, expected: &Mute
             let mut is_ours = false;
             let advancing = context.store.change(|state| {
                 is_ours = task_of(state) == Some((endpoint.clone(), delivered));
-                anyhow::Ok(Vec::from_iter(is_ours.then_some(Change::Delivered(Some(event.id)))))
+                anyhow::Ok(Vec::from_iter(
+                    is_ours.then_some(Change::Delivered(Some(event.id))),
+                ))
             });
             advancing.await?;
             if !is_ours {
@@ -200,7 +214,11 @@ for _ in range(2):
         let mut lines = BufReader::new(receiver.stdout.take().unwrap()).lines();
         let mut next_line = || lines.next().unwrap().unwrap();
         let url = format!("http://127.0.0.1:{}/price", next_line());
-        let chosen = Endpoint { url: url.clone(), secret: [0; 32], user: loopback::listening_user(&url) };
+        let chosen = Endpoint {
+            url: url.clone(),
+            secret: [0; 32],
+            user: loopback::listening_user(&url),
+        };
         let send = async |endpoint: &Endpoint| {
             let request = Request::post(&url).body(String::new()).unwrap();
             Sender::new(endpoint).begin(request).unwrap().await.is_ok()

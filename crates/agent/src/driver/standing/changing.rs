@@ -3,7 +3,14 @@
 use super::placing::Signed;
 use crate::{
     driver::{Bidder, ListSource, TIMEOUT},
-    model::{bids::{Author, Bid}, problem::Problem, standing::{StandingBid, changing::{Change, UNCOUNTED, UNSAVED, lowers_cap, refusal}}},
+    model::{
+        bids::{Author, Bid},
+        problem::Problem,
+        standing::{
+            StandingBid,
+            changing::{Change, UNCOUNTED, UNSAVED, lowers_cap, refusal},
+        },
+    },
 };
 
 impl Bidder {
@@ -135,4 +142,3 @@ impl Bidder {
         self.host.compute(checking).await
     }
 }
-

@@ -3,7 +3,16 @@
 use super::placing::Signed;
 use crate::{
     driver::{Bidder, TIMEOUT},
-    model::{bids::Bid, confirming::Confirming, problem::Problem, results::AuctionResult, standing::{StandingBid, confirming::{Recognized, choose, live_together, value_for}}},
+    model::{
+        bids::Bid,
+        confirming::Confirming,
+        problem::Problem,
+        results::AuctionResult,
+        standing::{
+            StandingBid,
+            confirming::{Recognized, choose, live_together, value_for},
+        },
+    },
 };
 use bulkhead_client::{Fate, Order};
 use bulkhead_primitives::Window;
@@ -107,4 +116,3 @@ impl Bidder {
         Ok(recognized)
     }
 }
-

@@ -1,17 +1,21 @@
 //! Counting the standing bids' wins, round by round.
 
-use crate::{driver::{Bidder, ListSource}, model::{confirming::WINNER, results::Results}};
+use crate::{
+    driver::{Bidder, ListSource},
+    model::{confirming::WINNER, results::Results},
+};
 use anyhow::Result;
 use std::{collections::BTreeSet, ops::Range};
 
 impl Bidder {
-
     /// Counts those of all rounds before this one. False if too few operators answer for that.
     pub(super) async fn count_wins(&self, unpublished_round: u64) -> Result<bool> {
         loop {
             let all = self.standing.lock().await;
             let uncounted = all.iter().map(|it| it.uncounted_round).min();
-            let counts_bids = all.iter().any(|it| it.terms.counts_losses(self.interface()));
+            let counts_bids = all
+                .iter()
+                .any(|it| it.terms.counts_losses(self.interface()));
             // Results may have to be fetched, and a removal must not wait for the operators.
             drop(all);
             let Some(round) = uncounted.filter(|round| *round < unpublished_round) else {
@@ -57,15 +61,26 @@ impl Bidder {
 
     /// The first round from this one on that has an award, or may have.
     fn next_round_with_awards(&self, round: u64) -> u64 {
-        self.store.state().market.history.next_round_with_awards(round)
+        self.store
+            .state()
+            .market
+            .history
+            .next_round_with_awards(round)
     }
 
     /// Counts rounds without awards, if each standing bid that is at the first of them can win only an award.
     async fn skip_rounds(&self, rounds: Range<u64>) -> Result<bool> {
         let all = self.standing.lock().await;
         let mut next = all.clone();
-        for standing in next.iter_mut().filter(|it| it.uncounted_round == rounds.start) {
-            let is_award = standing.terms.won_by.as_deref().is_none_or(|it| it == WINNER);
+        for standing in next
+            .iter_mut()
+            .filter(|it| it.uncounted_round == rounds.start)
+        {
+            let is_award = standing
+                .terms
+                .won_by
+                .as_deref()
+                .is_none_or(|it| it == WINNER);
             if !is_award || standing.terms.counts_losses(self.interface()) {
                 return Ok(false);
             }

@@ -9,7 +9,9 @@ use super::{Bidder, ListSource, arrivals::Arrival};
 use crate::{
     model::{
         problem::{Doubt, Problem},
-        standing::{Hindrances, StandingBid, preview::Preview, terms::StandingTerms, with_standing_bid},
+        standing::{
+            Hindrances, StandingBid, preview::Preview, terms::StandingTerms, with_standing_bid,
+        },
         state::Change,
     },
     store::Store,
@@ -71,7 +73,14 @@ impl Deref for Locked<'_> {
 
 impl StandingBids {
     pub fn new(store: Store, version: u64) -> Self {
-        Self { store, version, list: Mutex::default(), placing: Mutex::default(), changed: Notify::new(), hindrances: Default::default() }
+        Self {
+            store,
+            version,
+            list: Mutex::default(),
+            placing: Mutex::default(),
+            changed: Notify::new(),
+            hindrances: Default::default(),
+        }
     }
 
     /// Has the agent drop what it is placing, and look at the open round anew.
@@ -83,7 +92,13 @@ impl StandingBids {
         let _guard = self.list.lock().await;
         // A change whose caller has hung up may still be on its way to the disk.
         self.store.at_rest().await;
-        let all = self.store.state().market.orders(self.version).standing.clone();
+        let all = self
+            .store
+            .state()
+            .market
+            .orders(self.version)
+            .standing
+            .clone();
         Locked { all, _guard }
     }
 
@@ -95,67 +110,78 @@ impl StandingBids {
 
 impl Bidder {
     pub async fn standing_reports(&self) -> Vec<StandingReport> {
-    let all = self.standing.lock().await.clone();
-    let open = self.calendar().open;
-    let hindrances = self.standing.hindrances.lock().clone();
-    let report = |standing: StandingBid| {
-        let mut hindrance = None;
-        let state = if standing.is_expired(self.client.exchange_time()) {
-            StandingState::Expired
-        } else if standing.wins_left() == 0 {
-            StandingState::Full
-        } else if standing.uncounted_round < open.round {
-            StandingState::AwaitingResults
-        } else if let Some(reason) = hindrances.get(&standing.name) {
-            hindrance = Some(reason.clone());
-            StandingState::Hindered
-        } else {
-            StandingState::Bidding
+        let all = self.standing.lock().await.clone();
+        let open = self.calendar().open;
+        let hindrances = self.standing.hindrances.lock().clone();
+        let report = |standing: StandingBid| {
+            let mut hindrance = None;
+            let state = if standing.is_expired(self.client.exchange_time()) {
+                StandingState::Expired
+            } else if standing.wins_left() == 0 {
+                StandingState::Full
+            } else if standing.uncounted_round < open.round {
+                StandingState::AwaitingResults
+            } else if let Some(reason) = hindrances.get(&standing.name) {
+                hindrance = Some(reason.clone());
+                StandingState::Hindered
+            } else {
+                StandingState::Bidding
+            };
+            StandingReport {
+                standing,
+                state,
+                hindrance,
+            }
         };
-        StandingReport {
-            standing,
-            state,
-            hindrance,
-        }
-    };
         all.into_iter().map(report).collect()
     }
 
     /// Refuses what [`Self::put_standing_bid`] would, but for matching no auction.
-    pub async fn rehearse_standing_bid(&self, standing: StandingBid, must_be_new: bool) -> Result<Preview, Problem> {
+    pub async fn rehearse_standing_bid(
+        &self,
+        standing: StandingBid,
+        must_be_new: bool,
+    ) -> Result<Preview, Problem> {
         let edit = |all: &[StandingBid]| with_standing_bid(all, &standing, must_be_new);
         self.amend_open_bids(&edit, true).await?;
         self.preview(standing.terms).await
     }
 
     /// Gives it as it is kept, which for a change is with the wins that it had.
-    pub async fn put_standing_bid(&self, arrival: Arrival, standing: StandingBid, must_be_new: bool, may_match_none: bool) -> Result<StandingBid, Problem> {
-    let edit = |all: &[StandingBid]| with_standing_bid(all, &standing, must_be_new);
-    let has_its_price =
-        |it: &StandingBid| it.name == standing.name && it.terms.bids_the_same_as(&standing.terms);
-    if !may_match_none && !self.standing.lock().await.iter().any(has_its_price) {
-        let preview = self.preview(standing.terms.clone()).await?;
-        if preview.matches == 0 {
-            let reason = format!(
-                "{} No open auction matches, so it was not kept",
-                preview.summary
-            );
-            return Err(Problem::in_doubt(
-                &reason,
-                [Doubt::Unmatched].into(),
-                Vec::new(),
-            ));
+    pub async fn put_standing_bid(
+        &self,
+        arrival: Arrival,
+        standing: StandingBid,
+        must_be_new: bool,
+        may_match_none: bool,
+    ) -> Result<StandingBid, Problem> {
+        let edit = |all: &[StandingBid]| with_standing_bid(all, &standing, must_be_new);
+        let has_its_price = |it: &StandingBid| {
+            it.name == standing.name && it.terms.bids_the_same_as(&standing.terms)
+        };
+        if !may_match_none && !self.standing.lock().await.iter().any(has_its_price) {
+            let preview = self.preview(standing.terms.clone()).await?;
+            if preview.matches == 0 {
+                let reason = format!(
+                    "{} No open auction matches, so it was not kept",
+                    preview.summary
+                );
+                return Err(Problem::in_doubt(
+                    &reason,
+                    [Doubt::Unmatched].into(),
+                    Vec::new(),
+                ));
+            }
         }
-    }
 
-    arrival.turn(None).await?;
-    self.standing.look_again();
-    let _placing = self.standing.placing.lock().await;
-    self.amend_open_bids(&edit, false).await?;
-    let all = self.standing.lock().await;
-    let (next, kept) = edit(&all)?;
-    self.standing.replace(all, next).await?;
-    self.standing.look_again();
+        arrival.turn(None).await?;
+        self.standing.look_again();
+        let _placing = self.standing.placing.lock().await;
+        self.amend_open_bids(&edit, false).await?;
+        let all = self.standing.lock().await;
+        let (next, kept) = edit(&all)?;
+        self.standing.replace(all, next).await?;
+        self.standing.look_again();
         Ok(kept)
     }
 
@@ -174,4 +200,3 @@ impl Bidder {
         Ok(Preview::of(terms, self.interface(), round, auctions))
     }
 }
-

@@ -3,7 +3,21 @@
 //! It goes by the window that the operators call open, and never by this machine's clock.
 
 use crate::driver::one_version::OneVersion;
-use crate::{driver::{Bidder, ListSource, TIMEOUT}, model::{bids::Bid, confirming::Confirming, problem::Problem, standing::{Hindrances, StandingBid, choosing::Room, live_at, market::{self, Market}, quota}}};
+use crate::{
+    driver::{Bidder, ListSource, TIMEOUT},
+    model::{
+        bids::Bid,
+        confirming::Confirming,
+        problem::Problem,
+        standing::{
+            Hindrances, StandingBid,
+            choosing::Room,
+            live_at,
+            market::{self, Market},
+            quota,
+        },
+    },
+};
 use anyhow::Result;
 use bulkhead_client::{Error, Order, Progress};
 use bulkhead_primitives::Window;
@@ -13,7 +27,6 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 
 /// An administrator may list more auctions while a round is open, and a withdrawal makes room.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
-
 
 /// What came of an attempt to sign.
 #[derive(Clone, Copy, PartialEq)]
@@ -228,7 +241,10 @@ impl Bidder {
         let mut auctions = self.auctions(window.round, source).await?;
         let listed_at_opening = self.client.listed_at_opening(window.round);
         let group_parameters = &self.description.group_parameters;
-        let has_whole_groups = self.following().keys().all(|it| group_parameters.contains(it));
+        let has_whole_groups = self
+            .following()
+            .keys()
+            .all(|it| group_parameters.contains(it));
         let engine = self.client.engine().clone();
         let party = self.client.party();
         let making = move || {
@@ -296,4 +312,3 @@ impl Bidder {
         Ok((orders, over_quota))
     }
 }
-

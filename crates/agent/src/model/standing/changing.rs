@@ -8,7 +8,11 @@ use super::{
     choosing::Room,
     market::{Lot, Market, Reach},
 };
-use crate::model::{bids::{Author, Bid}, confirming::{CONFIRM, Confirming}, problem::{Kind, Problem}};
+use crate::model::{
+    bids::{Author, Bid},
+    confirming::{CONFIRM, Confirming},
+    problem::{Kind, Problem},
+};
 use bulkhead_client::Order;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -156,4 +160,3 @@ impl Change {
         (Room::beside(market, fixed).left[index] < 0).then_some(FOREIGN)
     }
 }
-

@@ -1,10 +1,16 @@
 //! Which bids to place, and which to take back, so that no cap can be passed.
 
-use super::{Hindrances, StandingBid, market::{Lot, Market, Reach}};
-use bulkhead_protocol::sheet::Refusal;
-use crate::model::{bids::{Author, Bid}, confirming::{CONFIRM, Confirming}};
+use super::{
+    Hindrances, StandingBid,
+    market::{Lot, Market, Reach},
+};
+use crate::model::{
+    bids::{Author, Bid},
+    confirming::{CONFIRM, Confirming},
+};
 use bulkhead_client::Order;
 use bulkhead_primitives::AuctionId;
+use bulkhead_protocol::sheet::Refusal;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -209,4 +215,3 @@ impl Market {
         hindrances
     }
 }
-

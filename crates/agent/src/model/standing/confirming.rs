@@ -4,7 +4,11 @@
 //! it would bid now. So it never binds the party to a bid by hand, or to a price that has since been changed.
 
 use super::StandingBid;
-use crate::model::{bids::Bid, confirming::{CONFIRM, Confirming, OFFERED}, results::AuctionResult};
+use crate::model::{
+    bids::Bid,
+    confirming::{CONFIRM, Confirming, OFFERED},
+    results::AuctionResult,
+};
 use bulkhead_client::Order;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Time};
@@ -111,4 +115,3 @@ pub fn choose(
     }
     orders
 }
-

@@ -2,14 +2,24 @@
 //! crash counts none twice.
 
 use super::StandingBid;
-use crate::model::{bids::Bid, recognition::is_award, results::{AuctionResult, Results}};
+use crate::model::{
+    bids::Bid,
+    recognition::is_award,
+    results::{AuctionResult, Results},
+};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::AuctionId;
 use std::collections::BTreeSet;
 
 impl StandingBid {
     /// Adds the wins of its uncounted round, given the results of each stage, and the auctions that the party has `bid_in`.
-    pub fn count(&mut self, stages: &[Results], bid_in: &BTreeSet<AuctionId>, interface: &Interface, party: &str) {
+    pub fn count(
+        &mut self,
+        stages: &[Results],
+        bid_in: &BTreeSet<AuctionId>,
+        interface: &Interface,
+        party: &str,
+    ) {
         let is_won = |result: &AuctionResult| {
             let Some(winner) = &self.terms.won_by else {
                 return is_award(interface, party, result);
@@ -35,7 +45,6 @@ impl StandingBid {
         self.uncounted_round += 1;
     }
 
-
     /// For a round whose results are lost. Any of the party's bids there may have won.
     pub fn count_as_won(&mut self, bids: &[Bid], are_sheets_lost: bool) {
         let own = Vec::from_iter(bids.iter().filter(|it| it.input == self.terms.input));
@@ -49,7 +58,4 @@ impl StandingBid {
         self.won = self.won.saturating_add(wins);
         self.uncounted_round += 1;
     }
-
-
 }
-

@@ -57,12 +57,18 @@ pub struct StandingBid {
 /// By name, why a standing bid has placed less than it has room for.
 pub type Hindrances = BTreeMap<String, String>;
 
-
-
 impl StandingBid {
     /// It counts wins from this round on.
     pub fn new(name: String, terms: StandingTerms, round: u64) -> Self {
-        Self { name, terms, won: 0, secretly_lost: 0, uncounted_round: round, last_unmarked_round: None, last_live_round: None }
+        Self {
+            name,
+            terms,
+            won: 0,
+            secretly_lost: 0,
+            uncounted_round: round,
+            last_unmarked_round: None,
+            last_live_round: None,
+        }
     }
 
     pub fn is_expired(&self, at: Time) -> bool {
@@ -71,7 +77,9 @@ impl StandingBid {
 
     /// How many more auctions it may win.
     pub fn wins_left(&self) -> u32 {
-        self.terms.wins_max.saturating_sub(self.won.saturating_add(self.secretly_lost))
+        self.terms
+            .wins_max
+            .saturating_sub(self.won.saturating_add(self.secretly_lost))
     }
 }
 
@@ -112,4 +120,3 @@ pub fn with_standing_bid(
     let changed = earlier.clone();
     Ok((next, changed))
 }
-

@@ -137,4 +137,3 @@ fn summary(terms: &StandingTerms, interface: &Interface) -> String {
         parts.join(", ")
     )
 }
-

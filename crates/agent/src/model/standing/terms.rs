@@ -251,10 +251,7 @@ fn is_searched(shape: &Shape) -> bool {
     }
 }
 
-fn winning_output(
-    interface: &Interface,
-    named: Option<String>,
-) -> Result<Option<String>, String> {
+fn winning_output(interface: &Interface, named: Option<String>) -> Result<Option<String>, String> {
     let is_party = |shape: &Shape| matches!(shape, Shape::Member(_) | Shape::Scalar(Scalar::Party));
     let mut parties = Vec::new();
     let mut flags = Vec::new();

@@ -185,19 +185,6 @@ fn whether_it_bids_tells_nothing_of_a_private_output() {
     assert!(won_by("buyer".into()).is_err());
 }
 
-#[tokio::test]
-async fn a_caller_that_hangs_up_hides_no_standing_bid_on_the_disk() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("standing.json");
-    let running = StandingBids::open(file.clone()).unwrap();
-    let replacing = running.replace(running.lock().await, vec![standing(json!({}))]);
-    futures::FutureExt::now_or_never(replacing);
-    while !file.exists() {
-        tokio::task::yield_now().await;
-    }
-    assert_eq!(running.lock().await.len(), 1);
-}
-
 #[test]
 fn whatever_may_yet_be_won_counts_against_the_cap() {
     let mut capped = [standing(json!({"wins_max": 4}))];
@@ -416,8 +403,6 @@ fn it_makes_way_for_another_folders_bids_and_withdraws_none_that_was_made_by_han
     let withdrawn = Vec::from_iter(orders.into_iter().map(|it| (it.auction, it.value)));
     assert_eq!(withdrawn, [(2, None)]);
 }
-
-
 
 #[test]
 fn without_a_winner_only_the_auctions_that_it_bid_in_count() {

@@ -1,17 +1,28 @@
 use super::*;
 use crate::{
     api::{self, Caller, NamesFile},
-    model::{events::{self, News}, history::{Reading, Summary}, page::Page},
+    model::{
+        events::{self, News},
+        history::{Reading, Summary},
+        page::Page,
+    },
     store::Shelf,
 };
-use axum::{Router, http::{HeaderMap, StatusCode}, routing::post};
+use axum::{
+    Router,
+    http::{HeaderMap, StatusCode},
+    routing::post,
+};
 use bulkhead_client::Config;
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::genesis::Cluster;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use tokio::{net::TcpListener, sync::{mpsc, oneshot}};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+};
 use tower_service::Service;
 
 const TEXT: &str = "\"}\r\nwebhook-id: 1\r\n\r\n<b>=Zürich\\";
@@ -31,9 +42,13 @@ fn on_a_disk<F: Future>(test: impl FnOnce(Host) -> F) {
 
 /// Starts as an agent does whose first round has brought three awards, and that no operator answers.
 async fn start(host: &Host) -> Arc<AgentContext> {
-    let cluster = Cluster { operators: Vec::new() };
+    let cluster = Cluster {
+        operators: Vec::new(),
+    };
     let config = Config::new(cluster, "lane".into(), SecretKey::from_seed(&[1; 32]));
-    let context = AgentContext::open(host.clone(), config, None).await.unwrap();
+    let context = AgentContext::open(host.clone(), config, None)
+        .await
+        .unwrap();
     let event = |auction: u32| {
         let award = json!({
             "id": 0, "time": "2027-01-05T10:00:00Z", "deployment": "lane", "round": 0, "stage": 0,
@@ -117,14 +132,24 @@ fn events_come_in_order_through_errors_silence_and_a_kill() {
             }
             let _unanswered = expect(&mut calls, 2).await;
             expect(&mut calls, 2).await;
-            assert!(context.webhook_failure.lock().as_ref().unwrap().contains("in time"));
+            assert!(
+                context
+                    .webhook_failure
+                    .lock()
+                    .as_ref()
+                    .unwrap()
+                    .contains("in time")
+            );
         })
         .await;
 
         drop(context);
         delivering(&*start(&host).await, async {
             for place in [2, 3] {
-                expect(&mut calls, place).await.send(StatusCode::OK).unwrap();
+                expect(&mut calls, place)
+                    .await
+                    .send(StatusCode::OK)
+                    .unwrap();
             }
         })
         .await;
@@ -161,4 +186,3 @@ fn the_signature_is_that_of_the_standards_own_example() {
         "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE="
     );
 }
-
