@@ -159,11 +159,32 @@ impl Client {
         }
     }
 
-    /// Fails as [`Self::post`] would for a bad post, by the calendar that is known. It signs nothing.
-    pub fn check_posts(&self, posts: &[Post], seen: u64) -> Result<(), Error> {
+    /// Fails as [`Self::post`] would for a bad post or a full quota, by the calendar that is known. It signs nothing.
+    pub async fn check_posts(&self, posts: &[Post], seen: u64) -> Result<(), Error> {
         let calendar = self.known_calendar().ok_or(Error::Unanswered)?;
         let check = |post: &Post| self.draft_post(&calendar, post.clone(), seen).map(drop);
-        all_or_complaints(posts.iter().map(check)).map(drop)
+        all_or_complaints(posts.iter().map(check))?;
+        let window = calendar.open;
+        let quota = self
+            .strict_quota(window.round)
+            .map_or(u64::MAX, |it| it.postings);
+        let spent = self
+            .0
+            .driver
+            .look(move |it| it.spent_postings(window))
+            .await?;
+        let room = usize::try_from(quota.saturating_sub(spent)).unwrap_or(usize::MAX);
+        let mut offers = (0..posts.len()).filter(|it| posts[*it].load.is_some());
+        match offers.nth(room) {
+            Some(first) => {
+                let reason = format!(
+                    "the quota has no room from here on: {}",
+                    Refusal::OverPostingQuota(quota)
+                );
+                Err(Error::Orders(vec![(first, reason)]))
+            }
+            None => Ok(()),
+        }
     }
 
     async fn post_after(

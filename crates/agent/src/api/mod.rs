@@ -266,16 +266,18 @@ fn status_of(sent: &Sent) -> Result<StatusCode, Problem> {
     }
 }
 
-
 /// While there are no events it sends comments, so that nothing on the way takes the connection for dead.
 fn event_stream<S>(host: Host, events: S) -> impl IntoResponse
 where
     S: Stream<Item = anyhow::Result<Event>> + Send + 'static,
 {
     const SILENCE_MAX: Duration = Duration::from_secs(15);
-    Sse::new(stream::unfold((host, Box::pin(events)), async |(host, mut events)| {
-        let next = host.timeout(SILENCE_MAX, events.next()).await;
-        let event = next.unwrap_or_else(|| Some(Ok(Event::default().comment(""))))?;
-        Some((event, (host, events)))
-    }))
+    Sse::new(stream::unfold(
+        (host, Box::pin(events)),
+        async |(host, mut events)| {
+            let next = host.timeout(SILENCE_MAX, events.next()).await;
+            let event = next.unwrap_or_else(|| Some(Ok(Event::default().comment(""))))?;
+            Some((event, (host, events)))
+        },
+    ))
 }

@@ -2,7 +2,10 @@
 
 use crate::{
     driver::{AgentContext, Bidder, TIMEOUT},
-    model::problem::{Kind, Problem},
+    model::{
+        load_rows,
+        problem::{Kind, Problem},
+    },
 };
 use axum::{
     extract::{Path, Query, State},
@@ -69,6 +72,32 @@ pub async fn prove_bids(
     download(&bidder, &name, bidder.client.prove_bids(round, auction)).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct LoadPath {
+    /// That in which it was sent.
+    round: u64,
+    reference: String,
+}
+
+/// A proof that a load was saved
+///
+/// A file for `bulkhead verify`, with five receipts for what this party has posted or cancelled under the reference in
+/// that round. Its terms stay encrypted.
+#[utoipa::path(get, path = "/v1/rounds/{round}/load-proofs/{reference}", params(LoadPath), responses(
+    (status = OK, description = "The file, to be saved byte for byte", body = Object),
+    (status = NOT_FOUND, description = "This folder has nothing saved under that reference in that round", body = Problem),
+))]
+pub async fn prove_load(
+    State(context): State<Arc<AgentContext>>,
+    Path(LoadPath { round, reference }): Path<LoadPath>,
+) -> Result<Response, Problem> {
+    let bidder = context.bidder_in(round).await?;
+    let reference = load_rows::reference(&reference).map_err(Problem::invalid)?;
+    let name = format!("load-round-{round}.json");
+    download(&bidder, &name, bidder.client.prove_load(round, &reference)).await
+}
+
 pub async fn download(
     bidder: &Bidder,
     name: &str,
@@ -81,6 +110,7 @@ pub async fn download(
             error @ (Error::Unknown
             | Error::NoSuchAuction(_)
             | Error::NoSavedBid(_)
+            | Error::NoSavedLoad(_)
             | Error::NoReceipts(_)
             | Error::NoVoucher
             | Error::Lost(_)

@@ -25,6 +25,7 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
         .routes(routes!(stream_results))
         .routes(routes!(proofs::prove_award))
         .routes(routes!(proofs::prove_bids))
+        .routes(routes!(proofs::prove_load))
 }
 
 /// A round's results so far
@@ -111,5 +112,8 @@ async fn stream_results(
         let next = window.next(bidder.client.rules().of(0).stages);
         anyhow::Ok(Some((event, (bidder, next))))
     });
-    Ok(event_stream(context.host.clone(), events.take_until(replaced)))
+    Ok(event_stream(
+        context.host.clone(),
+        events.take_until(replaced),
+    ))
 }

@@ -61,7 +61,9 @@ impl Bidder {
         let loads = &self.store.state().market.loads;
         (
             id,
-            loads.reference_in(id, Run { round, auction }).map(String::from),
+            loads
+                .reference_in(id, Run { round, auction })
+                .map(String::from),
         )
     }
 

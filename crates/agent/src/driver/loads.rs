@@ -154,7 +154,9 @@ impl Bidder {
             return Err(Problem::unreachable());
         }
         let checking = self.client.check_posts(&plan.posts, plan.seen);
-        checking.map_err(|error| not_sent(error, "load", &plan.rows))?;
+        checking
+            .await
+            .map_err(|error| not_sent(error, "load", &plan.rows))?;
         Ok(plan)
     }
 

@@ -341,7 +341,9 @@ impl AgentContext {
         let entering = Change::Enter {
             market: market.clone(),
             first_round: client.welcome().since.round,
-            lineage: ancestors.map(|it| it.first_void_round(joined.deployment)).collect(),
+            lineage: ancestors
+                .map(|it| it.first_void_round(joined.deployment))
+                .collect(),
             position: Page::listing(joined.round).start(),
         };
         self.store.make(entering).await?;

@@ -214,7 +214,8 @@ impl Bidder {
             return Ok(());
         }
         let ending = self.store.change(|state| {
-            let ended = Vec::from_iter(awards.iter().flat_map(|it| state.market.loads.ended_by(it)));
+            let ended =
+                Vec::from_iter(awards.iter().flat_map(|it| state.market.loads.ended_by(it)));
             let change = (!ended.is_empty()).then_some(Change::DraftsEnded(ended));
             Ok(Vec::from_iter(change))
         });

@@ -201,7 +201,13 @@ impl Stage<'_> {
                     outputs.extend(some.clone());
                 }
             }
-            let reference = self.loads.reference_in(result.load, Run { round: self.results.round, auction: result.auction });
+            let reference = self.loads.reference_in(
+                result.load,
+                Run {
+                    round: self.results.round,
+                    auction: result.auction,
+                },
+            );
             let award = Award {
                 id: 0,
                 time: self.time.clone(),

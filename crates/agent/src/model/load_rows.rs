@@ -365,7 +365,12 @@ impl Request {
                 plan.new += 1;
             }
             // If rounds are closed by hand, nothing else would tell before the next close.
-            if row.post.load.as_ref().is_some_and(|it| it.expires.is_some_and(|time| time < now)) {
+            if row
+                .post
+                .load
+                .as_ref()
+                .is_some_and(|it| it.expires.is_some_and(|time| time < now))
+            {
                 wrong.push(row.complaint(format!("load {} has expired already", row.reference)));
             }
             odd.extend(row.oddities(interface, &yesterday));

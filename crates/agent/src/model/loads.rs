@@ -3,7 +3,8 @@
 //! The operators run each load, and end it. They also refuse a reference from a poster that has not read how its last
 //! load ended. So all that is left to decide here is whether a poster that *has* read an award means to tender again.
 
-use super::{awards::Award, 
+use super::{
+    awards::Award,
     problem::{Kind, Problem},
     spreadsheet::{self, Cells},
 };
@@ -300,7 +301,6 @@ impl Load {
 }
 
 impl Loads {
-
     /// That of the party's own auction.
     pub fn reference_in(&self, load: Option<u64>, run: Run) -> Option<&str> {
         let earlier = || self.earlier_postings.get(&run.round)?.get(&run.auction);
@@ -413,21 +413,42 @@ impl Loads {
             .filter_map(|reference| self.get(reference, unlisted))
     }
 
-
     /// What an award of an auction without a load has made of the drafts, which an earlier release posted in that way.
     pub fn ended_by(&self, award: &Award) -> Vec<Load> {
-        let run = Some(Run { round: award.round, auction: award.auction });
-        if let Some(reference) = award.reference.as_deref().and_then(|it| Reference::new(it).ok()) {
+        let run = Some(Run {
+            round: award.round,
+            auction: award.auction,
+        });
+        if let Some(reference) = award
+            .reference
+            .as_deref()
+            .and_then(|it| Reference::new(it).ok())
+        {
             let known = self.drafts.get(&reference).map(|it| it.load.clone());
-            let posting = || Load::new(reference.clone(), award.deployment.clone(), award.parameters.clone(), Span::default());
-            let is_ended = self.latest.get(&reference).is_some_and(|it| !it.state.is_unsold());
-            let awarded = Load { state: LoadState::Awarded, run, ..known.unwrap_or_else(posting) };
+            let posting = || {
+                Load::new(
+                    reference.clone(),
+                    award.deployment.clone(),
+                    award.parameters.clone(),
+                    Span::default(),
+                )
+            };
+            let is_ended = self
+                .latest
+                .get(&reference)
+                .is_some_and(|it| !it.state.is_unsold());
+            let awarded = Load {
+                state: LoadState::Awarded,
+                run,
+                ..known.unwrap_or_else(posting)
+            };
             return Vec::from_iter((!is_ended).then_some(awarded));
         }
         // An award's parameters name the poster too.
         let is_like = |draft: &&Draft| {
             let mut fields = draft.load.parameters.as_object().into_iter().flatten();
-            draft.unread_round <= award.round && fields.all(|(name, value)| award.parameters[name] == *value)
+            draft.unread_round <= award.round
+                && fields.all(|(name, value)| award.parameters[name] == *value)
         };
         let unknown = |draft: &Draft| Load {
             state: LoadState::Unknown,

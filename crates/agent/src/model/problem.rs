@@ -111,15 +111,6 @@ impl Problem {
         }
     }
 
-    /// `row` is the first that does not fit.
-    pub fn beyond_quota(reason: &str, row: usize) -> Self {
-        let error = format!("the quota has no room from here on: {reason}");
-        Self {
-            rows: vec![Complaint { row, error }],
-            ..Self::invalid(format!("nothing was sent, because {reason}"))
-        }
-    }
-
     /// Whether it is with how things stand, so that the same request may have passed earlier.
     pub fn is_conflict(&self) -> bool {
         matches!(self.kind, Kind::Conflict | Kind::Forbidden)
@@ -127,11 +118,6 @@ impl Problem {
 
     pub fn is_outage(&self) -> bool {
         self.kind == Kind::Unavailable
-    }
-
-    pub fn with_advice(self, advice: &str) -> Self {
-        let error = format!("{}; {advice}", self.error);
-        Self { error, ..self }
     }
 
     pub fn into_error(self) -> anyhow::Error {

@@ -1,8 +1,9 @@
 //! All that a folder keeps but its pages, and each way in which that changes.
 
 use super::{
-    history::{History, Reading, Summary}, page::Page,
+    history::{History, Reading, Summary},
     loads::{Listings, Load, Loads},
+    page::Page,
     standing::StandingBid,
     tokens::Tokens,
     webhook::Endpoint,
@@ -140,10 +141,16 @@ impl State {
             let next = self.other_markets.remove(&name).unwrap_or_default();
             let last = std::mem::replace(&mut self.market, Market { name, ..next });
             if !last.name.is_empty() {
-self.other_markets.insert(last.name.clone(), last);
-}
+                self.other_markets.insert(last.name.clone(), last);
+            }
         }
-        let others = self.imported.iter().filter(|(it, _)| **it != self.market.name);
-        self.market.history.take_in(Reading { pages: others.map(|(_, page)| *page).collect(), ..Reading::default() });
+        let others = self
+            .imported
+            .iter()
+            .filter(|(it, _)| **it != self.market.name);
+        self.market.history.take_in(Reading {
+            pages: others.map(|(_, page)| *page).collect(),
+            ..Reading::default()
+        });
     }
 }

@@ -27,7 +27,11 @@ impl Store {
             Shelf::AllResults => "all-results",
             Shelf::Bids => "bids",
         };
-        let market = if page.source() == Source::Import { "imported" } else { market };
+        let market = if page.source() == Source::Import {
+            "imported"
+        } else {
+            market
+        };
         format!("{}{market}-{shelf}-{:x}", self.0.prefix, page.start())
     }
 

@@ -345,6 +345,7 @@ const SECRET: &str = "
     program lane(shipper: Shipper, miles: u16) posted by shipper {
         input offers: [u16] once from Carrier {read: sender, trust: sender};
         let offers = endorse offers to {trust: all};
+        let miles = endorse miles to {trust: all};
         let best = offers.filter(|offer| offer.value < miles).min_by(|offer| offer.value);
         let deal = best.map(|best| best.sender);
         output awarded to operators = declassify AWARDED to {read: operators};

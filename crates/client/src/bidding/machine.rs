@@ -510,4 +510,8 @@ impl Bidding {
     pub fn spent_bids(&self, window: Window) -> u64 {
         self.register.of(window).spent.bids
     }
+
+    pub fn spent_postings(&self, window: Window) -> u64 {
+        self.register.of(window).spent.postings
+    }
 }
