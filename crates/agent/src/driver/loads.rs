@@ -137,7 +137,8 @@ impl Bidder {
     async fn plan(&self, request: &Request) -> Result<Plan, Problem> {
         self.check_admitted()?;
         // In an outage this folder's knowledge must do. The operators refuse a row that it has misled.
-        if self.client.is_in_touch() {
+        let is_in_touch = self.client.is_in_touch();
+        if is_in_touch {
             self.catch_up_on_loads().await?;
         }
         self.check_drafts(request).await?;
@@ -148,7 +149,17 @@ impl Bidder {
             &unlisted,
             self.interface(),
             now,
-        )?;
+        );
+        // Only they can say that there is nothing to cancel.
+        let cancelled = request.cancelled();
+        let cancels_all = |plan: &Plan| !plan.ended.iter().any(|it| cancelled.contains(it));
+        let is_in_doubt = plan
+            .as_ref()
+            .map_or_else(|it| it.kind == Kind::NotFound, |it| !cancels_all(it));
+        if is_in_doubt && !is_in_touch {
+            return Err(Problem::unreachable());
+        }
+        let plan = plan?;
         // They would refuse it only after the close.
         if plan.seen + OPEN_ROUNDS < self.calendar().open.round {
             return Err(Problem::unreachable());

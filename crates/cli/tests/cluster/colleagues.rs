@@ -161,17 +161,20 @@ fn a_token_gives_only_what_it_was_made_for() {
 
     drop(running);
     fs::write(&key, own_key).unwrap();
-    let file = files_in(home.path())
-        .into_iter()
-        .find(|it| it.ends_with("tokens.json"))
-        .unwrap();
-    fs::write(
-        &file,
-        fs::read_to_string(&file).unwrap().replace("true", "false"),
-    )
-    .unwrap();
+    let mut files = files_in(home.path());
+    files.retain(|it| {
+        fs::read(it).is_ok_and(|it| String::from_utf8_lossy(&it).contains("read_only"))
+    });
+    crate::agent::edit(&files[0], r#""read_only":true"#, r#""read_only":null"#);
     let refusal = bulkhead("agent {}", &[&agent.home]).fails();
-    assert!(refusal.contains("tokens.json is damaged"), "{refusal}");
+    assert!(
+        refusal.contains("-state-") && refusal.contains("damaged"),
+        "{refusal}"
+    );
+}
+
+fn is_of_tokens(file: &std::path::Path) -> bool {
+    file.to_string_lossy().contains("-state-") || file.ends_with("tokens-in-force.json")
 }
 
 #[test]
@@ -182,11 +185,11 @@ fn no_backup_brings_a_revoked_token_back() {
     let both = ["stays", "leaves"].map(|name| Colleague::new(&agent, name, false));
     let statuses = || both.each_ref().map(|it| it.ask("GET /v1/status", b"").0);
     let mut files = files_in(home.path());
-    files.retain(|it| it.extension().is_some_and(|ending| ending == "json"));
+    files.retain(|it| is_of_tokens(it));
     let backup = Vec::from_iter(files.iter().map(|it| (it, fs::read(it).unwrap())));
-    let restore = |ending: &str| {
+    let restore = |part: &str| {
         for (file, bytes) in &backup {
-            if file.to_str().unwrap().ends_with(ending) {
+            if file.to_str().unwrap().contains(part) {
                 fs::write(file, bytes).unwrap();
             }
         }
@@ -195,28 +198,20 @@ fn no_backup_brings_a_revoked_token_back() {
     assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
 
     drop(running);
-    restore("tokens.json");
+    restore("-state-");
     let running = share(&agent);
     assert_eq!(statuses(), [200, 401]);
 
     drop(running);
-    restore(".json");
+    restore("");
     let running = share(&agent);
     assert_eq!(statuses(), [401, 401]);
     assert_eq!(agent.ask("POST /v1/tokens/stays/resume", "").0, 200);
     drop(running);
-    let running = share(&agent);
+    let _running = share(&agent);
     assert_eq!(statuses(), [200, 401]);
     let held = &agent.ask("GET /v1/tokens", "").1["held"];
     assert_eq!(*held, json!([{"name": "leaves", "read_only": false}]));
-
-    // This is how the previous release left a folder.
-    assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
-    drop(running);
-    let roll = files.iter().find(|it| it.ends_with("tokens-in-force.json"));
-    fs::remove_file(roll.unwrap()).unwrap();
-    let _running = share(&agent);
-    assert_eq!(statuses(), [200, 401]);
 }
 
 /// Backs the tokens' files up with `cp`, revokes a token, and restores them.
@@ -231,7 +226,7 @@ fn assert_stays_revoked(options: &str, is_of_previous_release: bool) {
     let running = share(&agent);
     assert_eq!(status(), 200);
     let mut files = files_in(home.path());
-    files.retain(|it| it.ends_with("tokens.json") || it.ends_with("tokens-in-force.json"));
+    files.retain(|it| is_of_tokens(it));
     Command::new("cp")
         .arg(options)
         .args(&files)
@@ -263,7 +258,6 @@ fn a_backup_of_the_previous_release_that_keeps_times_brings_no_revoked_token_bac
 }
 
 #[test]
-#[should_panic(expected = "the revoked token works")]
 fn a_backup_of_the_previous_release_that_keeps_no_times_brings_no_revoked_token_back() {
     assert_stays_revoked("-f", true);
 }
@@ -305,9 +299,10 @@ fn colleagues_requests_keep_their_order_too() {
     let agent = Agent::at(cluster.path().join("bidders/shipper-0"));
     let _running = share(&agent);
     let colleague = Colleague::new(&agent, "desk", false);
-    let place = "/v1/rounds/1/postings/7?wait_ms=300000";
+    let place = "/v1/loads/7?wait_ms=300000";
     let load = r#"{"parameters": {"miles": 5}}"#;
-    let withdraw = || assert_eq!(agent.ask(&format!("DELETE {place}"), "").0, 200);
+    let withdraw = || assert_eq!(agent.ask(&format!("DELETE {place}"), "").0, 202);
+    assert_eq!(agent.ask(&format!("PUT {place}"), load).0, 200);
 
     // A program's body comes after the owner's withdrawal.
     let options = ["-D", "-", "-N", "-T", "-", "-H", "Expect: 100-continue"];
@@ -329,9 +324,6 @@ fn colleagues_requests_keep_their_order_too() {
     let heard = hear();
     withdraw();
     assert_eq!(click(heard), 409);
-    assert_eq!(
-        agent.ask("GET /v1/rounds/1/postings", "").1[0]["withdrawn"],
-        true
-    );
+    assert_eq!(agent.ask("GET /v1/loads/7", "").1["cancel_requested"], true);
     assert_eq!(click(hear()), 200);
 }

@@ -61,12 +61,7 @@ fn a_dropped_load_goes_to_its_backup_or_to_nobody() {
     let _hauling = cheapest.start();
     let unattended = standing.start();
     let loads: Json = (0..6).map(load).collect();
-    assert_eq!(
-        shipper
-            .ask("POST /v1/rounds/1/postings", &loads.to_string())
-            .0,
-        200
-    );
+    assert_eq!(shipper.ask("POST /v1/loads", &loads.to_string()).0, 200);
     close();
     close();
 

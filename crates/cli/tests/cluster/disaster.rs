@@ -257,6 +257,7 @@ genesis['predecessor']['ancestors'][0]['void_from'] = [0]
 assert not holds()";
     let (proof, _) = Proof::from_file(proof).unwrap();
     let (kind, signed) = match &proof.claim {
+        Claim::Load { .. } => panic!("it is a proof of a load"),
         Claim::Award { result, .. } => ("head", codec::encode(&result.head)),
         Claim::Bids { sheets, .. } => ("receipt", codec::encode(&sheets[0].1[0])),
     };

@@ -68,7 +68,7 @@ fn check_description(agent: &Agent) {
         "Output.winner",
         "Output.price",
     ];
-    assert_eq!(names.map(references), [7, 2, 1, 1]);
+    assert_eq!(names.map(references), [6, 2, 1, 1]);
 }
 
 #[test]
@@ -148,8 +148,8 @@ fn loads_are_awarded_in_dollars_and_only_the_shipper_learns_the_backup() {
     let weight = &program["posted_parameters"]["properties"]["weight"];
     assert_eq!(weight["description"], "What it weighs.");
     let openapi = shipper.ask("GET /openapi.json", "").1.to_string();
-    assert_eq!(openapi.matches("/schemas/PostedParameters").count(), 3);
-    let request = "POST /v1/rounds/1/postings?wait_ms=300000&unusual=true";
+    assert_eq!(openapi.matches("/schemas/PostedParameters").count(), 2);
+    let request = "POST /v1/loads?wait_ms=300000&unusual=true";
     assert_eq!(shipper.upload(request, POSTING).0, 200);
 
     close(&cluster, "freight");

@@ -71,7 +71,7 @@ fn the_integration_bids_once_and_stores_every_award_whoever_is_killed() {
     close(&cluster, "freight");
     close(&cluster, "freight");
     let loads: Json = (0..FOLLOWED / 10 * 11).map(load).collect();
-    let (status, answer) = shipper.ask("POST /v1/rounds/3/postings", &loads.to_string());
+    let (status, answer) = shipper.ask("POST /v1/loads", &loads.to_string());
     assert_eq!(status, 200, "{answer}");
     close(&cluster, "freight");
 
@@ -104,19 +104,23 @@ fn the_integration_bids_once_and_stores_every_award_whoever_is_killed() {
     carrier.until("/v1/webhook", |it| it["delivered"] != 0);
     drop(running);
     let _running = carrier.start();
-    carrier.until("/v1/webhook", |it| it["delivered"] == FOLLOWED);
+    let latest = carrier.ask("GET /v1/status", "").1["latest_event"].clone();
+    carrier.until("/v1/webhook", |it| it["delivered"] == latest);
 
     let stored = python(STORED).succeeds();
     let stored: Vec<Json> = stored.lines().map(|it| it.parse().unwrap()).collect();
     assert_eq!(stored.len(), FOLLOWED);
-    for (id, (event, bid)) in (1..).zip(stored.iter().zip(&signed)) {
-        assert_eq!(event["id"], id);
+    assert!(stored.is_sorted_by_key(|it| it["id"].as_u64()));
+    for (event, bid) in stored.iter().zip(&signed) {
         assert_eq!(event["type"], "award.made");
         assert_eq!(event["data"]["auction"], bid[0]);
         assert_eq!(event["data"]["parameters"]["destination"], DESTINATION);
         assert_eq!(event["data"]["outputs"]["price"], "900.00");
     }
     assert_eq!(carrier.ask("GET /v1/events", "").1, json!(stored));
-    assert_eq!(carrier.ask("GET /v1/events?after=1000", "").1, json!([]));
+    assert_eq!(
+        carrier.ask(&format!("GET /v1/events?after={latest}"), "").1,
+        json!([])
+    );
     assert_eq!(carrier.ask("GET /v1/events?after=1001", "").0, 422);
 }

@@ -1,16 +1,15 @@
-//! A load's life through the agent: across rounds, kills, a restored folder and a long absence.
+//! A load's life through real agents: across rounds, kills, restored folders and other devices. The agent's own tests
+//! have more cases, in the simulator.
 
 mod changes;
+mod commands;
 mod contests;
-mod references;
-mod versions;
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, close, follow},
+    agent::{Agent, close},
     bulkhead,
     confirming::{load, offer},
-    documents::blocks,
     example,
 };
 use serde_json::{Value as Json, json};
@@ -19,12 +18,11 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     process::Command,
-    thread,
-    time::{Duration, UNIX_EPOCH},
 };
 use tempfile::TempDir;
 
 const OFFER: &str = r#"{"linehaul": 500, "fuel": 0, "transit": 4}"#;
+const HEADER: &str = "reference,miles,terms.reserve,terms.max_transit\n";
 
 struct Market {
     shipper: Agent,
@@ -44,6 +42,23 @@ pub fn await_states(agent: &Agent, states: &[&str]) {
         let loads = all["loads"].as_array().unwrap().iter().rev();
         loads.map(|it| &it["state"]).eq(states)
     });
+}
+
+/// Waits until so many loads are saved that may run in this round.
+pub fn await_saved(agent: &Agent, round: u64, count: usize) {
+    agent.until("/v1/loads", |all| {
+        let loads = all["loads"].as_array().unwrap().iter();
+        let live = loads.filter(|it| it["ended_in"].is_null() && it["pending"] == false);
+        live.filter(|it| it["span"]["first_round"].as_u64() <= Some(round))
+            .count()
+            == count
+    });
+}
+
+/// A load's miles are its reference.
+fn file_of(references: &[u64]) -> String {
+    let rows = references.iter().map(|it| format!("{it},{it},900,48\n"));
+    HEADER.to_owned() + &String::from_iter(rows)
 }
 
 impl Market {
@@ -67,27 +82,27 @@ impl Market {
         }
     }
 
-    /// A load's miles are its reference.
     fn add(&self, reference: u64, span: &str) -> (u16, Json) {
-        let file = format!(
-            "reference,miles,terms.reserve,terms.max_transit\n{reference},{reference},900,48\n"
-        );
         self.shipper
-            .upload(&format!("POST /v1/loads?{span}"), &file)
+            .upload(&format!("POST /v1/loads?{span}"), &file_of(&[reference]))
     }
 
-    /// Closes the round before, once just these postings stand and any others are beyond the quota.
+    /// Closes the round before, and sees that this one lists just these loads, by their miles.
     fn list(&self, round: u64, references: &[u64]) {
-        let is_ready = |all: &Json| {
-            let all = all.as_array().unwrap().iter();
-            let mut within_quota = all.filter(|it| !it["reason"].to_string().contains("quota"));
-            let standing = within_quota.clone().filter(|it| it["withdrawn"] == false);
-            within_quota.all(|it| it["status"] == "saved")
-                && standing.map(|it| &it["reference"]).eq(references)
-        };
-        self.shipper
-            .until(&format!("/v1/rounds/{round}/postings"), is_ready);
         close(&self.cluster, "lane");
+        self.carrier
+            .until("/v1/status", |it| it["window"]["round"] == round);
+        let auctions = self
+            .carrier
+            .until(&format!("/v1/rounds/{round}/auctions"), |_| true);
+        let miles = auctions
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it["parameters"]["miles"].as_u64().unwrap());
+        let mut miles = Vec::from_iter(miles);
+        miles.sort_unstable();
+        assert_eq!(miles, references, "in round {round}");
     }
 
     fn bid(&self, round: u64, miles: u64) {
@@ -109,16 +124,6 @@ impl Market {
 
     fn await_states(&self, states: &[&str]) {
         await_states(&self.shipper, states);
-    }
-
-    fn await_withdrawals(&self, round: u64, count: usize) {
-        self.shipper
-            .until(&format!("/v1/rounds/{round}/postings"), |all| {
-                let all = all.as_array().unwrap().iter();
-                all.filter(|it| it["withdrawn"] == true && it["status"] == "saved")
-                    .count()
-                    == count
-            });
     }
 
     fn clear(&self, rounds: Range<u64>) {
@@ -147,23 +152,6 @@ impl Market {
         bulkhead(&format!("admin --cluster {{}} {words}"), &[&file])
     }
 
-    fn name_successor(&self) {
-        self.admin("deploy --any-network --name lane-2")
-            .arg(example("lane"))
-            .succeeds();
-        self.admin("succeed lane lane-2").succeeds();
-    }
-
-    fn accept_successor(&self) {
-        self.name_successor();
-        self.shipper.until("/v1/successor", |_| true);
-        let acceptance = r#"{"deployment": "lane-2"}"#;
-        assert_eq!(
-            self.shipper.ask("POST /v1/successor/accept", acceptance).0,
-            200
-        );
-    }
-
     fn cancel(&self, reference: u64) -> u16 {
         self.shipper
             .ask(&format!("DELETE /v1/loads/{reference}"), "")
@@ -174,7 +162,7 @@ impl Market {
     fn story(&self, reference: u64, prefix: &str) -> String {
         let (_, events) = self.shipper.ask("GET /v1/events", "");
         let events = events.as_array().unwrap().iter();
-        let own = events.filter(|it| it["data"]["reference"] == reference);
+        let own = events.filter(|it| it["data"]["reference"] == reference.to_string());
         let types = own.filter_map(|it| it["type"].as_str()?.strip_prefix(prefix));
         Vec::from_iter(types).join(" ")
     }
@@ -187,7 +175,6 @@ fn a_load_runs_until_it_is_awarded_expires_or_is_cancelled() {
     let shipper = &market.shipper;
     let running = shipper.start();
     for span in [
-        "",
         "last_round=0",
         "expires=2020-01-01T00:00:00Z",
         "expires=soon",
@@ -205,32 +192,26 @@ fn a_load_runs_until_it_is_awarded_expires_or_is_cancelled() {
     for (reference, span) in (1..).zip(spans) {
         assert_eq!(market.add(reference, span).1["new"], 1);
     }
-    drop(running);
-    let running = shipper.start();
-    assert_eq!(market.add(1, "last_round=9").0, 422);
-    let by_hand = r#"{"parameters": {"miles": 9}}"#;
-    assert_eq!(shipper.ask("PUT /v1/rounds/1/postings/3", by_hand).0, 422);
-    assert_eq!(shipper.ask("PUT /v1/rounds/1/postings/9", by_hand).0, 200);
-    assert_eq!(market.add(9, "last_round=9").0, 422);
-    shipper.until("/v1/rounds/1/postings", |it| it[4].is_object());
     assert_eq!([4, 9].map(|it| market.cancel(it)), [202, 404]);
-    market.list(1, &[1, 2, 5, 9]);
-
-    market.await_states(&["open", "open", "waiting", "cancelled", "open"]);
-    assert_eq!(market.cancel(5), 202);
-    market.bid(1, 5);
-    market.list(2, &[3]);
     drop(running);
-    let _running = shipper.start();
-    market.await_states(&["waiting", "expired", "open", "cancelled", "awarded"]);
+    market.list(1, &[1, 2, 5]);
+    let running = shipper.start();
+    market.await_states(&["open", "open", "waiting", "cancelled", "open"]);
+
+    assert_eq!(market.cancel(5), 202);
+    drop(running);
+    market.bid(1, 5);
+    market.list(2, &[1, 2, 3]);
+    let running = shipper.start();
+    market.await_states(&["open", "open", "open", "cancelled", "awarded"]);
     assert_eq!([3, 4, 5].map(|it| market.cancel(it)), [202, 200, 409]);
-    market.await_withdrawals(3, 1);
+    drop(running);
+
     market.list(3, &[1]);
-    market.await_states(&["open", "expired", "cancelled", "cancelled", "awarded"]);
     market.bid(3, 1);
     market.list(4, &[]);
+    let _running = shipper.start();
     market.await_states(&["awarded", "expired", "cancelled", "cancelled", "awarded"]);
-
     assert_eq!(market.add(1, spans[0]).1["new"], 0);
     assert_eq!(market.story(1, "load."), "awarded");
     assert_eq!(market.story(2, "load."), "expired");
@@ -240,120 +221,39 @@ fn a_load_runs_until_it_is_awarded_expires_or_is_cancelled() {
 }
 
 #[test]
-fn a_restored_folder_does_not_post_a_load_that_was_awarded_since() {
+fn no_folder_posts_a_load_that_was_awarded_or_cancelled_since_its_backup() {
     let _turn = Turn::take();
     let market = Market::open();
     let shipper = &market.shipper;
+    let file = file_of(&[1, 2, 3]);
+    let upload = || shipper.upload("POST /v1/loads?last_round=99", &file).1;
     let running = shipper.start();
-    for reference in [1, 2] {
-        assert_eq!(market.add(reference, "first_round=2&last_round=99").0, 200);
-    }
+    assert_eq!(upload()["new"], 3);
     drop(running);
     let backup = market.back_up("backup");
-    let restore = || market.restore(&backup);
+
     let running = shipper.start();
-    market.list(1, &[]);
-    market.list(2, &[1, 2]);
-    market.bid(2, 1);
+    market.list(1, &[1, 2, 3]);
+    market.bid(1, 1);
+    assert_eq!(market.cancel(2), 202);
     drop(running);
-
-    // The folder knows of no posting, and both auctions are open.
-    let running = restore();
-    market.await_states(&["open", "open"]);
-    market.list(3, &[]);
-    market.await_states(&["awarded", "waiting"]);
-    drop(running);
-
-    // The ledger forgets under which reference the auction was posted.
-    market.clear(3..12);
-    let _running = restore();
-    market.await_states(&["awarded", "waiting"]);
-    market.list(13, &[2]);
-}
-
-#[test]
-fn a_cancellation_outlasts_a_restored_folder() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let shipper = &market.shipper;
-    let running = shipper.start();
-    for reference in [1, 2] {
-        assert_eq!(market.add(reference, "first_round=2&last_round=99").0, 200);
-    }
-    drop(running);
-    let backup = market.back_up("backup");
-    let running = shipper.start();
-    assert_eq!(market.cancel(1), 202);
-    market.await_withdrawals(1, 1);
-    market.await_states(&["waiting", "waiting"]);
-    market.list(1, &[]);
-    market.await_states(&["cancelled", "waiting"]);
-    drop(running);
-
+    // The folder knows of no cancellation, and the auctions are open.
     let running = market.restore(&backup);
-    market.await_states(&["cancelled", "waiting"]);
-    market.list(2, &[2]);
+    assert_eq!(upload()["ended"], json!(["2"]));
+    market.list(2, &[3]);
     drop(running);
 
-    // The ledger forgets the listing that has the withdrawal.
+    // The ledger forgets those ends.
     market.clear(2..12);
-    let _running = market.restore(&backup);
-    market.await_states(&["cancelled", "waiting"]);
-    assert_eq!(shipper.ask("POST /v1/loads/resume", "[2, 9]").0, 404);
-    let resumed = shipper.ask("POST /v1/loads/resume", r#"["1"]"#).1;
-    assert_eq!(resumed[0]["state"], "cancelled");
-    market.list(13, &[2]);
-    market.await_states(&["cancelled", "open"]);
-    assert_eq!(market.story(2, "load."), "");
-}
-
-#[test]
-fn a_listing_that_cannot_be_made_again_holds_the_loads() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let shipper = &market.shipper;
-    let lookalike = market.folder.path().join("auctions.csv");
-    fs::write(&lookalike, "shipper,miles\nshipper-0,1\n").unwrap();
-    market
-        .admin("list lane --round 1")
-        .arg(&lookalike)
-        .succeeds();
-    let running = shipper.start();
-    assert_eq!(market.add(1, "last_round=99").0, 200);
-    for reference in [2, 3] {
-        assert_eq!(market.add(reference, "first_round=2&last_round=99").0, 200);
-    }
-    await_saved(shipper, 1, 1);
+    let running = market.restore(&backup);
+    assert_eq!(upload()["ended"], json!(["1", "2"]));
     drop(running);
-    market.clear(0..1);
-    market
-        .carrier
-        .until("/v1/rounds/1/auctions", |it| it[1].is_object());
-    assert_eq!(
-        market
-            .carrier
-            .ask("PUT /v1/rounds/1/bids/offers/1/0", OFFER)
-            .0,
-        200
-    );
-    market.clear(1..12);
-
+    shipper.lose_folder();
     let _running = shipper.start();
-    market.await_states(&["unknown", "held", "held"]);
-    let postings = shipper.until("/v1/rounds/1/postings", |_| true);
-    assert_eq!(postings[0]["outcome"]["fate"], "unknown");
-    assert_eq!(market.add(4, "last_round=99").0, 200);
-    market.list(13, &[4]);
-    let resumed = shipper.ask("POST /v1/loads/resume", "[1, 2]").1;
-    assert_eq!(
-        [0, 1].map(|it| &resumed[it]["state"]),
-        ["unknown", "waiting"]
-    );
-    assert_eq!(market.cancel(3), 202);
-    market.await_withdrawals(14, 1);
-    market.list(14, &[2]);
-    market.await_states(&["unknown", "open", "cancelled", "waiting"]);
-    assert_eq!(market.story(2, "load."), "held");
+    assert_eq!(upload()["ended"], json!(["1", "2"]));
+    market.await_states(&["awarded", "cancelled", "open"]);
+    market.list(13, &[3]);
+    assert_eq!(market.story(1, "award."), "made");
 }
 
 #[test]
@@ -363,178 +263,29 @@ fn two_devices_bring_a_load_to_one_end() {
     let [second, third] = ["second", "third"].map(|name| Agent::at(market.back_up(name)));
     let _running = [market.shipper.start(), second.start()];
     let request = "POST /v1/loads?first_round=2&last_round=99";
-    let header = "reference,miles,terms.reserve,terms.max_transit";
-    let file = format!("{header}\n1,1,900,48\n2,2,900,48\n3,3,900,48\n4,4,900,48\n");
+    let file = file_of(&[1, 2, 3, 4]);
+    // The two devices may contest each other's versions.
+    let is_done = |ask: &dyn Fn() -> u16| (0..9).map(|_| ask()).find(|it| *it != 412);
     for device in [&market.shipper, &second] {
-        assert_eq!(device.upload(request, &file).1["new"], 4);
+        assert_eq!(is_done(&|| device.upload(request, &file).0), Some(200));
     }
-    assert_eq!(second.ask("DELETE /v1/loads/1", "").0, 202);
-    market.await_withdrawals(1, 1);
+    assert_eq!(
+        is_done(&|| second.ask("DELETE /v1/loads/1", "").0),
+        Some(202)
+    );
     market.list(1, &[]);
     market.list(2, &[2, 3, 4]);
     market.bid(2, 2);
-    assert_eq!(market.cancel(3), 202);
-    market.await_withdrawals(3, 1);
-    market.list(3, &[]);
-    market.list(4, &[4]);
-    for device in [&market.shipper, &second] {
-        await_states(device, &["cancelled", "awarded", "cancelled", "open"]);
-    }
+    assert_eq!(is_done(&|| market.cancel(3)), Some(202));
+    market.list(3, &[4]);
     let _running = third.start();
-    let (status, problem) = third.upload(request, &file);
-    assert_eq!(
-        (status, problem["rows"].as_array().unwrap().len()),
-        (422, 4)
-    );
-}
-
-#[test]
-fn one_mark_ends_all_loads_whose_time_is_past() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let running = market.shipper.start();
-    assert_eq!(
-        market
-            .add(1, "first_round=2&expires=2099-01-01T00:00:00Z")
-            .0,
-        200
-    );
-    let file = "reference,miles\n2,2\n3,3\n4,4\n";
-    // The agent takes no time that is past, so a slow machine needs a later one.
-    let mut lifetimes = (1..9).map(|it| Duration::from_secs(1 << it));
-    let lifetime = lifetimes.find(|it| {
-        let expires = jiff::Timestamp::UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap() + *it;
-        let request = format!("POST /v1/loads?first_round=2&expires={expires}");
-        market.shipper.upload(&request, file).0 == 200
+    let events = [&market.shipper, &second, &third].map(|device| {
+        await_states(device, &["cancelled", "awarded", "cancelled", "open"]);
+        let events = device.until("/v1/events", |it| it[3].is_object());
+        let events = events.as_array().unwrap().iter();
+        Json::from_iter(events.map(|it| json!([it["id"], it["key"], it["type"]])))
     });
-    drop(running);
-    thread::sleep(lifetime.unwrap());
-    let _running = market.shipper.start();
-    market.await_withdrawals(1, 1);
-    market.await_states(&["waiting"; 4]);
-    market.list(1, &[]);
-    market.await_states(&["waiting", "expired", "expired", "expired"]);
-    assert_eq!(market.story(4, "load."), "expired");
-    market.list(2, &[1]);
-}
-
-#[test]
-fn loads_beyond_the_quota_take_turns() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let words = "admin --cluster {} limit lane shipper-0 --postings 3";
-    bulkhead(words, &[&market.cluster.join("cluster.toml")]).succeeds();
-    let _running = market.shipper.start();
-    for reference in 1..=7 {
-        assert_eq!(market.add(reference, "first_round=3&last_round=99").0, 200);
-    }
-    market.list(1, &[]);
-    market.list(2, &[]);
-    market.shipper.until("/v1/loads", |it| {
-        it["hindrance"].to_string().contains("quota of 3")
-    });
-    market.list(3, &[1, 2, 3]);
-    market.list(4, &[4, 5, 6]);
-    market.list(5, &[1, 2, 7]);
-
-    // A full quota leaves room to take a posting back, but not to withdraw what it does not have.
-    market
-        .shipper
-        .until("/v1/rounds/6/postings", |it| it[2]["status"] == "saved");
-    assert_eq!(market.shipper.ask("POST /v1/loads/cancel", "[1, 3]").0, 200);
-    market.list(6, &[4, 5]);
-    market.await_withdrawals(7, 1);
-    market.await_states(&[
-        "waiting",
-        "waiting",
-        "cancelled",
-        "open",
-        "open",
-        "waiting",
-        "waiting",
-    ]);
-    market.list(7, &[2, 6]);
-    market
-        .shipper
-        .until("/v1/loads/1", |it| it["state"] == "cancelled");
-}
-
-#[test]
-fn the_guide_and_the_commands_work() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let shipper = |words: &str| {
-        let mut command = bulkhead(&format!("shipper {{}} {words}"), &[&market.shipper.home]);
-        command.current_dir(&market.folder);
-        command
-    };
-    assert!(shipper("list").fails().contains("start `bulkhead agent"));
-    let _running = market.shipper.start();
-    let mut guide = blocks(include_str!("../../../../docs/loads.md"));
-    let binaries = Path::new(env!("CARGO_BIN_EXE_bulkhead")).with_file_name("");
-    let script = format!("PATH={binaries:?}:$PATH\n{}", guide.next().unwrap().2);
-    follow(&script, market.folder.path());
-
-    fs::write(
-        market.folder.path().join("bad.csv"),
-        "reference,miles\n7,7\n8,far\n",
-    )
-    .unwrap();
-    let complaint = shipper("add bad.csv --last-round 9").fails();
-    assert!(complaint.contains("bad.csv, line 3: "), "{complaint}");
-    assert!(shipper("cancel 500 7").fails().contains("reference 7"));
-    assert!(
-        shipper("resume 500")
-            .succeeds()
-            .contains(r#""cancel_requested":false"#)
-    );
-    assert_eq!(shipper("list --state held").succeeds(), "");
-    let file = shipper("list --csv").succeeds();
-    assert!(
-        file.ends_with("\n500,waiting,false,,,5,,2099-03-01T18:00:00Z,lane,320\n"),
-        "{file}"
-    );
-    for (query, reference) in [("limit=1", 501), ("before=501", 500)] {
-        let page = market.shipper.ask(&format!("GET /v1/loads?{query}"), "").1;
-        assert_eq!(page["loads"][0]["reference"], reference);
-        assert!(page["loads"][1].is_null() && page["counts"]["waiting"] == 2);
-    }
-    market.await_withdrawals(1, 1);
-    market.list(1, &[]);
-    market.await_states(&["waiting", "cancelled"]);
-    assert!(shipper("events").succeeds().contains("load.cancelled"));
-    assert_eq!(shipper("events --after 1").succeeds(), "");
-}
-
-pub fn await_saved(agent: &Agent, round: u64, count: usize) {
-    agent.until(&format!("/v1/rounds/{round}/postings"), |all| {
-        let statuses = all.as_array().unwrap().iter().map(|it| &it["status"]);
-        statuses.eq(vec!["saved"; count])
-    });
-}
-
-#[test]
-fn loads_end_with_their_version_of_the_rule() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let staying = Agent::at(market.cluster.join("bidders/shipper-1"));
-    let _running = [market.shipper.start(), staying.start()];
-    for shipper in [&market.shipper, &staying] {
-        let request = "POST /v1/loads?first_round=50&last_round=99";
-        assert_eq!(shipper.upload(request, "reference,miles\n1,1\n").0, 200);
-    }
-    market.accept_successor();
-    market.clear(0..1);
-    market
-        .shipper
-        .until("/v1/loads/1", |it| it["cancel_requested"] == true);
-    market.admin("retire lane").succeeds();
-    market.clear(1..3);
-    await_states(&staying, &["expired"]);
-    market
-        .shipper
-        .until("/v1/loads/1", |it| it["state"] != "waiting");
-    assert_eq!(market.cancel(1), 200);
+    assert!(events.iter().all(|it| *it == events[0]), "{events:?}");
 }
 
 #[test]
@@ -562,22 +313,18 @@ fn a_dropped_load_goes_to_its_backup_or_back_to_the_board() {
     let mut loads: Json = (0..4).map(load).collect();
     loads[3]["parameters"]["origin"] = TEXT.into();
     post(shipper, "loads?last_round=9", loads);
-    await_saved(shipper, 1, 4);
     close(2);
     post(cheapest, "rounds/1/bids/offers", offers(0..4, 500));
     post(backup, "rounds/1/bids/offers", offers(0..4, 600));
     post(shipper, "loads/cancel", json!([3]));
-    await_saved(shipper, 2, 1);
     close(1);
     post(cheapest, "rounds/1/confirm", json!([0]));
     post(backup, "rounds/1/confirm", json!([0, 1]));
     close(1);
-    await_states(shipper, &["awarded", "awarded", "waiting", "cancelled"]);
-    await_saved(shipper, 3, 1);
-    close(2);
-    post(backup, "rounds/3/bids/offers", offers(0..1, 600));
+    await_states(shipper, &["awarded", "awarded", "open", "cancelled"]);
+    post(backup, "rounds/2/bids/offers", offers(0..1, 600));
     close(1);
-    post(backup, "rounds/3/confirm", json!([0]));
+    post(backup, "rounds/2/confirm", json!([0]));
     close(1);
     await_states(shipper, &["awarded", "awarded", "awarded", "cancelled"]);
 
@@ -586,9 +333,9 @@ fn a_dropped_load_goes_to_its_backup_or_back_to_the_board() {
     assert_eq!(
         Json::from_iter(awards.as_array().unwrap().iter().map(brief)),
         json!([
-            [2, 3, "carrier-1"],
-            [1, 1, "carrier-1"],
-            [0, 1, "carrier-0"]
+            ["2", 2, "carrier-1"],
+            ["1", 1, "carrier-1"],
+            ["0", 1, "carrier-0"]
         ])
     );
     let events = shipper.ask("GET /v1/events", "").1;

@@ -131,9 +131,9 @@ fn status_says_how_long_it_waited_and_waits_longer_if_asked() {
     );
 }
 
-/// The repeat keeps its old version, so it could not replace the later posting if that were confirmed.
+/// The repeat keeps its old version, so it does not replace the later posting.
 #[test]
-fn a_repeat_whose_terms_were_sent_is_not_asked_whether_to_replace_a_later_posting() {
+fn a_repeat_of_a_posting_from_an_outage_undoes_no_later_one() {
     let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
     let dir = dir.path();
     let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
@@ -145,7 +145,10 @@ fn a_repeat_whose_terms_were_sent_is_not_asked_whether_to_replace_a_later_postin
         let loads =
             json!([{"reference": reference, "parameters": {"miles": miles}, "inputs": inputs}]);
         let (status, sent) = shipper.ask_with(
-            "POST /v1/rounds/1/postings?wait_ms=300000",
+            &format!(
+                "POST /v1/loads?wait_ms={}",
+                if name == "first" { 5_000 } else { 300_000 }
+            ),
             &format!("\r\nIdempotency-Key: {name}"),
             &loads.to_string(),
         );
@@ -156,18 +159,17 @@ fn a_repeat_whose_terms_were_sent_is_not_asked_whether_to_replace_a_later_postin
 
     let paused = pause_three_workers(dir, 0);
     shipper.until("/v1/status", |status| status["cluster"] != "connected");
-    assert_eq!(post("first", 7, 100), (503, false));
+    assert_eq!(post("first", 7, 100), (202, false));
     for worker in paused {
         kill_process(worker, Signal::CONT).unwrap();
     }
     shipper.until("/v1/status", |status| status["cluster"] == "connected");
     assert_eq!(post("later", 7, 200), (200, false));
 
-    // Any other request is asked, even under that name.
-    assert_eq!(post("first", 1, 300), (409, false));
+    assert_eq!(post("first", 1, 300), (422, false));
     assert_eq!(post("first", 7, 100), (200, true));
-    let (_, postings) = shipper.ask("GET /v1/rounds/1/postings", "");
-    assert_eq!(postings[1]["parameters"], json!({"miles": 200}));
+    let (_, load) = shipper.ask("GET /v1/loads/7", "");
+    assert_eq!(load["parameters"], json!({"miles": 200}));
 }
 
 /// No schedule may put that window's close off, and its other shard seals only once the cluster has
@@ -251,17 +253,7 @@ fn a_worker_is_not_called_drained_by_a_control_node_that_has_yet_to_hear_of_its_
 }
 
 #[test]
-fn an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before() {
-    post_one_reference_before_and_in_an_outage(1, 2);
-}
-
-#[test]
-#[should_panic(expected = "it would be posted unasked")]
-fn an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_after() {
-    post_one_reference_before_and_in_an_outage(2, 1);
-}
-
-fn post_one_reference_before_and_in_an_outage(first_round: u64, second_round: u64) {
+fn a_reference_that_two_folders_post_before_and_in_an_outage_makes_one_load() {
     let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
     let dir = dir.path();
     let _up = Running::up(bulkhead("up {} {}", &[&dir, &example("lane")]));
@@ -271,80 +263,32 @@ fn post_one_reference_before_and_in_an_outage(first_round: u64, second_round: u6
         .args([&first.home, &second.home])
         .succeeds();
     let _running = [first.start(), second.start()];
-    let post = |agent: &Agent, round: u64, reference_and_query: &str| {
-        let request = format!("PUT /v1/rounds/{round}/postings/{reference_and_query}");
+    let post = |agent: &Agent, reference_and_query: &str| {
+        let request = format!("PUT /v1/loads/{reference_and_query}");
         agent.ask(&request, r#"{"parameters": {"miles": 5}}"#).0
     };
     // Either may still be reserving its versions.
-    assert!((0..9).any(|_| post(&second, second_round, "1") == 200));
-    assert!((0..9).any(|_| post(&first, first_round, "7") == 200));
+    assert!((0..9).any(|_| post(&second, "1") == 200));
+    assert!((0..9).any(|_| post(&first, "7?first_round=2") == 200));
 
     let paused = pause_three_workers(dir, 0);
     second.until("/v1/status", |status| status["cluster"] != "connected");
-    let in_outage = post(&second, second_round, "7?dry_run=true");
+    let in_outage = post(&second, "7?wait_ms=0");
+    let unknown = second.ask("DELETE /v1/loads/8", "").0;
     for worker in paused {
         kill_process(worker, Signal::CONT).unwrap();
     }
     assert!(
-        [409, 503].contains(&in_outage),
-        "it would be posted unasked: {in_outage}"
+        [202, 503].contains(&in_outage) && unknown == 503,
+        "{in_outage} {unknown}"
     );
     second.until("/v1/status", |status| status["cluster"] == "connected");
-    assert_eq!(post(&second, second_round, "7"), 409);
-}
-
-#[test]
-fn a_successor_that_stands_still_stops_no_posting_under_the_old_version() {
-    post_while_the_other_version_stands_still("lane", 1);
-}
-
-#[test]
-#[should_panic(expected = "the load is held up")]
-fn an_old_version_that_stands_still_stops_no_load_under_its_successor() {
-    post_while_the_other_version_stands_still("lane-2", 0);
-}
-
-fn post_while_the_other_version_stands_still(version: &str, worker_of_other: u16) {
-    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
-    let dir = dir.path();
-    let _up = Running::up(bulkhead(
-        "up {} {} --workers 2 --shards 1",
-        &[&dir, &example("lane")],
-    ));
-    let admin = |words: &str| {
-        bulkhead(
-            &format!("admin --cluster {{}} {words}"),
-            &[&dir.join("cluster.toml")],
-        )
-    };
-    // Each has one shard, so they go to different workers.
-    admin("deploy --any-network --shards 1 --name lane-2")
-        .arg(example("lane"))
-        .succeeds();
-    admin("succeed lane lane-2").succeeds();
-    let shipper = Agent::at(dir.join("bidders/shipper-0"));
-    let init = "bidder {} init --deployment {} --cluster {}";
-    bulkhead(init, &[&shipper.home, &version, &dir.join("cluster.toml")]).succeeds();
-    let _running = shipper.start();
-    let post = |reference: u64| {
-        let request = format!("PUT /v1/rounds/1/postings/{reference}?wait_ms=300000");
-        shipper.ask(&request, r#"{"parameters": {"miles": 5}}"#).0
-    };
-    assert_eq!(post(1), 200);
-
-    let paused = pause_three_workers(dir, worker_of_other);
-    let by_hand = post(2);
-    let added = shipper
-        .upload("POST /v1/loads?last_round=9", "reference,miles\n3,3\n")
-        .0;
-    let is_posted = || shipper.ask("GET /v1/rounds/1/postings", "").1[2]["status"] == "saved";
-    shipper.until("/v1/loads", |it| {
-        added != 200 || is_posted() || it["hindrance"].to_string().contains("what ran under")
-    });
-    let was_posted = is_posted();
-    for worker in paused {
-        kill_process(worker, Signal::CONT).unwrap();
+    let mut runs = 0;
+    for round in [1, 2] {
+        crate::agent::close(dir, "lane");
+        first.until("/v1/status", |status| status["window"]["round"] == round);
+        let auctions = first.until(&format!("/v1/rounds/{round}/auctions"), |_| true);
+        runs += auctions.to_string().matches(r#""reference":"7""#).count();
     }
-    assert_eq!([by_hand, added], [200, 200]);
-    assert!(was_posted, "the load is held up");
+    assert_eq!(runs, 1);
 }

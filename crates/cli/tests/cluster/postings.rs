@@ -4,6 +4,7 @@ use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
     bulkhead, example,
+    loads::await_states,
 };
 use serde_json::{Value as Json, json};
 use std::{
@@ -338,119 +339,70 @@ program docks(dock: u8, shipper: Shipper) posted by shipper {
 }";
 
 #[test]
-fn an_agent_tells_the_fate_of_each_posting_and_keeps_it() {
+fn an_agent_tells_the_fate_of_each_load_and_keeps_it() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
     let cluster = folder.path().join("cluster");
     let rule = folder.path().join("docks.bh");
     fs::write(&rule, DOCKS).unwrap();
     let _up = Running::up(bulkhead("up {} {}", &[&cluster, &rule]));
-    let agent = Agent::at(cluster.join("bidders/shipper-1"));
-    let start = || agent.start();
-    let running = start();
-
-    agent.until("/v1/status", |status| status["posting_round"] == 1);
-    let (_, program) = agent.ask("GET /v1/program", "");
+    let [other, agent] =
+        ["shipper-0", "shipper-1"].map(|it| Agent::at(cluster.join("bidders").join(it)));
+    let running = [other.start(), agent.start()];
+    let program = agent.until("/v1/program", |_| true);
     assert_eq!(program["posted_parameters"]["required"], json!(["dock"]));
-    let put = |place: &str, dock: u32| {
+    let put = |agent: &Agent, place: &str, dock: u32| {
         let body = json!({"parameters": {"dock": dock}}).to_string();
-        agent.ask(&format!("PUT /v1/rounds/{place}?wait_ms=300000"), &body)
+        agent.ask(&format!("PUT /v1/loads/{place}"), &body).0
     };
-    assert_eq!(put("0/postings/1", 1).0, 409);
-    assert_eq!(put("9/postings/1", 1).0, 409);
-    assert_eq!(put("1/postings/1", 256).0, 422);
+    assert_eq!(put(&agent, "1?first_round=0", 1), 422);
+    assert_eq!(put(&agent, "1", 256), 422);
     let slips = r#"[{"reference": 1}, {"reference": 2, "parameters": {"dock": 2}}]"#;
-    let (code, problem) = agent.ask("POST /v1/rounds/1/postings", slips);
+    let (code, problem) = agent.ask("POST /v1/loads", slips);
     assert_eq!((code, &problem["rows"][0]["row"]), (422, &json!(0)));
-    assert_eq!(agent.ask("GET /v1/rounds/1/postings", "").1, json!([]));
+    assert_eq!(agent.ask("GET /v1/loads", "").1["loads"], json!([]));
 
-    let request = "POST /v1/rounds/1/postings?wait_ms=300000";
-    let sent = agent.upload(request, "reference,dock\n1,1\n2,2\n3,3\n");
+    let sent = agent.upload(
+        "POST /v1/loads?wait_ms=300000",
+        "reference,dock\n1,1\n2,2\n3,3\n",
+    );
     assert_eq!(
         sent,
-        (200, json!({"status": "saved", "postings": 3, "saved": 3}))
+        (
+            200,
+            json!({"status": "saved", "postings": 3, "saved": 3, "new": 3, "ended": []})
+        )
     );
-    assert_eq!(put("1/postings/1", 11).0, 200);
-    assert_eq!(
-        agent
-            .ask("DELETE /v1/rounds/1/postings/2?wait_ms=300000", "")
-            .0,
-        200
-    );
-    bidder(&cluster, "shipper-0", r#"post 1 {"dock":3} --round 1"#).succeeds();
+    assert_eq!(put(&agent, "1", 11), 200);
+    assert_eq!(agent.ask("DELETE /v1/loads/2?wait_ms=300000", "").0, 202);
+    assert_eq!(put(&other, "1", 3), 200);
 
-    // The round closes while the agent is away.
+    // The round closes while the agent is away. One dock can have one auction in it.
     drop(running);
     close(&cluster, "docks");
-    let running = start();
-    let expected =
-        json!([[1, "listed", {"dock": 11}], [2, "withdrawn", null], [3, "key_taken", {"dock": 3}]]);
-    let postings = agent.until("/v1/rounds/1/postings", |it| it[0]["outcome"].is_object());
-    assert_eq!(fates(postings.as_array().unwrap()), expected);
-    let (_, auctions) = agent.ask("GET /v1/rounds/1/auctions", "");
-    let parameters = |number: &Json| &auctions[number.as_u64().unwrap() as usize]["parameters"];
-    assert_eq!(
-        parameters(&postings[0]["outcome"]["auction"]),
-        &json!({"dock": 11, "shipper": "shipper-1"})
+    let running = agent.start();
+    await_states(&agent, &["open", "cancelled", "expired"]);
+    assert!(
+        agent
+            .text("/v1/loads/3")
+            .contains("key of persistent state")
     );
-    assert_eq!(
-        parameters(&postings[2]["outcome"]["taken_by"])["shipper"],
-        "shipper-0"
-    );
-    assert_eq!(put("1/postings/1", 12).0, 409);
 
     // The state that one poster left goes to the next.
-    assert_eq!(put("2/postings/4", 3).0, 200);
-    for _ in 0..7 {
-        close(&cluster, "docks");
-    }
+    assert_eq!(put(&agent, "3", 3), 200);
+    drop(running);
+    (0..8).for_each(|_| close(&cluster, "docks"));
+
+    // The ledger has forgotten those rounds by now, and nothing denies that the auctions ran.
+    let _running = agent.start();
+    await_states(&agent, &["ran", "cancelled", "ran"]);
     let results = agent.until("/v1/rounds/2/results", |it| it[0].is_object());
     assert_eq!(results[0]["auctions"][0]["public"]["visits"], 2);
-
-    // The operators have forgotten round 1 by now, and the agent has not.
-    agent.until("/v1/status", |status| {
-        status["latest_results"]["round"] == 7
-    });
-    drop(running);
-    let _running = start();
-    assert_eq!(agent.ask("GET /v1/rounds/1/postings", ""), (200, postings));
-}
-
-#[test]
-fn an_agent_that_was_away_for_many_rounds_does_not_deny_that_its_auction_ran() {
-    let _turn = Turn::take();
-    let folder = TempDir::new().unwrap();
-    let cluster = folder.path().join("cluster");
-    let rule = folder.path().join("docks.bh");
-    fs::write(&rule, DOCKS).unwrap();
-    let _up = Running::up(bulkhead("up {} {}", &[&cluster, &rule]));
-    let agent = Agent::at(cluster.join("bidders/shipper-1"));
-    let running = agent.start();
-    agent.until("/v1/status", |status| status["posting_round"] == 1);
-    let put = |round: u64| {
-        let request = format!("PUT /v1/rounds/{round}/postings/1?wait_ms=300000");
-        agent.ask(&request, r#"{"parameters": {"dock": 1}}"#)
-    };
-    assert_eq!(put(1).0, 200);
-
-    drop(running);
-    for _ in 0..8 {
-        close(&cluster, "docks");
-    }
-    let _running = agent.start();
-    agent.until("/v1/status", |status| {
-        status["latest_results"]["round"] == 7
-    });
-    let (_, results) = agent.ask("GET /v1/rounds/1/results", "");
-    assert_eq!(results[0]["auctions"][0]["public"]["visits"], 1);
-    let (_, postings) = agent.ask("GET /v1/rounds/1/postings", "");
     assert_eq!(
-        fates(postings.as_array().unwrap()),
-        json!([[1, "listed", {"dock": 1}]])
+        agent.ask("GET /v1/loads/1", "").1["parameters"],
+        json!({"dock": 11})
     );
-    // So the same load is not posted again by a slip.
-    let (code, problem) = put(9);
-    assert_eq!((code, &problem["confirm"]), (409, &json!(["repost"])));
+    assert_eq!(put(&agent, "1", 11), 409);
 }
 
 #[test]
@@ -466,12 +418,20 @@ fn the_served_demo_goes_on_with_no_administrator() {
     let results = events
         .find(|results| results["auctions"][0].is_object())
         .unwrap();
-    let path = format!("/v1/rounds/{}/postings", results["round"]);
-    let postings = agent.until(&path, |postings| postings[0]["outcome"].is_object());
-    let posted = postings.as_array().unwrap().iter();
-    let posted: Vec<_> = posted.map(|it| &it["outcome"]["auction"]).collect();
+    let runs = |loads: &Json| {
+        let runs = loads["loads"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| &it["run"]);
+        let runs = runs.filter(|it| it["round"] == results["round"]);
+        let mut auctions = Vec::from_iter(runs.map(|it| it["auction"].as_u64()));
+        auctions.sort_unstable();
+        auctions
+    };
     let cleared = results["auctions"].as_array().unwrap().iter();
-    assert_eq!(posted, Vec::from_iter(cleared.map(|it| &it["auction"])));
+    let cleared = Vec::from_iter(cleared.map(|it| it["auction"].as_u64()));
+    assert_eq!(runs(&agent.until("/v1/loads", |_| true)), cleared);
 }
 
 #[test]

@@ -165,10 +165,7 @@ fn an_agent_that_started_in_an_outage_outlives_a_rotation() {
     let agent = Agent::at(site.0.path().join("bidders/shipper-0"));
     let posts = || {
         agent
-            .ask(
-                "PUT /v1/rounds/1/postings/1",
-                r#"{"parameters": {"miles": 5}}"#,
-            )
+            .ask("PUT /v1/loads/1", r#"{"parameters": {"miles": 5}}"#)
             .0
             == 200
     };

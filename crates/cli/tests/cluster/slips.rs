@@ -5,7 +5,7 @@ mod requests;
 use crate::{
     Expect, Running, Turn,
     agent::{Agent, close},
-    bulkhead, example, files_in,
+    bulkhead, example,
 };
 use serde_json::{Value as Json, json};
 use std::{fs, path::Path};
@@ -36,72 +36,63 @@ fn doubts((status, answer): (u16, Json)) -> Json {
 }
 
 #[test]
-fn a_file_that_is_uploaded_again_changes_nothing_unasked() {
+fn a_file_of_loads_is_refused_whole_if_a_row_is_wrong_or_looks_like_a_slip() {
     let _turn = Turn::take();
     let cluster = TempDir::new().unwrap();
-    let cluster = cluster.path();
-    let _operators = up(cluster, "freight");
-    let (shipper, running) = agent_of(cluster, "shipper-0");
-    let load = |reference: u32, reserve: &str| {
+    let _operators = up(cluster.path(), "freight");
+    let (shipper, _running) = agent_of(cluster.path(), "shipper-0");
+    let load = |reference: &str, reserve: &str| {
         format!("{reference},Gary,Reno,800,2140-03-04,Van,100,{reserve},48")
     };
-    let upload = |round: u64, flags: &str, rows: &[String]| {
-        let request = format!("POST /v1/rounds/{round}/postings?wait_ms=300000{flags}");
+    let upload = |flags: &str, rows: &[String]| {
+        let request = format!("POST /v1/loads?wait_ms=300000{flags}");
         doubts(shipper.upload(&request, &format!("{COLUMNS}\n{}", rows.join("\n"))))
     };
-    let saved = json!([200, null, []]);
-    let file = [load(7, "2400"), load(8, "900")];
-    assert_eq!(upload(1, "", &file), saved);
-    assert_eq!(upload(1, "", &file), saved);
-
-    let changed = [load(9, "1"), load(7, "2500")];
-    assert_eq!(upload(1, "", &changed), json!([409, ["replace"], [3]]));
+    let file = [load("PO 7/ü", "2400"), load("=8", "900")];
+    for _ in 0..2 {
+        assert_eq!(upload("", &file), json!([200, null, []]));
+    }
     let odd = [
-        load(9, "1").replace("2140", "2020"),
-        load(10, "1").replace("800", "0"),
+        load("9", "1").replace("2140", "2020"),
+        load("10", "1").replace("800", "0"),
     ];
-    assert_eq!(upload(1, "", &odd), json!([409, ["unusual"], [2, 3]]));
-    assert_eq!(upload(1, "&dry_run=true", &odd), upload(1, "", &odd));
+    assert_eq!(upload("", &odd), json!([409, ["unusual"], [2, 3]]));
     assert_eq!(
-        upload(1, "&dry_run=true&unusual=true", &odd),
+        upload("&dry_run=true&unusual=true", &odd),
         json!([200, null, [2, 3]])
     );
-    let wrong = [load(9, "lots"), load(10, "1").replace("Van", "Boat")];
-    assert_eq!(upload(1, "", &wrong), json!([422, null, [2, 3]]));
-    let postings = shipper.ask("GET /v1/rounds/1/postings", "").1;
-    assert_eq!(postings.as_array().unwrap().len(), 2);
-    assert_eq!(postings[0]["inputs"]["terms"]["reserve"], "2400.00");
-    assert_eq!(upload(1, "&replace=true", &changed[1..]), saved);
+    let wrong = [
+        load("9", "lots"),
+        load("10", "1").replace("Van", "Boat"),
+        load(&"x".repeat(65), "1"),
+        load("", "1"),
+        load("11", "1"),
+        load(" 11", "2"),
+    ];
+    assert_eq!(upload("", &wrong), json!([422, null, [2, 3, 4, 5, 7]]));
+    assert_eq!(
+        shipper.ask("GET /v1/loads", "").1["counts"],
+        json!({"waiting": 2})
+    );
+    assert!(shipper.text("/v1/loads.csv").contains("\n'=8,waiting,"));
 
-    // A withdrawal keeps what it has withdrawn.
+    // The file does not undo a cancellation that is not listed yet. To post that one load does.
+    let place = "/v1/loads/PO%207%2F%C3%BC";
+    let is_cancelled = || shipper.ask(&format!("GET {place}"), "").1["cancel_requested"].clone();
+    assert_eq!(shipper.ask(&format!("DELETE {place}"), "").0, 202);
+    assert_eq!(upload("", &file), json!([200, null, []]));
+    assert_eq!(is_cancelled(), true);
+    let parameters = &shipper.ask(&format!("GET {place}"), "").1["parameters"];
     assert_eq!(
         shipper
-            .ask("DELETE /v1/rounds/1/postings/8?wait_ms=300000", "")
+            .ask(
+                &format!("PUT {place}"),
+                &json!({"parameters": parameters}).to_string()
+            )
             .0,
         200
     );
-    let cancelled = shipper.ask("GET /v1/rounds/1/postings", "").1[1]["cancelled"].clone();
-    assert_eq!(cancelled["inputs"]["terms"]["reserve"], "900.00");
-    assert_eq!(cancelled["parameters"]["origin"], "Gary");
-
-    let next_round = |round: u64| {
-        close(cluster, "freight");
-        shipper.until("/v1/status", |status| status["posting_round"] == round);
-    };
-    let is_repost = json!([409, ["repost", "revive"], [2, 3]]);
-    next_round(2);
-    assert_eq!(upload(1, "", &wrong), json!([422, null, [2, 3]]));
-    assert_eq!(upload(2, "", &file), is_repost);
-    drop(running);
-    shipper.lose_folder();
-    let _running = shipper.start();
-    assert_eq!(upload(2, "", &file), is_repost);
-    assert_eq!(upload(2, "&repost=true&revive=true", &file), saved);
-    (3..7).for_each(next_round);
-    shipper.until("/v1/status", |status| {
-        status["latest_results"]["round"] == 4
-    });
-    assert_eq!(upload(6, "", &file), json!([409, ["repost"], [2, 3]]));
+    assert_eq!(is_cancelled(), false);
 }
 
 #[test]
@@ -111,7 +102,7 @@ fn an_old_file_of_offers_does_not_bid_on_the_loads_of_a_new_round() {
     let cluster = cluster.path();
     let _operators = up(cluster, "lane");
     let (shipper, _running) = agent_of(cluster, "shipper-0");
-    let postings = "POST /v1/rounds/1/postings?wait_ms=300000";
+    let postings = "POST /v1/loads?wait_ms=300000";
     assert_eq!(shipper.upload(postings, "reference,miles\n7,320\n").0, 200);
     close(cluster, "lane");
     let (carrier, _running) = agent_of(cluster, "carrier-0");
@@ -165,34 +156,23 @@ fn a_posters_terms_and_awards_have_its_reference() {
     let _operators = up(cluster, "lane");
     let (shipper, _running) = agent_of(cluster, "shipper-0");
     let file = "reference,miles,terms.reserve,terms.max_transit\n41,100,5000,48\n42,100,6000,48\n";
-    assert_eq!(
-        shipper
-            .upload("POST /v1/rounds/1/postings?wait_ms=300000", file)
-            .0,
-        200
-    );
+    assert_eq!(shipper.upload("POST /v1/loads?wait_ms=300000", file).0, 200);
     close(cluster, "lane");
     shipper.until("/v1/status", |status| status["window"]["round"] == 1);
 
     let auctions = shipper.ask("GET /v1/rounds/1/auctions", "").1;
     let [kept, dropped] = [41, 42].map(|reference| {
         let mut all = auctions.as_array().unwrap().iter();
-        all.find(|it| it["reference"] == reference).unwrap()["auction"].clone()
+        all.find(|it| it["reference"] == reference.to_string())
+            .unwrap()["auction"]
+            .clone()
     });
-    let reserves = || {
-        let bids = shipper.ask("GET /v1/rounds/1/bids", "").1;
-        let of = |bid: &Json| {
-            (
-                bid["reference"].to_string(),
-                bid["value"]["reserve"].clone(),
-            )
-        };
-        Json::from_iter(bids.as_array().unwrap().iter().map(of))
-    };
-    assert_eq!(reserves(), json!({"41": 5000, "42": 6000}));
     let withdrawal = format!("DELETE /v1/rounds/1/bids/terms/{dropped}/0?wait_ms=300000");
     assert_eq!(shipper.ask(&withdrawal, "").0, 200);
-    assert_eq!(reserves(), json!({"41": 5000, "42": null}));
+    assert_eq!(
+        shipper.ask("GET /v1/rounds/1/bids", "").1[0]["reference"],
+        "42"
+    );
 
     let (carrier, _running) = agent_of(cluster, "carrier-0");
     let offers =
@@ -207,7 +187,7 @@ fn a_posters_terms_and_awards_have_its_reference() {
     assert_eq!(awards.as_array().unwrap().len(), 1);
     assert_eq!(
         (&awards[0]["reference"], &awards[0]["auction"]),
-        (&json!(41), &kept)
+        (&json!("41"), &kept)
     );
     assert!(carrier.until("/v1/awards", |awards| awards[0].is_object())[0]["reference"].is_null());
     let exported = shipper.text("/v1/awards.csv");
@@ -215,17 +195,6 @@ fn a_posters_terms_and_awards_have_its_reference() {
         exported.contains(",auction,reference,") && exported.contains(&format!(",{kept},41,")),
         "{exported}"
     );
-
-    // A file of awards that is torn is made again.
-    let mut files = files_in(&shipper.home).into_iter();
-    let file = files
-        .find(|it| it.with_file_name("").ends_with("awards"))
-        .unwrap();
-    fs::write(&file, &fs::read(&file).unwrap()[..100]).unwrap();
-    let mut again = shipper.ask("GET /v1/awards", "").1;
-    // Windows that are closed by hand have no time of their own.
-    again[0]["time"] = awards[0]["time"].clone();
-    assert_eq!(again, awards);
 }
 
 #[test]
@@ -234,12 +203,18 @@ fn a_posting_that_is_read_late_does_not_undo_the_withdrawal_that_followed_it() {
     let cluster = TempDir::new().unwrap();
     let _operators = up(cluster.path(), "lane");
     let (shipper, _running) = agent_of(cluster.path(), "shipper-0");
-    let place = "/v1/rounds/1/postings/7?wait_ms=300000";
+    let place = "/v1/loads/7?wait_ms=300000";
+    assert_eq!(
+        shipper
+            .ask(&format!("PUT {place}"), r#"{"parameters": {"miles": 4}}"#)
+            .0,
+        200
+    );
     let finish = shipper.hold_back(&format!("PUT {place}"), r#"{"parameters": {"miles": 5}}"#);
-    assert_eq!(shipper.ask(&format!("DELETE {place}"), "").0, 200);
+    assert_eq!(shipper.ask(&format!("DELETE {place}"), "").0, 202);
     assert_eq!(finish().0, 409);
     assert_eq!(
-        shipper.ask("GET /v1/rounds/1/postings", "").1[0]["withdrawn"],
+        shipper.ask("GET /v1/loads/7", "").1["cancel_requested"],
         true
     );
 }
@@ -251,7 +226,7 @@ fn a_named_request_is_signed_once_and_answered_after_a_restart_and_the_close() {
     let _operators = up(cluster.path(), "lane");
     let (shipper, running) = agent_of(cluster.path(), "shipper-0");
     let put = |place: &str, key: &str, body: &str| {
-        let request = format!("PUT /v1/rounds/1/{place}?wait_ms=300000");
+        let request = format!("PUT /v1/{place}?wait_ms=300000");
         let (status, sent) =
             shipper.ask_with(&request, &format!("\r\nIdempotency-Key: {key}"), body);
         (status, sent["repeat"] == true)
@@ -259,16 +234,18 @@ fn a_named_request_is_signed_once_and_answered_after_a_restart_and_the_close() {
     let version =
         |list: &str| shipper.ask(&format!("GET /v1/rounds/1/{list}"), "").1[0]["version"].clone();
     let load = r#"{"parameters": {"miles": 5}}"#;
-    assert_eq!(put("postings/7", "a", load), (200, false));
-    let first = version("postings");
-    assert_eq!(put("postings/7", "a", load), (200, true));
-    assert_eq!(version("postings"), first);
-    assert_eq!(put("postings/8", "a", load), (422, false));
-    assert_eq!(put("postings/8", "", load), (422, false));
+    assert_eq!(put("loads/7", "a", load), (200, false));
+    assert_eq!(put("loads/7", "a", &load.replace('5', "6")), (200, true));
+    assert_eq!(
+        shipper.ask("GET /v1/loads/7", "").1["parameters"]["miles"],
+        5
+    );
+    assert_eq!(put("loads/8", "a", load), (422, false));
+    assert_eq!(put("loads/8", "", load), (422, false));
 
     close(cluster.path(), "lane");
-    let listed = shipper.until("/v1/rounds/1/postings", |it| it[0]["outcome"].is_object());
-    let slot = format!("bids/terms/{}/0", listed[0]["outcome"]["auction"]);
+    let listed = shipper.until("/v1/loads/7", |it| it["state"] == "open");
+    let slot = format!("rounds/1/bids/terms/{}/0", listed["run"]["auction"]);
     let terms = r#"{"reserve": 5, "max_transit": 5}"#;
     assert_eq!(put(&slot, "b", terms), (200, false));
     let first = version("bids");
@@ -276,7 +253,7 @@ fn a_named_request_is_signed_once_and_answered_after_a_restart_and_the_close() {
     close(cluster.path(), "lane");
     let _running = shipper.start();
     shipper.until("/v1/status", |status| status["window"]["round"] == 2);
-    assert_eq!(put("postings/7", "a", load), (200, true));
+    assert_eq!(put("loads/7", "a", load), (200, true));
     assert_eq!(put(&slot, "b", terms), (200, true));
     assert_eq!(put(&slot, "c", terms), (409, false));
     assert_eq!(version("bids"), first);
@@ -293,10 +270,7 @@ fn a_revoked_party_is_told_so() {
     bulkhead("admin --cluster {} revoke lane shipper-0", &[&file]).succeeds();
     let is_told = || {
         shipper.until("/v1/status", |status| status["cluster"] == "revoked");
-        for request in [
-            "DELETE /v1/rounds/0/bids/terms/0/0",
-            "DELETE /v1/rounds/1/postings/7",
-        ] {
+        for request in ["DELETE /v1/rounds/0/bids/terms/0/0", "DELETE /v1/loads/7"] {
             let (status, problem) = shipper.ask(request, "");
             assert!(
                 status == 403 && problem.to_string().contains("revoked"),

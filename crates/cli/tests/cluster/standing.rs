@@ -189,15 +189,12 @@ fn a_standing_bid_is_kept_only_as_it_was_last_meant() {
     drop(running);
     let file = files_in(&agent.home)
         .into_iter()
-        .find(|it| it.ends_with("standing-bids.json"));
+        .find(|it| it.to_string_lossy().contains("-state-"));
     let file = file.unwrap();
-    let changed = fs::read_to_string(&file)
-        .unwrap()
-        .replace(r#""price":7"#, r#""price":6"#);
-    fs::write(&file, changed).unwrap();
+    crate::agent::edit(&file, r#""price":7"#, r#""price":6"#);
     let refusal = bulkhead("agent {}", &[&agent.home]).fails();
     assert!(
-        refusal.contains("standing-bids.json is damaged"),
+        refusal.contains("-state-") && refusal.contains("damaged"),
         "{refusal}"
     );
 }

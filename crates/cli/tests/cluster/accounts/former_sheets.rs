@@ -92,7 +92,7 @@ fn a_standing_bid_confirms_what_a_removed_device_has_bid_at_its_price() {
     let shipper = market.agent_at("cluster/bidders/shipper-0");
     let _shipping = shipper.start();
     let loads = Json::from_iter((0..3).map(load)).to_string();
-    assert_eq!(shipper.ask("POST /v1/rounds/1/postings", &loads).0, 200);
+    assert_eq!(shipper.ask("POST /v1/loads", &loads).0, 200);
     let office = market.agent_at("office");
     let running = office.start();
     let terms = json!({

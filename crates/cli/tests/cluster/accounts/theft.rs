@@ -21,12 +21,7 @@ fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() 
     let shipper = Agent::at(market.folder.path().join("cluster/bidders/shipper-0"));
     let _shipping = shipper.start();
     let loads: Json = (0..4).map(load).collect();
-    assert_eq!(
-        shipper
-            .ask("POST /v1/rounds/1/postings", &loads.to_string())
-            .0,
-        200
-    );
+    assert_eq!(shipper.ask("POST /v1/loads", &loads.to_string()).0, 200);
     close();
     close();
 

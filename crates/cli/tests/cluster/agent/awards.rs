@@ -11,7 +11,7 @@ use serde_json::{Value as Json, json};
 use std::{
     fs,
     io::{BufRead, BufReader},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 use tempfile::TempDir;
@@ -28,6 +28,10 @@ struct Market {
 
 fn bidder(agent: &Agent, words: &str) -> String {
     bulkhead(&format!("bidder {{}} {words}"), &[&agent.home]).succeeds()
+}
+
+fn is_page(file: &Path) -> bool {
+    file.to_string_lossy().contains("-events-")
 }
 
 /// One field of each item of a list. The first answer must have them all, unless it is a refusal.
@@ -53,14 +57,23 @@ impl Market {
         }
     }
 
-    fn post(&self, round: u64, reference: u64) {
-        let words = format!(r#"post {reference} {{"miles":100}} --round {round}"#);
-        bidder(&self.shipper, &words);
+    /// Through an agent on another folder, so that the shipper's own sees nothing of it.
+    fn post(&self, round: u64, references: &[u64]) {
+        let device = Agent::at(self.cluster.join(format!("device-{round}")));
+        Command::new("cp")
+            .arg("-a")
+            .args([&self.shipper.home, &device.home])
+            .succeeds();
+        let _running = device.start();
+        let load = |reference| json!({"reference": reference, "parameters": {"miles": 100}});
+        let loads = Json::from_iter(references.iter().map(load)).to_string();
+        let (status, answer) = device.ask(&format!("POST /v1/loads?first_round={round}"), &loads);
+        assert_eq!(status, 200, "{answer}");
     }
 
     /// The round must be open, with its postings listed.
     fn deal(&self, round: u64, auction: u32) {
-        bidder(&self.shipper, &format!("postings --round {round}"));
+        bidder(&self.shipper, &format!("auctions --round {round}"));
         for (agent, input, value) in [
             (
                 &self.shipper,
@@ -83,34 +96,11 @@ impl Market {
     /// The carrier wins the load with reference 7 in round 1, and no agent has seen that.
     fn with_an_award() -> Self {
         let market = Self::open();
-        market.post(1, 7);
+        market.post(1, &[7]);
         market.close("lane", 1);
         market.deal(1, 0);
         market.close("lane", 1);
         market
-    }
-
-    fn admin(&self, words: &str) -> Command {
-        bulkhead(
-            &format!("admin --cluster {{}} {words}"),
-            &[&self.cluster.join("cluster.toml")],
-        )
-    }
-
-    fn name_successor(&self) {
-        self.admin("deploy --any-network --name lane-2")
-            .arg(example("lane"))
-            .succeeds();
-        self.admin("succeed lane lane-2").succeeds();
-    }
-
-    fn configure(&self, agent: &Agent, deployment: &str) {
-        let file = self.cluster.join("cluster.toml");
-        bulkhead(
-            "bidder {} init --cluster {} --deployment {}",
-            &[&agent.home, &file, &deployment],
-        )
-        .succeeds();
     }
 
     fn close(&self, deployment: &str, rounds: u64) {
@@ -122,20 +112,14 @@ impl Market {
 fn an_award_has_its_reference_long_after_the_ledger_has_forgotten_the_listing() {
     let market = Market::open();
     // All have the same parameters.
-    for reference in [500, 501, 502, 503] {
-        market.post(1, reference);
-    }
-    bidder(&market.shipper, "unpost 501 --round 1");
+    market.post(1, &[500, 502, 503]);
     market.close("lane", 1);
     market.deal(1, 1);
     market.close("lane", 8);
     let _agent = market.shipper.start();
     let awards = market.shipper.until("/v1/awards", |it| it[0].is_object());
-    assert_eq!(awards[0]["reference"], 502);
-    assert_eq!(
-        column(&market.shipper, "/v1/rounds/1/postings", "/outcome/fate"),
-        json!(["listed", "withdrawn", "listed", "listed"])
-    );
+    assert_eq!(awards[0]["reference"], "502");
+    crate::loads::await_states(&market.shipper, &["expired", "awarded", "expired"]);
 }
 
 #[test]
@@ -144,7 +128,7 @@ fn the_command_for_results_takes_no_award_from_the_agent() {
     let running = market.carrier.start();
     assert_eq!(column(&market.carrier, "/v1/awards", ""), json!([]));
     drop(running);
-    market.post(1, 7);
+    market.post(1, &[7]);
     market.close("lane", 1);
     market.deal(1, 0);
     market.close("lane", 1);
@@ -155,54 +139,6 @@ fn the_command_for_results_takes_no_award_from_the_agent() {
         column(&market.carrier, "/v1/events", "/type"),
         json!(["award.made"])
     );
-}
-
-#[test]
-fn an_empty_folder_learns_the_awards_of_every_version_whichever_it_is_set_up_for() {
-    let market = Market::with_an_award();
-    market.name_successor();
-    let agents = [&market.shipper, &market.carrier];
-    agents.iter().for_each(|it| market.configure(it, "lane-2"));
-    market.post(1, 8);
-    market.close("lane-2", 1);
-    market.deal(1, 0);
-    market.close("lane-2", 1);
-
-    for (agent, references) in agents.into_iter().zip([json!([7, 8]), json!([null, null])]) {
-        let sorted = |path, field| {
-            let mut cells = column(agent, path, field);
-            cells.as_array_mut().unwrap().sort_by_key(Json::to_string);
-            cells
-        };
-        let [old, new] = ["lane", "lane-2"].map(|deployment| {
-            market.configure(agent, deployment);
-            agent.lose_folder();
-            let _running = agent.start();
-            assert_eq!(
-                sorted("/v1/awards", "/deployment"),
-                json!(["lane", "lane-2"])
-            );
-            assert_eq!(sorted("/v1/awards", "/reference"), references);
-            assert_eq!(agent.ask("GET /v1/status", "").1["deployment"], deployment);
-            sorted("/v1/events", "/key")
-        });
-        assert!(old == new && old[1].is_string(), "{old} {new}");
-    }
-}
-
-#[test]
-fn an_award_can_be_proved_after_the_folder_is_set_up_for_a_successor() {
-    let market = Market::with_an_award();
-    market.name_successor();
-    market.configure(&market.carrier, "lane-2");
-    let _agent = market.carrier.start();
-    let awards = market.carrier.until("/v1/awards", |it| it[0].is_object());
-    let path = format!("/v1/awards/{}/proof", awards[0]["id"]);
-    let proof = market.carrier.until(&path, |_| true);
-    let file = market.carrier.home.join("proof.json");
-    fs::write(&file, proof.to_string()).unwrap();
-    let cluster = market.cluster.join("cluster.toml");
-    bulkhead("verify {} --cluster {}", &[&file, &cluster]).succeeds();
 }
 
 #[test]
@@ -223,13 +159,14 @@ fn any_file_of_awards_or_their_events_is_made_again_if_it_is_damaged_or_gone() {
     let market = Market::with_an_award();
     let lists = || {
         let _running = market.shipper.start();
+        market.shipper.until("/v1/events", |it| it[1].is_object());
         let references = column(&market.shipper, "/v1/awards", "/reference");
         let fields = [
             "/id",
             "/key",
             "/data/id",
             "/data/reference",
-            "/data/outputs",
+            "/data/parameters",
         ];
         (
             references,
@@ -237,13 +174,12 @@ fn any_file_of_awards_or_their_events_is_made_again_if_it_is_damaged_or_gone() {
         )
     };
     let before = lists();
-    assert_eq!((&before.0, &before.1[0]), (&json!([7]), &json!([1])));
+    assert!(
+        before.0 == json!(["7"]) && before.1[0][1].is_u64(),
+        "{before:?}"
+    );
     let mut files = files_in(&market.shipper.home);
-    files.retain(|it| {
-        ["awards", "events"]
-            .iter()
-            .any(|name| it.with_file_name("").ends_with(name))
-    });
+    files.retain(|it| is_page(it));
     assert!(files.len() >= 2);
     for file in files {
         fs::write(&file, "torn").unwrap();
@@ -265,43 +201,6 @@ impl Agent {
 }
 
 #[test]
-fn a_reader_of_results_skips_no_round_of_a_version_that_the_folder_is_set_up_for_later() {
-    let market = Market::open();
-    market.name_successor();
-    market.close("lane", 2);
-    market.close("lane-2", 3);
-    let running = market.carrier.start();
-    assert_eq!(market.carrier.id_after("0-0"), "1-0");
-    drop(running);
-    market.configure(&market.carrier, "lane-2");
-    let _running = market.carrier.start();
-    assert_eq!(market.carrier.id_after("1-0"), "0-0@1");
-    assert_eq!(market.carrier.id_after("0-0@1"), "1-0@1");
-}
-
-#[test]
-fn a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new_one() {
-    let market = Market::open();
-    market.name_successor();
-    market.close("lane", 2);
-    market.close("lane-2", 1);
-    market.configure(&market.carrier, "lane-2");
-    let _running = market.carrier.start();
-    assert_eq!(market.carrier.id_after("0-0"), "1-0");
-    let rest = market
-        .carrier
-        .events("/v1/results", "\r\nLast-Event-ID: 0-0");
-    assert_eq!(rest.count(), 1);
-    assert_eq!(market.carrier.id_after("1-0"), "0-0@1");
-
-    let mut later = market
-        .carrier
-        .events("/v1/results?deployment=lane", "\r\nLast-Event-ID: 1-0");
-    market.close("lane", 1);
-    assert_eq!(later.next().unwrap()["round"], 2);
-}
-
-#[test]
 fn a_copy_that_took_the_awards_and_events_before_a_result_and_the_rest_after_it_heals() {
     let market = Market::with_an_award();
     let agent = &market.carrier;
@@ -311,9 +210,8 @@ fn a_copy_that_took_the_awards_and_events_before_a_result_and_the_rest_after_it_
         assert_eq!(column(agent, "/v1/events", "/type"), json!(["award.made"]));
         drop(running);
         for file in files_in(&agent.home) {
-            let name = file.file_name().unwrap().to_string_lossy();
-            if name.starts_with("1-1-") || name == "index.jsonl" {
-                fs::remove_file(file).unwrap();
+            if is_page(&file) {
+                fs::remove_dir_all(file.parent().unwrap()).unwrap();
             }
         }
     }
@@ -363,7 +261,7 @@ server.serve_forever()";
         200
     );
     let webhook = agent.until("/v1/webhook", |it| {
-        it["delivered"] == 1 || it["failure"].is_string()
+        it["delivered"] != 0 || it["failure"].is_string()
     });
     assert_eq!(webhook["failure"], Json::Null);
 }

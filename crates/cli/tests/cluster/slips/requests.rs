@@ -3,7 +3,6 @@
 use super::{COLUMNS, agent_of, doubts, up};
 use crate::{Expect, Turn, agent::Agent, agent::close, bulkhead, confirming::load};
 use serde_json::json;
-use std::fs;
 use tempfile::TempDir;
 
 /// The method and path of every request that the agent describes, with 1 for each of the path's parameters.
@@ -72,54 +71,36 @@ fn a_dry_run_is_refused_as_the_real_request_is_and_keeps_nothing() {
     let limit = "admin --cluster {} limit freight shipper-0 --postings 3";
     bulkhead(limit, &[&cluster.join("cluster.toml")]).succeeds();
     (0..2).for_each(|_| close(cluster, "freight"));
-    let (shipper, running) = agent_of(cluster, "shipper-0");
+    let (shipper, _running) = agent_of(cluster, "shipper-0");
     let row = |reference: u32| format!("{reference},Gary,Reno,800,2140-03-04,Van,100,900,48\n");
     let upload = |path: &str, rows: &str| {
         shipper.upload(&format!("POST /v1/{path}"), &format!("{COLUMNS}\n{rows}"))
     };
     let loads = "loads?first_round=8&last_round=9";
-    let postings = "rounds/3/postings?wait_ms=300000";
     assert_eq!(upload(loads, &row(1)).0, 200);
 
     let past = row(2).replace("2140", "2020");
     let too_many = String::from_iter((2..7).map(row));
     for (path, rows, expected) in [
         (
-            loads,
-            &row(1).replace("Gary", "Troy"),
-            json!([422, null, [2]]),
-        ),
-        (
             "loads?expires=2020-01-01T00:00:00Z",
             &row(2),
-            json!([422, null, []]),
+            json!([422, null, [2]]),
         ),
-        ("loads?unusual=false", &row(2), json!([422, null, []])),
+        ("loads?last_round=2", &row(2), json!([422, null, [2]])),
         (loads, &past, json!([409, ["unusual"], [2]])),
-        (postings, &past, json!([409, ["unusual"], [2]])),
-        (postings, &row(1), json!([422, null, [2]])),
-        (postings, &too_many, json!([422, null, [5]])),
+        (loads, &too_many, json!([422, null, [4]])),
     ] {
         let dry = upload(&format!("{path}&dry_run=true"), rows);
         assert_eq!(dry, upload(path, rows), "{path}");
         assert_eq!(doubts(dry), expected, "{path}");
     }
-    for path in [loads, postings] {
-        assert_eq!(upload(&format!("{path}&dry_run=true"), &row(2)).0, 200);
-    }
+    assert_eq!(upload(&format!("{loads}&dry_run=true"), &row(2)).0, 200);
     assert_eq!(shipper.ask("GET /v1/loads/2", "").0, 404);
-    assert_eq!(shipper.ask("GET /v1/rounds/3/postings", "").1, json!([]));
-
-    drop(running);
-    let file = cluster.join("past.csv");
-    fs::write(&file, format!("{COLUMNS}\n{past}")).unwrap();
-    let post_file = || bulkhead("bidder {} --round 3 post-file {}", &[&shipper.home, &file]);
-    assert!(post_file().fails().contains("which is past"));
-    post_file().arg("--unusual").succeeds();
 }
 
 #[test]
-fn the_round_that_the_status_offers_takes_postings_with_their_terms() {
+fn the_round_that_the_status_offers_takes_loads_with_their_terms_while_carriers_confirm_too() {
     let _turn = Turn::take();
     let cluster = TempDir::new().unwrap();
     let _operators = up(cluster.path(), "freight_confirmed");
@@ -130,28 +111,14 @@ fn the_round_that_the_status_offers_takes_postings_with_their_terms() {
             it["window"]["round"] == window / 2 && it["window"]["stage"] == window % 2
         });
         let body = json!([load(window)]).to_string();
-        let request = match status["posting_round"].as_u64() {
-            Some(round) => format!("POST /v1/rounds/{round}/postings"),
-            None => "POST /v1/loads?last_round=2".into(),
-        };
+        let request = format!(
+            "POST /v1/loads?first_round={}&last_round=2",
+            status["posting_round"]
+        );
         assert_eq!(shipper.ask(&request, &body).0, 200, "{request}");
         offered.push(status["posting_round"].as_u64());
-        if window == 2 {
-            crate::loads::await_saved(&shipper, 2, 2);
-        }
         close(cluster.path(), "freight_confirmed");
     }
-    assert_eq!(offered, [Some(1), None, Some(2)]);
-}
-
-#[test]
-#[should_panic(expected = "round 2 has not opened")]
-fn terms_can_be_posted_by_hand_while_carriers_confirm() {
-    let _turn = Turn::take();
-    let cluster = TempDir::new().unwrap();
-    let _operators = up(cluster.path(), "freight_confirmed");
-    close(cluster.path(), "freight_confirmed");
-    let (shipper, _running) = agent_of(cluster.path(), "shipper-0");
-    let (status, answer) = shipper.ask("POST /v1/rounds/2/postings", &json!([load(1)]).to_string());
-    assert_eq!(status, 200, "{answer}");
+    assert_eq!(offered, [Some(1), Some(1), Some(2)]);
+    crate::loads::await_states(&shipper, &["open", "open", "waiting"]);
 }

@@ -79,7 +79,7 @@ impl Board {
             load
         };
         let loads: Json = (100 * round..).zip(origins).map(from).collect();
-        let request = format!("POST /v1/rounds/{round}/postings");
+        let request = format!("POST /v1/loads?first_round={round}");
         let (status, answer) = self.shipper.ask(&request, &loads.to_string());
         assert_eq!(status, 200, "{answer}");
     }
