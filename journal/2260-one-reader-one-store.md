@@ -1,8 +1,8 @@
 # One reader, one store, and ids that any folder can make
 
-The agent had 21,345 lines. Five tasks each read the rounds for themselves: results, awards, events, postings and loads. Each kept its
+The agent had 21,345 lines. Several tasks each read the rounds for themselves, for results, awards or loads. Each kept its
 own kind of file with its own checksums, and none of those files was on the `Host`, so the simulator's disk faults never reached them.
-About a third of the code kept loads alive by posting them again each round. The exchange now holds the loads.
+A quarter of the code kept loads alive by posting them again each round. The exchange now holds the loads.
 
 It is now four layers, of which each names only those before it: `model` (pure), `store`, `driver` (the only reader of rounds and the
 only signer) and `api` (the only one that knows status codes). That came to about 17,700 lines.
