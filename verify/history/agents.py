@@ -367,14 +367,15 @@ def postings_are_listed_once(events: Events) -> Iterator[str]:
                 yield f"{listing['party']} saw {key} as auction {auction} with {parameters}, and it was posted as {posted}"
 
 
-def possible_outcomes(auction: int, parameters: Json, bodies: list[Json], bids: list[Bid]) -> Iterator[Json]:
+def possible_outcomes(lot: int, parameters: Json, bodies: list[Json], bids: list[Bid]) -> Iterator[Json]:
     """The oracle's outcome for each way in which the requests without a clear answer may have gone."""
     choices = [[bid] if code == SAVED else [bid, None] for code, bid in bids]
     for body, *chosen in itertools.product(bodies, *choices):
         if body and body["parameters"]["miles"] == parameters["miles"]:
             terms = [SimpleNamespace(**terms) for terms in body["inputs"].values()]
             offers = [SimpleNamespace(slot=0, **bid) for bid in chosen if bid]
-            yield oracle.lane(SimpleNamespace(auction=auction, **parameters), terms, offers)
+            public, private = oracle.lane(SimpleNamespace(lot=lot, **parameters), terms, offers)
+            yield public | {"lot": lot}, private
 
 
 def results_follow_the_terms(events: Events) -> Iterator[str]:
@@ -392,7 +393,8 @@ def results_follow_the_terms(events: Events) -> Iterator[str]:
             yield f"{sorted(missing)} have no result for auction {place}"
             continue
         told = {party: (result["public"], result["private"] or None) for party, result in heard.items()}
-        outcomes = possible_outcomes(place[1], heard[key[1]]["parameters"], possible[key], bids[place])
+        lot = (heard[key[1]]["public"] or {}).get("lot", 0)
+        outcomes = possible_outcomes(lot, heard[key[1]]["parameters"], possible[key], bids[place])
         if told not in [{party: (public, private.get(party)) for party in heard} for public, private in outcomes]:
             yield f"auction {place} gave {told}, on {possible[key]} and {bids[place]}"
         if any(result.get("named") or result.get("guilty") or result.get("error") for result in heard.values()):

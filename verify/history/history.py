@@ -133,7 +133,8 @@ class Run:
         self.has_state = read_program(folder / "agreed") == "budget"
         # The oracle is a quarter of the work, so it runs meanwhile.
         script = budget.__file__ if self.has_state else oracle.__file__
-        self.oracle = subprocess.Popen([sys.executable, script, folder / "agreed"], stdout=subprocess.PIPE)
+        lots = [] if self.has_state else ["--lots", folder / "results.jsonl"]
+        self.oracle = subprocess.Popen([sys.executable, script, folder / "agreed", *lots], stdout=subprocess.PIPE)
         self.events = defaultdict(list)
         for event in read_lines(folder / "history.jsonl"):
             self.events[event["event"]].append(event)

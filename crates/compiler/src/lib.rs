@@ -67,7 +67,7 @@ pub use explain::Explanation;
 pub use mechanisms::Mechanism;
 
 use bulkhead_language::{Diagnostic, Span, ir::Program};
-use selection::Plaintext;
+use selection::Edition;
 
 /// Runs every pass. The same source and options always give the same program.
 ///
@@ -97,9 +97,28 @@ impl Split {
     /// `internal` means that the validator caught a bug in the compiler.
     pub fn of(source: &str, options: Options) -> Result<Self, Vec<Diagnostic>> {
         let central = bulkhead_language::lower(source)?;
-        let mut labels = labels::check(&central)?;
+        let labels = labels::check(&central)?;
+        Self::select(source, options, central, labels)
+    }
+
+    /// The same for a rule that runs already, which is spared the refusals that its release lacked.
+    ///
+    /// # Errors
+    /// As for [`Self::of`].
+    pub fn of_deployed(source: &str, options: Options) -> Result<Self, Vec<Diagnostic>> {
+        let central = bulkhead_language::lower(source)?;
+        let labels = labels::check_deployed(&central)?;
+        Self::select(source, options, central, labels)
+    }
+
+    fn select(
+        source: &str,
+        options: Options,
+        central: Program,
+        mut labels: labels::Labels,
+    ) -> Result<Self, Vec<Diagnostic>> {
         let (choreography, fates) =
-            selection::select(&central, &mut labels, options, Plaintext::Public)?;
+            selection::select(&central, &mut labels, options, Edition::Current)?;
         validator::validate(&choreography, &central, &mut labels).map_err(|flaw| {
             let error = Diagnostic::new(
                 "internal",
@@ -148,15 +167,15 @@ impl Split {
 pub fn reproduce(source: &str, options: Options) -> impl Iterator<Item = Compiled> {
     use bulkhead_language::{Sums, lower_with};
     [
-        (Sums::Exact, Plaintext::Public),
-        (Sums::Wrapping, Plaintext::OfAnyOperator),
+        (Sums::Exact, Edition::Current),
+        (Sums::Exact, Edition::UnpricedShares),
+        (Sums::Wrapping, Edition::PlaintextOfAnyOperator),
     ]
     .into_iter()
-    .filter_map(move |(sums, plaintext)| {
+    .filter_map(move |(sums, edition)| {
         let central = lower_with(source, sums).ok()?;
         let mut labels = labels::check_deployed(&central).ok()?;
-        let (choreography, _) =
-            selection::select(&central, &mut labels, options, plaintext).ok()?;
+        let (choreography, _) = selection::select(&central, &mut labels, options, edition).ok()?;
         Some(projection::project(&choreography, options))
     })
 }

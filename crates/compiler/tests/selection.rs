@@ -309,3 +309,12 @@ fn what_only_operators_may_read_is_shared_within_and_between_stages() {
         Some(Shared)
     );
 }
+
+#[test]
+fn a_released_lot_is_opened_if_it_saves_a_sorting_network() {
+    let unpublished = LANE.replace("output lot to all;", "");
+    assert_eq!(
+        mechanism_of(&explained(&unpublished), "lot"),
+        Some(Replicated)
+    );
+}

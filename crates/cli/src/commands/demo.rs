@@ -5,7 +5,7 @@ use bulkhead_audit::PublicRecord;
 use bulkhead_devnet::{local, run::Finished};
 use bulkhead_language::Source;
 use bulkhead_primitives::Party;
-use bulkhead_workload::{Tidewater, compare, evaluate};
+use bulkhead_workload::{Tidewater, differences};
 use std::{
     io::Write,
     net::SocketAddr,
@@ -198,8 +198,7 @@ fn clear_one_round(
 
     eprintln!("Checking the results against the central program, and auditing the record.");
     let central = bulkhead_language::lower(LANE.text).expect("it has just compiled");
-    let expected = evaluate(&central, &agreed, 0)?;
-    if let Some(first) = compare(&expected, &lines).first() {
+    if let Some(first) = differences(&central, &agreed, &lines)?.first() {
         bail!("a result is wrong:\n{first}");
     }
     PublicRecord::audit_folder(&out.join("record"))?;

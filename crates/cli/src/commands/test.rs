@@ -10,7 +10,7 @@ use bulkhead_devnet::{
 };
 use bulkhead_language::ir::Program;
 use bulkhead_protocol::operator::Policy;
-use bulkhead_workload::evaluate;
+use bulkhead_workload::{can_be_checked, differences, evaluate_under};
 use std::{net::Ipv4Addr, path::PathBuf, time::Duration};
 
 /// A case must pass whatever `random` gives, so a rule that calls it is run this often.
@@ -55,7 +55,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "the rule has no tests: write them in {}, as docs/testing.md shows",
         path.display()
     );
-    let suite = Suite::read(&path, &program.interface)?;
+    let suite = Suite::read(&path, &program)?;
     let compiled = if arguments.on_cluster {
         Some(arguments.compilation.compile_file(&arguments.file)?)
     } else {
@@ -78,7 +78,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // Clusters are slow, so they come last.
     if let Some(rule) = &compiled {
         for case in suite.cases.iter().filter(is_chosen) {
-            let differences = run_on_cluster(case, rule, &arguments.compilation)
+            let differences = run_on_cluster(case, &program, rule, &arguments.compilation)
                 .with_context(|| format!("cannot run \"{}\" on a cluster", case.name))?;
             tally.record(&format!("on a cluster: {}", case.name), &differences);
         }
@@ -94,7 +94,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 fn run_centrally(case: &Case, program: &Program, seed: u64) -> Result<Vec<String>> {
     let draws = if program.is_random() { DRAWS } else { 1 };
     for draw in 0..draws {
-        let results = evaluate(program, &case.workload, seed.wrapping_add(draw))?;
+        let results = evaluate_under(program, &case.workload, &case.lots, seed.wrapping_add(draw))?;
         let differences = case.differences(&results);
         if !differences.is_empty() {
             return Ok(differences);
@@ -104,7 +104,12 @@ fn run_centrally(case: &Case, program: &Program, seed: u64) -> Result<Vec<String
 }
 
 /// Each case has a new cluster, so that it starts without state and from round 0.
-fn run_on_cluster(case: &Case, rule: &Rule, compilation: &Compilation) -> Result<Vec<String>> {
+fn run_on_cluster(
+    case: &Case,
+    central: &Program,
+    rule: &Rule,
+    compilation: &Compilation,
+) -> Result<Vec<String>> {
     let members = &case.workload.members;
     ensure!(
         members.iter().all(|&size| size <= CLUSTER_MEMBERS_MAX),
@@ -130,7 +135,17 @@ fn run_on_cluster(case: &Case, rule: &Rule, compilation: &Compilation) -> Result
         launcher: local::launcher(&std::env::current_exe()?),
         timeout: CLUSTER_TIMEOUT,
     };
-    Ok(case.differences(&run.run(&())?.lines))
+    let results = run.run(&())?.lines;
+    if case.lots.is_empty() {
+        return Ok(case.differences(&results));
+    }
+    // Nobody can tell a cluster what to draw, so it is held to the central program under its own lots.
+    ensure!(
+        can_be_checked(central),
+        "it has `draws`, and the rule keeps other random values secret"
+    );
+    let wrong = differences(central, &case.workload, &results)?;
+    Ok(wrong.iter().map(ToString::to_string).collect())
 }
 
 /// Gives what to tell the author if the property is false, and otherwise nothing.
@@ -149,10 +164,10 @@ fn check(
         "# The property is false here. These results are what the rule gives now: paste the".into(),
         "# case into the tests, and write the right ones.".into(),
     ];
-    if program.is_random() {
+    if !can_be_checked(program) {
         lines.push("# They follow from one draw of the rule's random values.".into());
     }
-    let case = testing::to_toml(&property.name, &found.workload, &found.results);
+    let case = testing::to_toml(&property.name, program, &found.workload, &found.results);
     lines.extend(case.lines().map(String::from));
     Ok(lines)
 }

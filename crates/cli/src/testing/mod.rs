@@ -2,7 +2,7 @@
 //!
 //! The tests of `lane.bh` are in `lane.test.toml`, so that they are no part of what is deployed. A
 //! [`Case`] is a workload with the results that it must have. A [`Property`] is an expression of
-//! the language that must be true of every auction. Both know the rule by its interface alone.
+//! the language that must be true of every auction. Both know the rule by its interface and its lots alone.
 
 mod case;
 mod difference;
@@ -15,7 +15,7 @@ pub use property::Property;
 
 use crate::files;
 use anyhow::{Context, Result, ensure};
-use bulkhead_language::{Source, interface::Interface};
+use bulkhead_language::{Source, ir::Program};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
 
@@ -39,7 +39,7 @@ pub fn path_beside(rule: &Path) -> PathBuf {
 }
 
 impl Suite {
-    pub fn read(path: &Path, interface: &Interface) -> Result<Self> {
+    pub fn read(path: &Path, rule: &Program) -> Result<Self> {
         let text = files::read_text(path)?;
         let path = path.display().to_string();
         let written: WrittenSuite =
@@ -56,7 +56,7 @@ impl Suite {
             let line = 1 + line_ends.filter(|&byte| byte == b'\n').count();
             let case = case.get_ref();
             let place = || format!("{path}:{line}: in the case \"{}\"", case.name);
-            cases.push(Case::new(case, interface).with_context(place)?);
+            cases.push(Case::new(case, rule).with_context(place)?);
         }
 
         let file = Source {
@@ -65,7 +65,7 @@ impl Suite {
         };
         let mut properties = Vec::new();
         for property in &written.property {
-            properties.push(Property::new(property, interface, file)?);
+            properties.push(Property::new(property, &rule.interface, file)?);
         }
         Ok(Self { cases, properties })
     }

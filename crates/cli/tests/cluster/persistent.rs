@@ -7,7 +7,7 @@ use crate::{
 };
 use bulkhead_devnet::report::RunReport;
 use bulkhead_primitives::Party;
-use bulkhead_workload::{ResultRow, Tidewater, Workload, evaluate};
+use bulkhead_workload::{Lots, ResultRow, Tidewater, Workload, evaluate_under};
 use serde_json::{Value as Json, json};
 use std::{
     collections::BTreeMap,
@@ -304,10 +304,14 @@ fn six_hundred_and_forty_bidders_each_in_a_process_of_its_own() {
             &[&home(*party)],
         )
     };
-    let (expected, mut private_outputs) = (evaluate(&program, &workload, 0).unwrap(), 0);
-    for (party, printed) in parties.iter().zip(together(parties.iter().map(follow))) {
+    let printed = together(parties.iter().map(follow));
+    let heard: Vec<Vec<ResultRow>> = printed.iter().map(|it| lines(it)).collect();
+    let lots = Lots::published_in(&program, &heard.concat());
+    let expected = evaluate_under(&program, &workload, &lots, 0).unwrap();
+    let mut private_outputs = 0;
+    for (party, heard) in parties.iter().zip(heard) {
         let name = interface.party_name(*party);
-        for got in lines::<ResultRow>(&printed) {
+        for got in heard {
             let (right, own) = (&expected[got.auction as usize], |line: &ResultRow| {
                 line.private().unwrap().get(&name).cloned()
             });

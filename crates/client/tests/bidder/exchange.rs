@@ -331,7 +331,10 @@ impl Exchange {
         self.admin.close(WINDOW).await;
         let show = |ending: &Ending| match ending {
             Ending::Result { public, private } => {
-                json!([self.engine.public(public).unwrap(), private])
+                let mut public = self.engine.public(public).unwrap();
+                // No test can foretell it.
+                public.remove("lot");
+                json!([public, private])
             }
             Ending::Abort { .. } => json!("abort"),
         };

@@ -83,7 +83,7 @@ fn a_party_two_cheaters_and_a_retired_key_cannot_prove_a_false_award() {
         let true_proof = carrier.prove_award(WINDOW, 1).await.unwrap();
         let proved = proves(&exchange, &true_proof);
         assert_eq!(proved["private"], json!({"price": 500, "transit": 1}));
-        assert_eq!(proved["public"], json!({"winner": "carrier-0"}));
+        assert_eq!(proved["public"]["winner"], "carrier-0");
         assert_eq!(
             proved["parameters"],
             json!({"shipper": "shipper-0", "miles": 100})

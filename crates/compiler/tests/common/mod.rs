@@ -3,7 +3,7 @@ pub mod examples;
 use bulkhead_compiler::{Options, Split};
 use bulkhead_engine::{Engine, rehearse};
 use bulkhead_language::{Diagnostic, Source};
-use bulkhead_workload::{Arbitrary, compare, evaluate};
+use bulkhead_workload::{Arbitrary, can_be_checked, differences};
 use std::sync::Arc;
 
 pub fn accepted(source: &str, options: Options) -> Split {
@@ -40,11 +40,9 @@ pub fn assert_split_equals_central(source: &str, title: &str) {
         let got = rehearse(&Engine::new(Arc::new(split.project())), &workload)
             .expect(title)
             .lines;
-        if !split.central().is_random() {
-            let differences = compare(
-                &evaluate(split.central(), &workload, 0).expect("its lists are short"),
-                &got,
-            );
+        if can_be_checked(split.central()) {
+            let differences =
+                differences(split.central(), &workload, &got).expect("its lists are short");
             assert!(
                 differences.is_empty(),
                 "{title}, naive: {naive}: {differences:#?}"

@@ -18,7 +18,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_language::ir::Program;
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_protocol::circuits::Cost;
-use bulkhead_workload::{Listing, ResultRow, Row, Tidewater, Workload, evaluate};
+use bulkhead_workload::{
+    Listing, Lots, ResultRow, Row, Tidewater, Workload, can_be_checked, evaluate_under,
+};
 use market::Market;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -85,6 +87,8 @@ pub struct SliceRound {
     expected: u64,
     /// For each of this slice's auctions, its number in the ledger, which a result may depend on.
     numbers: Vec<AuctionId>,
+    /// Those that its results show, under those numbers.
+    lots: Lots,
     /// This slice's rows that were not saved.
     unsaved: BTreeSet<RowName>,
 }
@@ -95,8 +99,10 @@ impl Slice {
             .map_err(|_| anyhow!("the program does not compile"))?;
         let interface = &central.interface;
         ensure!(
-            interface.state_key.is_none() && interface.group_key.is_none() && !central.is_random(),
-            "a slice checks each auction alone, so the rule must have no state, groups or chance"
+            interface.state_key.is_none()
+                && interface.group_key.is_none()
+                && can_be_checked(&central),
+            "a slice checks each auction alone, so the rule must have no state, groups or secret draws"
         );
         let market = Market::new(&load.whole, interface, load.slices)?;
         Ok(Self {
@@ -149,14 +155,21 @@ impl Slice {
         };
         let own = self.market.auction_numbers(round, self.index);
         let numbers: Vec<AuctionId> = own.map(number_of).collect();
+        let mut lines = played.lines;
+        // The market counts rounds without the one in which the first auctions are posted.
+        for line in &mut lines {
+            line.round = round;
+        }
+        let lots = Lots::published_in(&self.central, &lines);
         SliceRound {
             waits_us: (0..self.market.count_auctions(round))
                 .map(wait_us)
                 .collect(),
-            expected: self.expect(round, self.index, &numbers, &unsaved),
+            expected: self.expect(round, self.index, &numbers, &lots, &unsaved),
             figures: played.figures,
             heard,
             numbers,
+            lots,
             unsaved,
         }
     }
@@ -168,6 +181,7 @@ impl Slice {
         round: u64,
         slice: u32,
         numbers: &[AuctionId],
+        lots: &Lots,
         unsaved: &BTreeSet<RowName>,
     ) -> u64 {
         let mut column = Round {
@@ -193,7 +207,7 @@ impl Slice {
                 rows: rows[start(some[0].auction)..start(some[some.len() - 1].auction + 1)]
                     .to_vec(),
             };
-            sum(evaluate(&self.central, &part, 0)
+            sum(evaluate_under(&self.central, &part, lots, 0)
                 .expect("the load board's rules have short lists")
                 .iter()
                 .map(hash_outputs))
@@ -350,7 +364,7 @@ impl Slice {
                 .iter()
                 .any(|row| auctions.contains(&row.0) && !own.unsaved.contains(row));
             let expected = if is_stale {
-                self.expect(round, slice, &own.numbers, &unsaved)
+                self.expect(round, slice, &own.numbers, &own.lots, &unsaved)
             } else {
                 own.expected
             };

@@ -48,7 +48,7 @@ fn play(
             .filter(counts)
             .collect(),
     };
-    let results = evaluate(central, &market, 0).unwrap();
+    let results = bulkhead_workload::evaluate(central, &market, 1).unwrap();
 
     let report = |slice: &Slice| {
         let Round {

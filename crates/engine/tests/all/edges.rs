@@ -11,7 +11,7 @@ use crate::{
 use bulkhead_engine::{Engine, RoundSize, rehearse_with};
 use bulkhead_language::interface::SenderRole;
 use bulkhead_primitives::Party;
-use bulkhead_workload::{Arbitrary, Row, Workload, compare, evaluate};
+use bulkhead_workload::{Arbitrary, Row, Workload, differences};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 /// Around the sizes of blocks, counters, heats and words.
@@ -116,7 +116,7 @@ fn workload(engine: &Engine, rng: &mut StdRng) -> Workload {
 fn assert_agrees(source: &str, rng: &mut StdRng) {
     let engine = engine_for(source, FAR);
     let workload = workload(&engine, rng);
-    let expected = evaluate(&bulkhead_language::lower(source).unwrap(), &workload, 0).unwrap();
+    let central = bulkhead_language::lower(source).unwrap();
     for stands_for_more in [false, true, true] {
         let bids = *SHARD_BIDS.choose(rng).unwrap();
         let auctions = bids / [5, 200, 10_000].choose(rng).unwrap();
@@ -129,7 +129,10 @@ fn assert_agrees(source: &str, rng: &mut StdRng) {
         }
         let engine = engine.for_shard(shard).with_shape(shape);
         let run = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap();
-        if let Some(difference) = compare(&expected, &run.lines).first() {
+        if let Some(difference) = differences(&central, &workload, &run.lines)
+            .unwrap()
+            .first()
+        {
             panic!("{source}\n{shard:?}, {shape:?}:\n{difference}");
         }
     }

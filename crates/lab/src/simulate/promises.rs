@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     results::Head,
     sheet::{Bid, SheetId},
 };
-use bulkhead_workload::{ResultRow, Row, Standing, Workload, compare, evaluate};
+use bulkhead_workload::{ResultRow, Row, Standing, Workload, can_be_checked, differences};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Aftermath<'a> {
@@ -205,12 +205,12 @@ impl Aftermath<'_> {
 
     fn results_are_the_central_programs(&self, agreed: &Workload) -> Result<()> {
         let got = self.lines()?;
-        // Nobody can predict what a random program gives. That all its views agree has been
+        // Nobody can tell what a program with secret draws gives. That all its views agree has been
         // checked.
-        if self.exchange.central.is_random() {
+        if !can_be_checked(&self.exchange.central) {
             return Ok(());
         }
-        match compare(&evaluate(&self.exchange.central, agreed, 0)?, &got).first() {
+        match differences(&self.exchange.central, agreed, &got)?.first() {
             Some(difference) => bail!("a result is wrong:\n{difference}"),
             None => Ok(()),
         }

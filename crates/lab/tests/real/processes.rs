@@ -1,6 +1,6 @@
 //! `bulkhead-lab run`, on real processes.
 
-use bulkhead_workload::{ResultRow, Tidewater, compare, evaluate};
+use bulkhead_workload::{ResultRow, Tidewater, differences};
 use serde_json::{Value as Json, json};
 use std::{fs, process::Command};
 
@@ -51,10 +51,7 @@ fn clears_rightly_with_logs(options: &str) -> anyhow::Result<(Json, String)> {
         .map(serde_json::from_str)
         .collect::<Result<_, _>>()?;
     assert_eq!(
-        compare(
-            &evaluate(&program, &workload, 0).expect("its lists are short"),
-            &lines
-        ),
+        differences(&program, &workload, &lines).expect("its lists are short"),
         []
     );
     let report: Json = serde_json::from_slice(&fs::read(out.join("report.json"))?)?;

@@ -16,7 +16,7 @@ use bulkhead_protocol::{
 };
 use bulkhead_simulator::{Machine, Simulation, World};
 use bulkhead_worker::Health;
-use bulkhead_workload::{Arbitrary, compare, evaluate};
+use bulkhead_workload::{Arbitrary, differences};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -126,10 +126,12 @@ impl Trial {
                     lines,
                     ..
                 } = outcome.unwrap();
-                let differences = compare(
-                    &evaluate(&bulkhead_language::lower(self.source).unwrap(), &agreed, 0).unwrap(),
+                let differences = differences(
+                    &bulkhead_language::lower(self.source).unwrap(),
+                    &agreed,
                     &lines,
-                );
+                )
+                .unwrap();
                 assert!(differences.is_empty(), "{differences:?}");
                 played.record().await.unwrap().audit(&engine).unwrap();
                 assert!(

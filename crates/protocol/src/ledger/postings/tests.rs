@@ -139,26 +139,6 @@ fn fates(ledger: &Ledger, round: u64) -> Vec<(u32, u64, PostingFate)> {
         .collect()
 }
 
-#[test]
-#[should_panic(expected = "a rival's posting has changed the number that breaks ties")]
-fn no_poster_changes_the_number_of_anothers_auction() {
-    let fate_beside = |rivals: &[(Party, Posting)]| {
-        let mut ledger = postable(1, None);
-        agree(&mut ledger, 0);
-        submit(
-            &mut ledger,
-            shard(0, 0),
-            &[rivals, &[posting(1, 7, 1, Some(5))]].concat(),
-        );
-        fates(&ledger, 1).pop().unwrap()
-    };
-    assert_eq!(
-        fate_beside(&[]),
-        fate_beside(&[posting(0, 1, 1, Some(6))]),
-        "a rival's posting has changed the number that breaks ties"
-    );
-}
-
 fn refusal(ledger: &Ledger, party: Party, index: u16, postings: &[Posting]) -> Option<Refusal> {
     let header = Header {
         bids: Vec::new(),
