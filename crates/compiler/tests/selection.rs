@@ -117,7 +117,7 @@ fn changing_only_a_label_changes_the_mechanisms() {
         [(32, Signed, false)]
     );
     assert_eq!(
-        explained(&in_the_open(LANE)).mechanisms,
+        explained(&in_the_open(&LANE.replace("random(u32)", "7"))).mechanisms,
         [Replicated, Signed]
     );
 }
