@@ -164,8 +164,8 @@ async function trade(exchange, loads) {
   await time("Python: follow and bid on some", () => runTheIntegration(exchange, program.home));
   const bidder = `bidder ${exchange.home("carrier-0")} --round ${ROUND}`;
   const file = join(exchange.folder, "offers.csv");
-  const rows = many(loads, (auction) => [auction, 800, ...Object.values(TRUCK)]);
-  writeFileSync(file, [["auction", "linehaul", ...Object.keys(TRUCK)], ...rows].join("\n"));
+  const rows = many(loads, (auction) => [ROUND, auction, 800, ...Object.values(TRUCK)]);
+  writeFileSync(file, [["round", "auction", "linehaul", ...Object.keys(TRUCK)], ...rows].join("\n"));
   await time("command: bid on all", () => type(`${bidder} upload offers ${file}`));
 
   await Promise.all([

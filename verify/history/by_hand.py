@@ -116,8 +116,8 @@ class ByHand:
             if self.random.random() < 0.2:
                 self.lose_folder(party)
             price = next(self.prices) if self.random.random() < 0.85 else None
-            rows = [f"{auction},{slot},{CEILING + 111 * slot}\n" for slot in SLOTS_ABOVE_THE_CEILING]
-            table = f"auction,slot,price\n{auction},0,{price or ''}\n{''.join(rows)}"
+            rows = [f"{round_},{auction},{slot},{CEILING + 111 * slot}\n" for slot in SLOTS_ABOVE_THE_CEILING]
+            table = f"round,auction,slot,price\n{round_},{auction},0,{price or ''}\n{''.join(rows)}"
             is_killed = self.random.random() < 0.4
             seconds = self.random.uniform(0.01, min(took_s, 2)) if is_killed else PATIENCE_S
             start = time.monotonic()

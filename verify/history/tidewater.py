@@ -145,7 +145,7 @@ class Round:
         """With `crash_s`, a first attempt is killed after so long."""
         name = "offers" if party in self.carriers else "terms"
         columns = ["auction", "slot", *FIELDS[name]]
-        rows = [{column: bid[column] for column in columns} for bid in self.bids[party] if bid["version"] == version]
+        rows = [{"round": "1"} | {column: bid[column] for column in columns} for bid in self.bids[party] if bid["version"] == version]
         if not rows:
             return []
         words = ["--request-name", request_name, "upload", name, str(self.file(party, version, rows))]

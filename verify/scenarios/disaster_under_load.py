@@ -94,8 +94,8 @@ class Trial:
         self.run("admin list budget orders.csv")
 
     def upload(self, party: str, round_: int, name: str, column: str, values: list[int]) -> str:
-        rows = "".join(f"{auction},{value}\n" for auction, value in enumerate(values))
-        (self.site / f"{party}.csv").write_text(f"auction,{column}\n{rows}")
+        rows = "".join(f"{round_},{auction},{value}\n" for auction, value in enumerate(values))
+        (self.site / f"{party}.csv").write_text(f"round,auction,{column}\n{rows}")
         return f"bidder {party} --patience 3 --round {round_} upload {name} {party}.csv"
 
     def keep_bidding(self, carrier: int) -> None:

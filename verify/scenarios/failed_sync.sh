@@ -23,7 +23,7 @@ up || exit 2
 $B admin deploy --any-network "$EXAMPLES/lane.bh" &>/dev/null
 admit lane shipper-0 carrier-0 carrier-1 >/dev/null
 { echo round,auction,shipper,miles; seq -f 0,%g,shipper-0,100 0 1999; } >auctions.csv
-{ echo auction,linehaul,fuel,transit; seq -f %g,700,1,9 0 1999; } >offers.csv
+{ echo round,auction,linehaul,fuel,transit; seq -f 0,%g,700,1,9 0 1999; } >offers.csv
 $B admin list lane auctions.csv >/dev/null
 eventually 90 all_serve || exit 2
 $B bidder shipper-0 --round 0 bid terms 0 "$TERMS" >/dev/null || exit 2

@@ -266,8 +266,8 @@ test("on the demo's whole board a load can be won, and a read-only colleague is 
   await see("#bidding h2", "2,000 open auctions");
   const [{ parameters }] = await ask("rounds/1/auctions");
   await offerFile([
-    "auction,linehaul,fuel,transit,trailer,payload,available",
-    `0,100,0,1,${parameters.equipment},45000,2020-01-01`,
+    "round,auction,linehaul,fuel,transit,trailer,payload,available",
+    `1,0,100,0,1,${parameters.equipment},45000,2020-01-01`,
   ]);
   await answer("I understand");
   await answer("Send the file");

@@ -1,7 +1,7 @@
 // No click bids or posts what nobody meant, and no failure goes unseen. All under the freight rule.
 
 import assert from "node:assert/strict";
-import { readFileSync, utimesSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
 import { DESKTOP, PHONE, handsOn, holdRequests, isInSight, nodes, openPage, root, run, until, visitAgain } from "./visit.js";
@@ -17,9 +17,9 @@ const LOAD = {
   weight: 18_000,
 };
 const TERMS = { reserve: "2000", max_transit: 48 };
-const OFFERS = "auction,linehaul,fuel,transit,trailer,payload,available";
+const OFFERS = "round,auction,linehaul,fuel,transit,trailer,payload,available";
 const POSTINGS = "reference,origin,destination,distance,pickup,equipment,weight,terms.reserve,terms.max_transit";
-const offerRow = (auction, price) => `${auction},${price},0.40,12,Van,45000,2020-01-01`;
+const offerRow = (auction, price) => `1,${auction},${price},0.40,12,Van,45000,2020-01-01`;
 const postingRow = (reference, origin = "Dallas", reserve = 2000) =>
   `${reference},${origin},Laredo,430,2099-03-02,Van,18000,${reserve},48`;
 
@@ -113,7 +113,6 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     const loads = await ask("rounds/1/auctions");
     const fair = (auction) => offerRow(auction, loads[auction].parameters.distance * 2);
     writeFileSync(file, [OFFERS, ...[0, 1, 2, 3, 4].map(fair), offerRow(5, 2)].join("\n"));
-    utimesSync(file, new Date("2020-01-01"), new Date("2020-01-01"));
     await offerFile(file);
     await see("dialog", /Send 6 bids to round 1\?.*replaces 1 bid.*Line 7: Your linehaul is \$2\.00/);
     await see("dialog", loads[0].parameters.origin);
@@ -127,11 +126,11 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await page.reload();
     await see("#bidding h2", "30 open auctions");
     await offerFile(file);
-    await see("dialog", "This file may be older than round 2.");
+    await see(".outcome li", "the file is sent to round 2");
     assert.deepEqual(await ask("rounds/2/bids"), []);
   });
 
-  test("a file that missed its close is refused in the next round (open bug 1404, expected to fail)", async (context) => {
+  test("a file that missed its close is refused in the next round", async (context) => {
     const visit = await carrier(context);
     const { page, see, offerFile, answer, folder } = visit;
     const file = join(folder, "offers.csv");
@@ -145,10 +144,7 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await page.reload();
     await see("#bidding h2", "30 open auctions");
     await offerFile(file);
-    const reply = page.getByText(/Send 5 bids to round 2|were sent to round 1 before/).first();
-    const words = await reply.innerText();
-    const message = "a late file is offered for other loads";
-    assert.throws(() => assert.match(words, /were sent to round 1 before/, message), { message });
+    await see(".outcome li", "the file is sent to round 2");
   });
 
   test("the board turns with the clock, even while the last round's bids are on their way", async (context) => {
@@ -178,13 +174,12 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.equal(await top(), before);
   });
 
-  test("a tab that has seen no close doubts an old file too", async (context) => {
+  test("a file that names neither round nor load is refused", async (context) => {
     const { see, offerFile, folder } = await carrier(context);
     const file = join(folder, "offers.csv");
-    writeFileSync(file, [OFFERS, offerRow(1, 2400)].join("\n"));
-    utimesSync(file, new Date("2020-01-01"), new Date("2020-01-01"));
+    writeFileSync(file, [OFFERS, offerRow(1, 2400)].map((line) => line.replace(/^\w+,/, "")).join("\n"));
     await offerFile(file);
-    await see("dialog", "This file may be older than round 1.");
+    await see("#bidding .outcome", "names neither its round nor its loads");
   });
 
   test("the second half of a double click presses no button that has moved under it", async (context) => {

@@ -158,8 +158,8 @@ describe("a shipper's postings", { concurrency: 2 }, () => {
   test("a carrier is asked before a file undoes a withdrawal, and a dropped load is not among its gains", async (context) => {
     const { page, ask, see, answer, upload, tab, close } = await visitAgain(context, "--confirm", "--auctions", "5");
     const loads = await ask("rounds/1/auctions");
-    const offer = (auction) => `${auction},${Object.values({ ...TRUCK, trailer: loads[auction].parameters.equipment })}`;
-    const file = [`auction,${Object.keys(TRUCK)}`, offer(0), offer(1)];
+    const offer = (auction) => `1,${auction},${Object.values({ ...TRUCK, trailer: loads[auction].parameters.equipment })}`;
+    const file = [`round,auction,${Object.keys(TRUCK)}`, offer(0), offer(1)];
     await see("#bidding h2", "5 open auctions");
     await upload(file);
     await see("#tally", "2 saved");

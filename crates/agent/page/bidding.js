@@ -26,7 +26,6 @@ import {
   withUnits,
 } from "./parts.js";
 import { learnListedNames } from "./profiles.js";
-import { recall, remember } from "./preferences.js";
 import { giveNotice } from "./questions.js";
 import { Search } from "./search.js";
 import { Upload } from "./upload.js";
@@ -62,7 +61,6 @@ export class Bidding {
   #isConnected = true;
   #earlierBids = [];
   // By this machine's clock, when this tab first saw the open round.
-  #openedAt = 0;
   #chosen = null;
   // The auction to choose once it is listed.
   #awaited = null;
@@ -234,9 +232,6 @@ export class Bidding {
     const lost = this.#chosen && make("p.wait", `Bidding in auction ${this.#chosen.auction} has closed.`);
     if (this.#window.round === undefined) this.#recall(window.round);
     else this.#earlierBids = [...this.#pricedBids(), ...this.#earlierBids].slice(0, EARLIER_BIDS_WANTED);
-    const seen = recall("opening");
-    this.#openedAt = seen?.round === window.round ? seen.time : Date.now();
-    remember("opening", { round: window.round, time: this.#openedAt });
     // A request about a round that is over may wait long, and must not hold up those about this one.
     if (window.round !== this.#window.round) this.#isListing = this.#isChecking = false;
     this.#window = window;
@@ -429,27 +424,28 @@ export class Bidding {
   }
 
   #upload(input) {
-    const columns = ["auction", ...(input.slots > 1 ? ["slot"] : []), ...fieldsOf(input).map(([name]) => name)];
+    const keys = ["round", "auction", ...(input.slots > 1 ? ["slot"] : [])];
+    const columns = [...keys, ...fieldsOf(input).map(([name]) => name)];
     return new Upload({
       heading: `Upload ${inWords(input.name)}`,
       advice: [
         "A CSV file with the columns ",
         make("code", columns.join(", ")),
-        ". A row with only its auction withdraws.",
+        ". A row with only its round and its auction withdraws.",
       ],
       warning: exposure(input),
       template: input.csv_template,
       fileName: `${input.name}.csv`,
       noun: "bid",
       pathOf: (round) => `rounds/${round}/bids/${input.name}`,
-      review: (rows, file) => this.#review(input, rows, file),
+      review: (rows) => this.#review(input, rows),
       doubts: () => ({ revive: true }),
       mayGo: giveNotice,
     });
   }
 
   // What the user should know of a file's rows before they are sent.
-  #review(input, rows, file) {
+  #review(input, rows) {
     const listed = new Map(this.auctions.map((it) => [it.auction, it.parameters]));
     const bids = rows.filter((it) => it.value !== null).map((it) => ({ ...it, parameters: listed.get(it.auction) }));
     const isHeld = ({ auction, slot }) =>
@@ -466,8 +462,6 @@ export class Bidding {
         show(withUnits(bid.value, input.schema)),
       ],
       warnings: [
-        file.lastModified < this.#openedAt &&
-          `This file may be older than round ${this.#window.round}. Auctions are numbered anew in each round.`,
         replaced > 0 && `It replaces ${count(replaced, "bid")} that you have made.`,
         withdrawn > 0 && `It withdraws ${count(withdrawn, "bid")}.`,
         ...doubtsOfRows(this.#program, input, bids.filter((it) => it.parameters), this.otherBids(input)),

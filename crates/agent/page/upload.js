@@ -25,7 +25,7 @@ const SAMPLES_SHOWN = 3;
  * @property {string} fileName The template's.
  * @property {"bid" | "posting"} noun
  * @property {(round: number) => string} pathOf
- * @property {(rows: Value[], file: File) => Review} review
+ * @property {(rows: Value[]) => Review} review
  * @property {import("./loads.js").SpanFields} [span] If it is filled in, the rows are loads.
  * @property {(areLoads: boolean) => Record<string, boolean>} [doubts] The flags that are asked for after the preview.
  * @property {() => Promise<boolean>} [mayGo] Asked first.
@@ -106,7 +106,7 @@ export class Upload {
     const reading = await send({ ...change, query: { ...span, ...doubts?.(Boolean(span)), dry_run: true } });
     if (!reading) return;
     if (round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
-    const review = this.#options.review(reading.rows, file);
+    const review = this.#options.review(reading.rows);
     if (!(await this.#confirm(round, review, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
     const given = review.revived?.length ? { revive: true } : null;
     const sent = await send({ ...change, query: span ?? { wait_ms: 0, ...given } });

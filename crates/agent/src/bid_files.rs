@@ -1,109 +1,11 @@
-//! Two slips with a file of bids, which the agent and `bidder upload` both look for.
-//!
-//! A file that is sent again in a later round would bid on whatever has its numbers then. One that is sent again in
-//! its own round would bring back the bids that have been withdrawn since.
+//! A slip with a file of bids, which the agent and `bidder upload` both look for: one that is sent again in its own
+//! round would bring back the bids that have been withdrawn since.
 
-use crate::files;
-use bulkhead_client::{Client, Error, Fate, Listing, Order};
+use bulkhead_client::{Client, Error, Fate, Order};
 use bulkhead_primitives::Window;
-use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    path::Path,
-    time::Duration,
-};
-use tokio::sync::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub const REVIVED: &str = "it would bring back a bid that has been withdrawn";
-
-/// How long the refusal of a late file may wait for its round's listing, which operators forget.
-pub const LATE_PATIENCE: Duration = Duration::from_secs(2);
-
-const SKETCHES_FILE: &str = "bid-files.json";
-const SKETCHES_MAX: usize = 200;
-const SAMPLE_ROWS: usize = 16;
-
-/// A bottom-k sample of a file's rows (MinHash; Broder, 1997), by which an edited copy is known too.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Sketch {
-    round: u64,
-    rows: usize,
-    /// The lowest of [`BidFile::rows`].
-    sample: Vec<(u64, u64)>,
-}
-
-/// A file as it is sent to one round.
-pub struct BidFile {
-    round: u64,
-    /// By each row's hash, that of the parameters which its auction has in this round.
-    rows: BTreeMap<u64, u64>,
-}
-
-fn hash(value: &impl Serialize) -> u64 {
-    let hash = blake3::hash(&serde_json::to_vec(value).unwrap_or_default());
-    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
-}
-
-/// A damaged file is made anew, since it has nothing that a bid needs.
-async fn sketches(home: &Path) -> VecDeque<Sketch> {
-    let read = files::read_checked(&home.join(SKETCHES_FILE)).await;
-    read.ok().flatten().unwrap_or_default()
-}
-
-impl BidFile {
-    /// Withdrawals are left out. They have no price, so a new one looks just like any old one with its number.
-    pub fn new(round: u64, orders: &[Order], listing: &Listing) -> Self {
-        let row = |it: &Order| {
-            let parameters = &listing.get(&it.auction)?[..];
-            let row = (it.auction, it.input, it.slot, it.value.as_ref()?);
-            Some((hash(&row), hash(&parameters)))
-        };
-        let rows = orders.iter().filter_map(row).collect();
-        Self { round, rows }
-    }
-
-    /// For a file that names neither its round nor its loads. It fails if this folder has had much the same rows for
-    /// other loads. A program that writes a new file for each round passes.
-    pub async fn check_not_old(&self, home: &Path) -> Result<(), String> {
-        match sketches(home).await.iter().find(|it| self.is_copy_of(it)) {
-            Some(Sketch { round, .. }) => Err(format!(
-                "these rows were sent to round {round} before, where their numbers stood for other auctions. If they are meant for this round's, add a column `round` that says {}",
-                self.round
-            )),
-            None => Ok(()),
-        }
-    }
-
-    fn is_copy_of(&self, old: &Sketch) -> bool {
-        let has_moved =
-            |(row, meant): &&(u64, u64)| self.rows.get(row).is_some_and(|it| it != meant);
-        let moved = old.sample.iter().filter(has_moved).count();
-        let may_be_chance = moved == 1 && old.rows.max(self.rows.len()) > 2;
-        // By the sample, that goes for most rows of the shorter file.
-        !may_be_chance && 2 * moved * old.rows > old.sample.len() * old.rows.min(self.rows.len())
-    }
-
-    /// One that has come too late is noted too, since that is the likeliest to be sent to the next round.
-    pub async fn note(&self, home: &Path) {
-        static WRITING: Mutex<()> = Mutex::const_new(());
-        let lowest = self.rows.iter().take(SAMPLE_ROWS);
-        let sketch = Sketch {
-            round: self.round,
-            rows: self.rows.len(),
-            sample: lowest.map(|(row, meant)| (*row, *meant)).collect(),
-        };
-        let _writing = WRITING.lock().await;
-        let mut all = sketches(home).await;
-        if self.rows.is_empty() || all.contains(&sketch) {
-            return;
-        }
-        all.push_front(sketch);
-        all.truncate(SKETCHES_MAX);
-        if let Err(error) = files::write_checked(home.join(SKETCHES_FILE), &all).await {
-            tracing::warn!("{error:#}");
-        }
-    }
-}
 
 /// The indexes of the orders that repeat a bid whose slot has been withdrawn since. Another value is a new bid.
 /// Where this folder cannot read the earlier bid, any value may repeat it.

@@ -73,8 +73,12 @@ impl Guard {
 /// Empty if there is none.
 pub fn token_in(headers: &HeaderMap) -> &[u8] {
     let shown = headers.get(header::AUTHORIZATION);
-    let token = shown.and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
-    token.unwrap_or_default()
+    const SCHEME: &[u8] = b"Bearer ";
+    match shown.and_then(|it| it.as_bytes().split_at_checked(SCHEME.len())) {
+        // RFC 9110, section 11.1, lets a scheme have any case.
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case(SCHEME) => token.trim_ascii_start(),
+        _ => &[],
+    }
 }
 
 pub fn unauthorized(advice: &str) -> Response {
@@ -120,4 +124,21 @@ pub async fn refuse_strangers(
         (FOR_THE_PAGE, unauthorized(ADVICE)).into_response()
     };
     protect(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_scheme_may_have_any_case_and_the_token_keeps_its_own() {
+        let token = |written: &str| {
+            let header = (header::AUTHORIZATION, written.parse().unwrap());
+            token_in(&HeaderMap::from_iter([header])).to_vec()
+        };
+        for written in ["Bearer aB", "bearer aB", "BEARER  aB"] {
+            assert_eq!(token(written), b"aB");
+        }
+        assert_eq!(token("Basic aBcd"), b"");
+    }
 }

@@ -233,7 +233,7 @@ mod tests {
 
     #[test]
     fn a_spreadsheet_is_read_as_it_was_saved() {
-        let read = csv("\u{feff}fuel,auction,linehaul,transit\r\n2, 3 ,1,4\r\n,5,,\r\n");
+        let read = csv("\u{feff}fuel,auction,linehaul,transit,round\r\n2, 3 ,1,4,0\r\n,5,,,0\r\n");
         assert_eq!(
             read,
             json!([[3, 0, {"fuel": 2, "linehaul": 1, "transit": 4}], [5, 0, null]])
@@ -243,20 +243,20 @@ mod tests {
     #[test]
     fn every_bad_row_is_named_by_its_line() {
         let lines = [
-            "auction,linehaul,fuel,transit",
-            "0,1,1,1",
+            "round,auction,linehaul,fuel,transit",
+            "0,0,1,1,1",
             "",
-            "1,1,1,256",
-            "10,1,1,1",
-            "0,2,2,2",
-            "2,1",
-            "x,1,1,1",
+            "0,1,1,1,256",
+            "0,10,1,1,1",
+            "0,0,2,2,2",
+            "0,2,1",
+            "0,x,1,1,1",
         ];
         let expected = json!([
             {"row": 4, "error": "in `transit`: expected a whole number from 0 to 255, found 256"},
             {"row": 5, "error": "this round has no auction 10"},
             {"row": 6, "error": "row 2 is for the same auction and slot"},
-            {"row": 7, "error": "it has 2 cells, and the first line has 4"},
+            {"row": 7, "error": "it has 3 cells, and the first line has 5"},
             {"row": 8, "error": "in `auction`: expected an auction's number, found x"},
         ]);
         assert_eq!(csv(&lines.join("\n"))["rows"], expected);
@@ -267,7 +267,10 @@ mod tests {
     fn a_row_that_describes_another_auction_is_refused() {
         let header = "auction,linehaul,fuel,transit,shipper,miles";
         let right = format!("{header}\n0,1,1,1,Shipper-0,100\n");
-        assert_eq!(csv(&right), csv("auction,linehaul,fuel,transit\n0,1,1,1"));
+        assert_eq!(
+            csv(&right),
+            csv("round,auction,linehaul,fuel,transit\n0,0,1,1,1")
+        );
         let rows = &csv(&format!("{right}1,1,1,1,,250\n"))["rows"];
         let error = "`miles` is 250 here, but auction 1 has 100; the file may be for another round";
         assert_eq!(rows[0]["row"], 3);

@@ -8,6 +8,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use bulkhead_language::json_text;
 use serde_json::Value;
 use std::sync::Arc;
 
@@ -42,7 +43,8 @@ pub async fn refuse_unknown_options(
     Problem::new(StatusCode::BAD_REQUEST, reason).into_response()
 }
 
-pub async fn refuse_too_many_values(request: Request, next: Next) -> Response {
+/// Bounds a body's values, and gives the route its JSON in the one form of [`json_text::parse`].
+pub async fn check_body(request: Request, next: Next) -> Response {
     let (head, body) = request.into_parts();
     let body = match Bytes::from_request(Request::from_parts(head.clone(), body), &()).await {
         Ok(body) => body,
@@ -51,5 +53,13 @@ pub async fn refuse_too_many_values(request: Request, next: Next) -> Response {
     if let Err(problem) = orders::check_size(&body) {
         return problem.into_response();
     }
+    let body = match json_text::parse(&body) {
+        Ok(json) => json.to_string().into(),
+        Err(error) if error.is_data() => {
+            return Problem::invalid(format!("nothing was done, because {error}")).into_response();
+        }
+        // It is a file, or else its route will say what it expected.
+        Err(_) => body,
+    };
     next.run(Request::from_parts(head, body.into())).await
 }

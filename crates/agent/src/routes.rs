@@ -104,14 +104,14 @@ pub fn api(context: Arc<AgentContext>) -> Router {
     // The program's own types are known once the operators have welcomed the agent.
     let describe = async move || {
         let mut description = Value::clone(&description);
-        schemas::widen(&mut description);
+        schemas::complete(&mut description);
         if let Some(bidder) = context.bidder.borrow().as_ref() {
             schemas::specialise(&mut description, &bidder.description);
         }
         Json(description)
     };
     api.route("/openapi.json", get(describe))
-        .route_layer(from_fn(request_checks::refuse_too_many_values))
+        .route_layer(from_fn(request_checks::check_body))
         .route_layer(refuse_unknown_options)
         .layer(from_fn(caller::refuse_changes_by_readers))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
@@ -306,7 +306,6 @@ pub async fn send(
     let Parsed { rows, notes } = read(interface, &interface.inputs[usize::from(input)])?;
     bidder.check_no_terms_of_loads(round, input, &rows).await?;
     let upload = Upload {
-        home: &context.home,
         may_revive: options.revive,
     };
     let request = BidRequest {
@@ -328,9 +327,11 @@ pub async fn send(
 }
 
 pub fn is_csv(headers: &HeaderMap) -> bool {
-    headers
-        .get(header::CONTENT_TYPE)
-        .is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"))
+    headers.get(header::CONTENT_TYPE).is_some_and(|kind| {
+        kind.as_bytes()
+            .to_ascii_lowercase()
+            .starts_with(b"text/csv")
+    })
 }
 
 pub fn respond(mut sent: Sent, notes: Vec<String>) -> Result<Response, Problem> {
@@ -353,10 +354,10 @@ pub fn respond(mut sent: Sent, notes: Vec<String>) -> Result<Response, Problem> 
 
 /// Send, amend or withdraw many bids
 ///
-/// A CSV file has the columns `auction`, `slot` if need be, and the input's fields, as the input's
+/// A CSV file has the columns `round`, `auction`, `slot` if need be, and the input's fields, as the input's
 /// `csv_template` shows. A row whose fields are all empty withdraws. If any row is wrong, none is sent.
-/// A column `round`, or one that is named after a parameter, must agree with the auction. A file that has neither
-/// gets 409 if its rows were sent before, for other auctions.
+/// A column `round`, or one that is named after a parameter, must agree with the auction. A row that has neither
+/// is refused, since each round numbers its auctions afresh.
 /// A repeat without an `Idempotency-Key` replaces the same bids, and counts against the quota again.
 #[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Options, Naming), responses(Sending),
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]

@@ -106,12 +106,58 @@ pub fn specialise(openapi: &mut Value, program: &Description) {
     });
 }
 
+/// Adds what the routes' own types cannot say.
+pub fn complete(openapi: &mut Value) {
+    widen(openapi);
+    describe_dry_runs(openapi);
+    // Generators of clients take a tuple's length as a count, and not as the schema `false`.
+    visit(openapi, &|part| {
+        if part["items"] == false {
+            let length = part["prefixItems"].as_array().map_or(0, Vec::len);
+            part["minItems"] = length.into();
+            part["maxItems"] = length.into();
+            part.as_object_mut().map(|it| it.shift_remove("items"));
+        }
+    });
+}
+
+/// With `dry_run`, a request that would send rows is answered with those rows instead.
+fn describe_dry_runs(openapi: &mut Value) {
+    openapi["components"]["schemas"]["ReadBack"] = json!({
+        "type": "object",
+        "description": "The answer with `dry_run`. Nothing was sent.",
+        "required": ["rows", "notes"],
+        "properties": {
+            "rows": {"type": "array", "items": {"type": "object"}, "description": "Each as it was understood."},
+            "notes": {"type": "array", "items": {"type": "string"}, "description": "What was passed over in a CSV file."},
+        },
+    });
+    let reference = |name: &str| json!({"$ref": format!("#/components/schemas/{name}")});
+    visit(&mut openapi["paths"], &|operation| {
+        let mut options = operation["parameters"].as_array().into_iter().flatten();
+        if options.any(|it| it["name"] == "dry_run")
+            && let Some(answer) = operation.pointer_mut("/responses/200/content/application~1json/schema")
+            // A standing bid has a preview of its own.
+            && *answer != reference("KeptOrPreviewed")
+        {
+            *answer = json!({"oneOf": [answer.take(), reference("ReadBack")]});
+        }
+    });
+}
+
 /// Says of the API's own fields that can use all 64 bits that they may be strings.
-pub fn widen(openapi: &mut Value) {
+fn widen(openapi: &mut Value) {
     let wide = digits::integer_schema(0, u64::MAX.into());
     let widen = |schema: &mut Value| {
-        if let (Value::Object(schema), Value::Object(wide)) = (schema, &wide) {
-            schema.extend(wide.clone());
+        let mut wide = wide.clone();
+        if schema["type"]
+            .as_array()
+            .is_some_and(|it| it.contains(&"null".into()))
+        {
+            wide["type"] = json!(["integer", "string", "null"]);
+        }
+        if let (Value::Object(schema), Value::Object(wide)) = (schema, wide) {
+            schema.extend(wide);
         }
     };
     visit(openapi, &|part| {

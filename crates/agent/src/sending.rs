@@ -2,7 +2,7 @@
 
 use crate::{
     arrivals::{Arrival, SlotId},
-    bid_files::{self, BidFile},
+    bid_files,
     bidder::{Bidder, TIMEOUT},
     bids::{BidStatus, canonical_value, judge},
     confirming,
@@ -19,7 +19,6 @@ use serde::Serialize;
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -29,27 +28,18 @@ use utoipa::ToSchema;
 type Sheets = BTreeMap<SheetId, Arc<SheetWithValues>>;
 
 /// Bids for one input of one round.
-pub struct BidRequest<'a> {
+pub struct BidRequest {
     pub name: Option<RequestName>,
     pub round: u64,
     pub input: u8,
     pub rows: Rows,
     /// Set if the rows are a CSV file's.
-    pub upload: Option<Upload<'a>>,
+    pub upload: Option<Upload>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Upload<'a> {
-    /// The folder, which knows the earlier files.
-    pub home: &'a Path,
+pub struct Upload {
     pub may_revive: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Run {
-    /// The folder keeps no note of the file.
-    Dry,
-    Real,
 }
 
 /// One row of a request, as the agent has understood it.
@@ -133,17 +123,13 @@ impl Bidder {
     }
 
     /// The request's orders, and whether it is a repeat. Or else all that is wrong with it.
-    async fn check_request(
-        &self,
-        request: &BidRequest<'_>,
-        run: Run,
-    ) -> Result<(Vec<Order>, bool), Problem> {
+    async fn check_request(&self, request: &BidRequest) -> Result<(Vec<Order>, bool), Problem> {
         let window = self.window_of(request.round, request.input);
         let unchecked = || orders::unchecked(&request.rows, request.input);
         if self.is_repeat(window, request.name).await? {
             return Ok((unchecked()?, true));
         }
-        let problem = match self.check_new_request(window, request, run).await {
+        let problem = match self.check_new_request(window, request).await {
             Ok(orders) => return Ok((orders, false)),
             Err(problem) => problem,
         };
@@ -173,8 +159,7 @@ impl Bidder {
     async fn check_new_request(
         &self,
         window: Window,
-        request: &BidRequest<'_>,
-        run: Run,
+        request: &BidRequest,
     ) -> Result<Vec<Order>, Problem> {
         let BidRequest {
             round,
@@ -182,38 +167,8 @@ impl Bidder {
             ref rows,
             ..
         } = *request;
-        let checked = self.check_bids(round, input, rows).await;
-        let Some(Upload { home, may_revive }) = request.upload else {
-            return checked;
-        };
-        let file_of = async |orders: &[Order]| {
-            let listing = self.listed_among(round, &orders::auctions_of(rows)).await;
-            listing.map(|listing| BidFile::new(round, orders, &listing))
-        };
-        if checked.is_err()
-            && run == Run::Real
-            && window < self.calendar().open
-            && let Ok(orders) = orders::unchecked(rows, input)
-            && let Some(Ok(late)) = self
-                .host
-                .timeout(bid_files::LATE_PATIENCE, file_of(&orders))
-                .await
-        {
-            late.note(home).await;
-        }
-        let orders = checked?;
-        let file = file_of(&orders).await?;
-        let mut bids = rows.iter().flat_map(|(_, bid)| bid);
-        if bids.all(|bid| bid.description.fits_any_round()) {
-            let checked = file.check_not_old(home).await;
-            checked.map_err(|why| {
-                Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {why}"))
-            })?;
-        }
-        if run == Run::Real {
-            file.note(home).await;
-        }
-        if may_revive {
+        let orders = self.check_bids(round, input, rows).await?;
+        if request.upload.is_none_or(|upload| upload.may_revive) {
             return Ok(orders);
         }
         let revived = bid_files::revived(&self.client, window, &orders);
@@ -249,13 +204,13 @@ impl Bidder {
     }
 
     /// What [`Self::send`] would send.
-    pub async fn read_back(&self, request: BidRequest<'_>) -> Result<Vec<ReadBid>, Problem> {
+    pub async fn read_back(&self, request: BidRequest) -> Result<Vec<ReadBid>, Problem> {
         let BidRequest {
             name, round, input, ..
         } = request;
         let numbers: Vec<_> = request.rows.iter().map(|row| row.0).collect();
         let window = self.window_of(round, input);
-        let (orders, is_repeat) = self.check_request(&request, Run::Dry).await?;
+        let (orders, is_repeat) = self.check_request(&request).await?;
         let orders = if is_repeat {
             // A repeat signs nothing, and is refused if its slots differ.
             let repeated = self.client.submit_named(window, name, orders.clone()).await;
@@ -282,7 +237,7 @@ impl Bidder {
     pub async fn send(
         &self,
         arrival: Arrival,
-        request: BidRequest<'_>,
+        request: BidRequest,
         wait: Duration,
     ) -> Result<Sent, Problem> {
         let BidRequest {
@@ -308,7 +263,7 @@ impl Bidder {
             if arrival.is_click() {
                 seen = Some(self.sheets_of_other_folders(round).await?);
             }
-            let (orders, is_repeat) = self.check_request(&request, Run::Real).await?;
+            let (orders, is_repeat) = self.check_request(&request).await?;
             drop(request);
             if !is_repeat {
                 let can_win = orders.iter().any(|it| it.value.is_some());

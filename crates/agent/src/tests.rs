@@ -37,7 +37,7 @@ async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
 }
 
 /// For round 0.
-fn request_of(input: u8, rows: crate::orders::Rows) -> crate::sending::BidRequest<'static> {
+fn request_of(input: u8, rows: crate::orders::Rows) -> crate::sending::BidRequest {
     crate::sending::BidRequest {
         name: None,
         round: 0,

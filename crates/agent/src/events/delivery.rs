@@ -83,13 +83,26 @@ impl Sender {
             .header("webhook-signature", signature)
             .body(body)?;
         let answer = timeout(ANSWER_TIMEOUT, self.begin(request)?).await;
-        let answer = answer.context("the receiver did not answer in time")??;
+        let answer = answer.context("the receiver did not answer in time")?;
+        let answer = answer.map_err(|error| explain(error.into()))?;
         let status = answer.status();
         let rest = to_bytes(Body::new(answer.into_body()), BODY_BYTES_MAX);
         timeout(BODY_TIMEOUT, rest).await.ok();
         ensure!(status.is_success(), "the receiver answered {status}");
         Ok(())
     }
+}
+
+/// `openssl req -x509` marks a self-signed certificate as an authority, which may not also be a server.
+fn explain(error: anyhow::Error) -> anyhow::Error {
+    // The library gives this cause no type that could be matched.
+    if format!("{error:#}").contains("CaUsedAsEndEntity") {
+        return error.context(
+            "the receiver's certificate is marked as an authority; sign it with a separate one, \
+             or make it with `-addext basicConstraints=CA:FALSE`",
+        );
+    }
+    error
 }
 
 impl Webhook {

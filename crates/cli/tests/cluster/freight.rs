@@ -29,6 +29,7 @@ fn upload(agent: &Agent, input: usize, rows: &str) -> (u16, Json) {
     let program = agent.until("/v1/program", Json::is_object);
     let input = &program["inputs"][input];
     let name = input["name"].as_str().unwrap();
+    let rows = String::from_iter(rows.lines().map(|row| format!("0,{row}\n")));
     agent.upload(
         &format!("POST /v1/rounds/0/bids/{name}?wait_ms=300000"),
         &format!("{}{rows}", input["csv_template"].as_str().unwrap()),
@@ -140,7 +141,11 @@ fn loads_are_awarded_in_dollars_and_only_the_shipper_learns_the_backup() {
     let template = bulkhead("bidder {} template offers", &[&unsuited]).succeeds();
     assert!(template.contains("linehaul (dollars),fuel (dollars per mile)"));
     let file = folder.path().join("offers.csv");
-    fs::write(&file, template + "0,0,$900,0,12,Flatbed,48000,2027-01-01\n").unwrap();
+    fs::write(
+        &file,
+        template + "0,0,0,$900,0,12,Flatbed,48000,2027-01-01\n",
+    )
+    .unwrap();
     bulkhead("bidder {} --round 0 upload offers {}", &[&unsuited, &file]).succeeds();
 
     // The shipper posts a load for the next round.

@@ -92,7 +92,8 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
     let upload = |text| with_file(text, as_party("carrier-0", "--round 0 upload offers"));
     assert!(upload("auction\n0\n").contains("lacks `linehaul`"));
     assert!(
-        upload("auction,linehaul,fuel,transit\n\n0,1,1,256\n").contains("line 3: in `transit`")
+        upload("round,auction,linehaul,fuel,transit\n\n0,0,1,1,256\n")
+            .contains("line 3: in `transit`")
     );
     let list = bulkhead("admin list lane --cluster {}", &[&cluster]);
     assert!(
@@ -221,7 +222,7 @@ fn uploads(workload: &Workload, home: impl Fn(Party) -> std::path::PathBuf) -> V
         };
         let header = || {
             format!(
-                "auction,slot,{}\n",
+                "round,auction,slot,{}\n",
                 fields.keys().cloned().collect::<Vec<_>>().join(",")
             )
         };
@@ -231,7 +232,7 @@ fn uploads(workload: &Workload, home: impl Fn(Party) -> std::path::PathBuf) -> V
             .collect::<Vec<_>>()
             .join(",");
         *files.entry((row.party, row.input)).or_insert_with(header) +=
-            &format!("{},{},{cells}\n", row.auction, row.slot);
+            &format!("0,{},{},{cells}\n", row.auction, row.slot);
     }
     let upload = |((party, input), text): ((Party, usize), String)| {
         let (file, input) = (

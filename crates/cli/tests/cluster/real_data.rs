@@ -51,7 +51,7 @@ shipper-0,Montréal,2028-02-27,"{""Reefer"": -5}"
 
     // Another carrier undercuts it in the first auction, from a file.
     let file = cluster.join("trucks.csv");
-    let rows = "auction,equipment,city,ready,price\n0,Van,60601,2028-02-26,800\n";
+    let rows = "round,auction,equipment,city,ready,price\n0,0,Van,60601,2028-02-26,800\n";
     fs::write(&file, rows).unwrap();
     let rival = cluster.join("bidders/carrier-1");
     bulkhead("bidder {} upload trucks {} --round 0", &[&rival, &file]).succeeds();

@@ -195,8 +195,9 @@ fn a_posters_terms_and_awards_have_its_reference() {
     assert_eq!(reserves(), json!({"41": 5000, "42": null}));
 
     let (carrier, _running) = agent_of(cluster, "carrier-0");
-    let offers =
-        format!("auction,linehaul,fuel,transit,note\n{kept},10,0,1,hot\n{dropped},10,0,1,\n");
+    let offers = format!(
+        "round,auction,linehaul,fuel,transit,note\n1,{kept},10,0,1,hot\n1,{dropped},10,0,1,\n"
+    );
     let (status, sent) = carrier.upload("POST /v1/rounds/1/bids/offers?wait_ms=300000", &offers);
     assert_eq!(
         (status, &sent["notes"]),

@@ -77,7 +77,7 @@ fn a_cap_on_wins_outlasts_crashes_and_an_old_disk() {
         .arg("-a")
         .args([&agent.home, &path("old")])
         .succeeds();
-    let outbidding = format!("auction,price\n{},15\n", bids[0]["auction"]);
+    let outbidding = format!("round,auction,price\n0,{},15\n", bids[0]["auction"]);
     fs::write(path("rival.csv"), outbidding).unwrap();
     bulkhead(
         "bidder {} --round 0 upload bids {}",

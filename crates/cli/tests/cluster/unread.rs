@@ -42,7 +42,11 @@ fn a_sheet_that_is_not_saved() {
 
     // The quota has room for one of these.
     let offers = dir.join("offers.csv");
-    fs::write(&offers, "auction,linehaul,fuel,transit\n0,1,1,1\n1,1,1,1\n").unwrap();
+    fs::write(
+        &offers,
+        "round,auction,linehaul,fuel,transit\n0,0,1,1,1\n0,1,1,1,1\n",
+    )
+    .unwrap();
     let upload = "bidder {} --round 0 --patience 5 upload offers {}";
     unread(bulkhead(upload, &[&home, &offers])).fails();
 }

@@ -1,6 +1,7 @@
 //! What a row of bids says of its auction, in columns that are named after the program's parameters.
 //!
 //! Each round numbers its auctions afresh, so only such cells can show that a file was made for another round.
+//! A row must therefore have its round, or something that tells its load from others.
 
 use super::{Presence, Table, Wanted, headings::OWN_COLUMN_ADVICE};
 use crate::{
@@ -14,20 +15,24 @@ use serde_json::Value as Json;
 pub struct AuctionDescription {
     /// Each with its index among the program's.
     parameters: Vec<(usize, Json)>,
-    pub(super) has_round: bool,
 }
 
 /// The columns by which a file of bids may say which round and which auctions it is for.
 pub(super) struct DescribingColumns {
-    round: Option<usize>,
+    round: usize,
     /// Each parameter's index, and its column.
     parameters: Vec<(usize, usize)>,
+    /// The columns of those parameters that can tell a load from others.
+    naming: Vec<usize>,
 }
 
 impl DescribingColumns {
     /// Adds them to a bid's own columns, which keep their names.
     pub fn add_to(wanted: &mut Vec<Wanted>, interface: &Interface, input: &Input) -> Self {
         let taken = Vec::from_iter(wanted.iter().map(|it| fold(&it.field.name)));
+        let presence = Presence::Compared;
+        let round = wanted.len();
+        wanted.push(Wanted::number("round", presence));
         let mut add = |column: Wanted| {
             if taken.contains(&fold(&column.field.name)) {
                 return None;
@@ -35,8 +40,6 @@ impl DescribingColumns {
             wanted.push(column);
             Some(wanted.len() - 1)
         };
-        let presence = Presence::Compared;
-        let round = add(Wanted::number("round", presence));
         let mut parameters = Vec::new();
         for (index, (field, words)) in interface.parameter_words().enumerate() {
             // A group's input is sent to one auction, but is about all that share its key.
@@ -46,15 +49,44 @@ impl DescribingColumns {
             let field = field.clone();
             parameters.extend(add(Wanted { field, presence }).map(|column| (index, column)));
         }
-        Self { round, parameters }
+        let columns = parameters.iter().map(|&(_, column)| column);
+        let naming = columns
+            .filter(|&it| tells_loads_apart(&wanted[it].field.shape))
+            .collect();
+        Self {
+            round,
+            parameters,
+            naming,
+        }
+    }
+
+    /// Refuses a whole file at once if none of its rows can name a round or a load.
+    pub fn check_columns(&self, table: &Table, round: u64) -> Result<(), String> {
+        if table.has(self.round) || self.naming.iter().any(|&column| table.has(column)) {
+            return Ok(());
+        }
+        Err(format!(
+            "the file names neither its round nor its loads, and each round numbers its auctions afresh; if it is meant for this round, add a column `round` that says {round}"
+        ))
+    }
+
+    /// For a row that names no round.
+    pub fn check_names_load(&self, row: &Table, round: u64) -> Result<(), String> {
+        if self
+            .naming
+            .iter()
+            .any(|&column| !row.text(column).is_empty())
+        {
+            return Ok(());
+        }
+        Err(format!(
+            "it names neither its round nor its load; if it is meant for this round, write {round} in a column `round`"
+        ))
     }
 
     /// False if the row names none.
     pub fn check_round(&self, row: &Table, round: u64) -> Result<bool, String> {
-        let Some(column) = self.round else {
-            return Ok(false);
-        };
-        match super::key::<u64>(row, column, "round", "a round's number")? {
+        match super::key::<u64>(row, self.round, "round", "a round's number")? {
             Some(written) if written != round => Err(format!(
                 "`round` is {written} here, but the file is sent to round {round}; it may be an old file, and each round numbers its auctions afresh"
             )),
@@ -86,21 +118,13 @@ impl DescribingColumns {
             }
             values.push((index, value));
         }
-        Ok(AuctionDescription {
-            parameters: values,
-            has_round: false,
-        })
+        Ok(AuctionDescription { parameters: values })
     }
 }
 
 impl AuctionDescription {
     pub fn is_empty(&self) -> bool {
         self.parameters.is_empty()
-    }
-
-    /// Whether the row has nothing but a number to say which auction it means.
-    pub fn fits_any_round(&self) -> bool {
-        self.is_empty() && !self.has_round
     }
 
     /// Fails unless it agrees with the words of the parameters with which the auction is listed.
@@ -126,6 +150,16 @@ impl AuctionDescription {
             }
         }
         Ok(())
+    }
+}
+
+/// Many loads have the same shipper, the same flag or the same choice of trailer.
+fn tells_loads_apart(shape: &Shape) -> bool {
+    match shape {
+        Shape::Optional(value) => tells_loads_apart(value),
+        Shape::Scalar(scalar) => scalar.is_integer(),
+        Shape::Member(_) | Shape::Enum(_) => false,
+        _ => true,
     }
 }
 

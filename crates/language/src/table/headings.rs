@@ -46,23 +46,6 @@ const CHOOSING_WORDS: [&str; 12] = [
     "bid", "offer", "quote", "post", "send", "submit", "upload", "use", "keep", "approved",
     "selected", "ok",
 ];
-/// In a title, such a word may give the columns below it another unit.
-const UNIT_WORDS: [&str; 12] = [
-    "%",
-    "percent",
-    "cents",
-    "thousands",
-    "kg",
-    "kgs",
-    "tons",
-    "tonnes",
-    "cwt",
-    "km",
-    "days",
-    "minutes",
-];
-/// So may these, even if the rule names no units.
-const CURRENCY_WORDS: [&str; 8] = ["€", "£", "cad", "eur", "euros", "gbp", "mxn", "pesos"];
 /// The columns whose numbers only say which row is which.
 const ROW_NUMBERS: [&str; 6] = ["auction", "slot", "reference", "round", "version", "at_ms"];
 
@@ -116,7 +99,7 @@ impl Wanted {
 }
 
 /// The fields of all but the columns that are only compared.
-fn giving_values(wanted: &[Wanted]) -> impl Iterator<Item = &Field> {
+pub(super) fn giving_values(wanted: &[Wanted]) -> impl Iterator<Item = &Field> {
     wanted
         .iter()
         .filter(|it| !it.is_compared())
@@ -124,7 +107,7 @@ fn giving_values(wanted: &[Wanted]) -> impl Iterator<Item = &Field> {
 }
 
 /// Whether it holds a number of the program's, with a unit or without.
-fn is_amount(field: &Field) -> bool {
+pub(super) fn is_amount(field: &Field) -> bool {
     let shape = match &field.shape {
         Shape::Optional(value) => value,
         shape => shape,
@@ -209,7 +192,7 @@ pub fn find(headings: &[String], wanted: &[Wanted]) -> Vec<Option<Found>> {
 }
 
 /// The words of a name in lower case, parted at signs and at a capital within it.
-fn words(name: &str) -> Vec<String> {
+pub(super) fn words(name: &str) -> Vec<String> {
     let mut spaced = String::new();
     for letter in name.chars() {
         if letter.is_uppercase() && spaced.ends_with(char::is_lowercase) {
@@ -285,23 +268,6 @@ impl OwnColumn {
             || WITHDRAWING_OPENINGS.contains(&first)
             || (self.is_choosing && ["no", "n", "false", "0"].contains(&&*whole))
     }
-}
-
-/// A unit that a title names, if it is none of the wanted columns'.
-pub fn foreign_unit(title: &str, wanted: &[Wanted]) -> Option<&'static str> {
-    let units = Vec::from_iter(giving_values(wanted).filter_map(|it| unit_of(&it.shape)));
-    let other_words: &[&str] = if units.is_empty() { &[] } else { &UNIT_WORDS };
-    let title = title.to_lowercase();
-    let is_named = |unit: &str| {
-        let is_sign = !unit.starts_with(char::is_alphabetic);
-        let mut words = title.split(|it: char| !it.is_alphabetic());
-        (is_sign && title.contains(unit)) || words.any(|word| word == unit)
-    };
-    CURRENCY_WORDS
-        .iter()
-        .chain(other_words)
-        .copied()
-        .find(|word| is_named(word) && !units.iter().any(|unit| unit.is_spelt(word)))
 }
 
 /// Fails if a column is missing, or if one of `others` may not be passed over. `line` names the line of

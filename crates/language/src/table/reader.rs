@@ -3,11 +3,15 @@
 
 use super::{
     headings::{self, Found, OWN_COLUMN_ADVICE, OwnColumn, Presence, Wanted},
-    value,
+    units, value,
 };
-use crate::spreadsheet::{DateOrder, Dialect};
+use crate::{
+    json_text,
+    spreadsheet::{DateOrder, Dialect},
+};
 use csv::StringRecord;
 use serde_json::Value as Json;
+use std::{cell::LazyCell, collections::BTreeMap};
 
 /// The first of equals wins.
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -209,6 +213,7 @@ impl<'a> Table<'a> {
         };
         table.check_header_form()?;
         table.find_own_columns()?;
+        table.check_own_headings()?;
         table.pass_titles()?;
         table.settle_date_orders();
         Ok(table)
@@ -291,15 +296,55 @@ impl<'a> Table<'a> {
                     self.header_line
                 ));
             }
-            let mut title = above.record.iter();
-            if let Some(unit) = title.find_map(|it| headings::foreign_unit(it, self.wanted)) {
-                return Err(format!(
-                    "line {line} names the unit `{unit}`, which no column may be in; if it is only a remark, begin it with #"
-                ));
-            }
+            self.check_remark(above.record.iter())
+                .map_err(|flaw| format!("line {line} {flaw}"))?;
             self.skipped_lines.push(line);
         }
         Ok(())
+    }
+
+    /// For the cells of a line that is no row.
+    fn check_remark<'cell>(
+        &self,
+        mut cells: impl Iterator<Item = &'cell str>,
+    ) -> Result<(), String> {
+        match cells.find_map(|it| units::in_title(it, self.wanted)) {
+            Some(unit) => Err(format!(
+                "names the unit `{unit}`, which no column may be in; if it is only a remark, begin it with #"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// A unit in the heading of a column of amounts is that of those amounts. In any other, it is a remark.
+    fn check_own_headings(&self) -> Result<(), String> {
+        let mut doubtful = BTreeMap::new();
+        for own in &self.others {
+            let heading = &self.headings[own.index];
+            if !headings::is_marked_as_own(heading)
+                && let Some(unit) = units::in_note(heading, self.wanted, |_| true)
+            {
+                doubtful.insert(own.index, unit);
+            }
+        }
+        let mut records = Records::new(self.records.text, self.records.delimiter);
+        while !doubtful.is_empty()
+            && let Some(line) = records.advance()
+        {
+            let cells = records.record.iter().enumerate();
+            for (index, _) in
+                cells.filter(|(_, it)| line > self.header_line && is_amount(it.trim()))
+            {
+                doubtful.remove(&index);
+            }
+        }
+        match doubtful.pop_first() {
+            Some((index, unit)) => Err(format!(
+                "the unknown column `{}` names the unit `{unit}`, which no column may be in; remove it, or {OWN_COLUMN_ADVICE}",
+                self.headings[index]
+            )),
+            None => Ok(()),
+        }
     }
 
     fn settle_date_orders(&mut self) {
@@ -332,6 +377,13 @@ impl<'a> Table<'a> {
             if is_whole
                 && columns.all(|(column, it)| it.is_compared() || self.text(column).is_empty())
             {
+                let cells = self.records.record.iter().zip(&self.headings);
+                let seen = cells.filter(|(_, it)| !headings::is_marked_as_own(it));
+                if !self.records.is_comment()
+                    && let Err(flaw) = self.check_remark(seen.map(|(cell, _)| cell))
+                {
+                    return Some((line, Err(format!("it {flaw}"))));
+                }
                 self.skipped_lines.push(line);
                 continue;
             }
@@ -376,8 +428,33 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
+    fn check_own_units(&self) -> Result<(), String> {
+        let amounts = LazyCell::new(|| {
+            let columns =
+                (0..self.wanted.len()).filter(|&it| headings::is_amount(&self.wanted[it].field));
+            Vec::from_iter(columns.filter_map(|column| units::last_number(self.text(column))))
+        });
+        let is_own_amount = |amount| amounts.contains(&amount);
+        for own in &self.others {
+            let heading = &self.headings[own.index];
+            let cell = self.records.cell(own.index);
+            if cell.is_empty() || headings::is_marked_as_own(heading) {
+                continue;
+            }
+            if units::is_unknown_unit(heading, cell, self.wanted)
+                || units::in_note(cell, self.wanted, is_own_amount).is_some()
+            {
+                return Err(format!(
+                    "the unknown column `{heading}` says `{cell:.64}`, which may give the row's amounts another unit; convert them and remove that, or {OWN_COLUMN_ADVICE}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     fn pass_own_cells(&mut self) -> Result<(), String> {
         self.check_not_commented_out()?;
+        self.check_own_units()?;
         for own in &mut self.others {
             let index = own.index;
             let (heading, cell) = (&self.headings[index], self.records.cell(index));
@@ -422,6 +499,11 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
+    /// Whether the file has a wanted column.
+    pub fn has(&self, column: usize) -> bool {
+        self.found[column].is_some()
+    }
+
     /// A cell of this row as it is written. It is empty if the file lacks the column.
     pub fn text(&self, column: usize) -> &str {
         self.found[column].map_or("", |found| self.records.cell(found.index))
@@ -438,6 +520,7 @@ impl<'a> Table<'a> {
             date_order: found.date_order,
             delimiter: self.records.delimiter,
         };
+        json_text::check_keys(cell).map_err(|flaw| format!("in `{}`: {flaw}", field.name))?;
         match dialect.restore(cell, &field.shape) {
             Ok(cell) => Ok(Some(value(&cell, &field.shape))),
             Err(flaw) => Err(format!("in `{}`: {flaw}", field.name)),

@@ -38,7 +38,13 @@ fn offers(file: &str) -> Result<Vec<String>, String> {
 }
 
 fn beside(heading: &str, cell: &str) -> Result<Vec<String>, String> {
-    offers(&format!("{OFFERS},{heading}\n{OFFER},\"{cell}\""))
+    let (named, name) = match &*heading.to_lowercase() {
+        "round" => ("distance", "830"),
+        _ => ("round", "5"),
+    };
+    offers(&format!(
+        "{OFFERS},{heading},{named}\n{OFFER},\"{cell}\",{name}"
+    ))
 }
 
 #[test]
@@ -108,7 +114,7 @@ fn a_cell_that_cannot_be_read_is_refused_with_the_way_out() {
 }
 
 #[test]
-fn a_withdrawal_is_compared_only_with_its_round() {
+fn a_withdrawal_is_compared_with_its_round_or_else_with_its_load() {
     let empty = "0,,,,,,";
     for row in [format!("{OFFER},true"), format!("{empty},")] {
         let with = |cells: &str| {
@@ -117,7 +123,10 @@ fn a_withdrawal_is_compared_only_with_its_round() {
             ))
         };
         assert_eq!(with(",,5"), Ok(vec![]));
-        assert!(with("Reno,heavy,").unwrap()[0].contains("were not compared"));
+        assert!(with("Reno,heavy,5").unwrap()[0].contains("were not compared"));
+        assert_eq!(with(",42000,"), Ok(vec![]));
+        assert!(with("Reno,,").unwrap_err().contains("`origin` is"));
+        assert!(with(",,").unwrap_err().contains("names neither"));
         assert!(with(",,4").unwrap_err().contains("`round` is 4"));
         assert!(with("# Reno,,").unwrap_err().contains("begins with #"));
     }
@@ -136,7 +145,7 @@ fn an_inputs_own_field_is_not_compared() {
             .find(|it| it.name == "payload")
             .unwrap()
             .name = name.into();
-        let file = format!("{}\n{OFFER}", OFFERS.replace("payload", name));
+        let file = format!("{},round\n{OFFER},5", OFFERS.replace("payload", name));
         assert_eq!(send(&interface, "offers", &file), Ok(vec![]));
     }
 }
@@ -145,7 +154,7 @@ fn an_inputs_own_field_is_not_compared() {
 fn a_groups_input_is_not_compared_with_one_of_its_auctions() {
     let interface = freight();
     let input = interface.inputs.iter().find(|it| it.of_group).unwrap();
-    let file = "auction,trucks,origin\n0,3,Reno";
+    let file = "round,auction,trucks,origin\n5,0,3,Reno";
     assert_eq!(
         send(&interface, &input.name, file).unwrap(),
         ["passed over the column `origin`"]
@@ -163,4 +172,28 @@ fn columns_and_remarks_that_only_resemble_a_description_are_passed_over() {
         offers(&total).unwrap(),
         ["passed over line 3, as a title or a remark"]
     );
+}
+
+#[test]
+fn a_row_must_name_its_round_or_its_load() {
+    let with = |headings: &str, cells: &str| offers(&format!("{OFFERS}{headings}\n{OFFER}{cells}"));
+    for (headings, cells) in [
+        ("", ""),
+        (",round,origin", ",,"),
+        (",#round", ",5"),
+        (",shipper,equipment", ",shipper-3,Reefer"),
+    ] {
+        let flaw = with(headings, cells).unwrap_err();
+        assert!(
+            flaw.contains("names neither its round nor") && flaw.contains('5'),
+            "{flaw}"
+        );
+    }
+    for (headings, cells) in [
+        (",round", ",5"),
+        (",pickup", ",2027-03-14"),
+        (",distance", ",830"),
+    ] {
+        assert_eq!(with(headings, cells), Ok(vec![]));
+    }
 }

@@ -68,10 +68,13 @@ impl Bidder {
     ) -> Result<()> {
         self.check_poster()?;
         let shape = self.interface().posted_shape();
+        bulkhead_language::json_text::check_keys(parameters.unwrap_or_default())?;
         let posting = table::Posting {
             reference,
             parameters: parameters.map(|text| table::value(text, &shape)),
-            inputs: serde_json::from_str(inputs).context("--inputs must be a JSON object")?,
+            inputs: bulkhead_language::json_text::parse(inputs.as_bytes())
+                .and_then(serde_json::from_value)
+                .context("--inputs must be a JSON object")?,
         };
         let meant = Meant {
             replace: true,

@@ -3,7 +3,7 @@
 use super::Bidder;
 use crate::tables;
 use anyhow::{Result, anyhow, ensure};
-use bulkhead_agent::bid_files::{self, BidFile};
+use bulkhead_agent::bid_files;
 use bulkhead_client::{Listing, Order};
 use bulkhead_language::table::AuctionDescription;
 use bulkhead_primitives::Window;
@@ -58,13 +58,6 @@ impl Bidder {
         self.client.auctions(round, wanted).await
     }
 
-    pub(super) async fn note_late_file(&self, round: u64, orders: &[Order]) {
-        let listing = self.listing_for(round, orders);
-        if let Some(listing) = self.host.timeout(bid_files::LATE_PATIENCE, listing).await {
-            BidFile::new(round, orders, &listing).note(&self.home).await;
-        }
-    }
-
     pub(super) async fn check_file(
         &self,
         window: Window,
@@ -87,12 +80,6 @@ impl Bidder {
         }
         ensure!(complaints.is_empty(), refusal(Some(upload), complaints));
 
-        let file = BidFile::new(window.round, orders, &listing);
-        if upload.rows.iter().all(|(_, it)| it.fits_any_round()) {
-            let checked = file.check_not_old(&self.home).await;
-            checked.map_err(|why| anyhow!("nothing was sent: {why}"))?;
-        }
-        file.note(&self.home).await;
         if upload.may_revive {
             return Ok(());
         }

@@ -46,8 +46,8 @@ fn a_file_brings_back_no_withdrawn_bid_after_the_key_has_changed() {
     let code = market.carrier_with_two_devices("lane");
     market.write("loads.csv", "shipper,miles\nshipper-0,100\nshipper-0,200\n");
     market.admin("list lane loads.csv").succeeds();
-    let file = |rows| format!("auction,linehaul,fuel,transit\n{rows}\n");
-    assert!(!market.is_upload_a_revival("office", &file("0,500,1,9\n1,600,1,9")));
+    let file = |rows| format!("round,auction,linehaul,fuel,transit\n{rows}\n");
+    assert!(!market.is_upload_a_revival("office", &file("0,0,500,1,9\n0,1,600,1,9")));
     for auction in 0..2 {
         market
             .run(&format!(
@@ -59,14 +59,14 @@ fn a_file_brings_back_no_withdrawn_bid_after_the_key_has_changed() {
     market
         .with_code(&code, "account office remove-device first")
         .succeeds();
-    assert!(market.is_upload_a_revival("office", &file("0,500,1,9")));
-    assert!(!market.is_upload_a_revival("office", &file("0,501,1,9")));
+    assert!(market.is_upload_a_revival("office", &file("0,0,500,1,9")));
+    assert!(!market.is_upload_a_revival("office", &file("0,0,501,1,9")));
 
     market
         .with_code(&code, &format!("account tablet recover tablet {NEW}"))
         .succeeds();
     market.run("bidder tablet --round 0 sheets").succeeds();
-    assert!(market.is_upload_a_revival("tablet", &file("1,600,1,9")));
+    assert!(market.is_upload_a_revival("tablet", &file("0,1,600,1,9")));
 }
 
 #[test]
@@ -75,12 +75,12 @@ fn nor_does_it_under_a_rule_with_commitments() {
     market.write("lots.csv", "round\n0\n");
     market.admin("list tender lots.csv").succeeds();
     let home = "cluster/bidders/carrier-0";
-    assert!(!market.is_upload_a_revival(home, "auction,price\n0,500\n"));
+    assert!(!market.is_upload_a_revival(home, "round,auction,price\n0,0,500\n"));
     market
         .run(&format!("bidder {home} --round 0 withdraw offers 0"))
         .succeeds();
-    assert!(market.is_upload_a_revival(home, "auction,price\n0,500\n"));
-    assert!(!market.is_upload_a_revival(home, "auction,price\n0,501\n"));
+    assert!(market.is_upload_a_revival(home, "round,auction,price\n0,0,500\n"));
+    assert!(!market.is_upload_a_revival(home, "round,auction,price\n0,0,501\n"));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::{COLUMNS, agent_of, doubts, up};
 use crate::{Expect, Turn, agent::Agent, agent::close, bulkhead, confirming::load};
-use serde_json::json;
+use serde_json::{Value as Json, json};
 use std::fs;
 use tempfile::TempDir;
 
@@ -154,4 +154,43 @@ fn terms_can_be_posted_by_hand_while_carriers_confirm() {
     let (shipper, _running) = agent_of(cluster.path(), "shipper-0");
     let (status, answer) = shipper.ask("POST /v1/rounds/2/postings", &json!([load(1)]).to_string());
     assert_eq!(status, 200, "{answer}");
+}
+
+#[test]
+fn json_is_read_as_it_was_meant_and_answered_as_described() {
+    let _turn = Turn::take();
+    let cluster = TempDir::new().unwrap();
+    let _operators = up(cluster.path(), "freight");
+    let (shipper, _running) = agent_of(cluster.path(), "shipper-0");
+    let posting = |fields: &str| {
+        let body = format!(
+            r#"[{{"reference": 7.0, "parameters": {{"origin": "Gary", "destination": "Montre\u0301al",
+            "pickup": "2140-03-04", "equipment": "Van", "weight": 100, {fields}}}}}]"#
+        );
+        shipper.ask("POST /v1/rounds/1/postings?dry_run=true", &body)
+    };
+    let (status, problem) = posting(r#""distance": 800, "distance": 80"#);
+    assert_eq!(status, 422);
+    assert!(
+        problem["error"]
+            .to_string()
+            .contains("`distance` is given twice"),
+        "{problem}"
+    );
+    let (status, read) = posting(r#""distance": 800.0"#);
+    assert_eq!(status, 200, "{read}");
+    let parameters = &read["rows"][0]["parameters"];
+    assert_eq!(parameters["distance"], json!(800));
+    assert_eq!(parameters["destination"], "Montréal");
+
+    let api = shipper.ask("GET /openapi.json", "").1;
+    let schemas = &api["components"]["schemas"];
+    let answer = &api["paths"]["/v1/rounds/{round}/postings"]["post"]["responses"]["200"];
+    let forms = &answer["content"]["application/json"]["schema"]["oneOf"];
+    assert_eq!(forms[1]["$ref"], "#/components/schemas/ReadBack");
+    let keys = Json::from_iter(read.as_object().unwrap().keys().cloned());
+    assert_eq!(schemas["ReadBack"]["required"], keys);
+    let reference = &schemas["Award"]["properties"]["reference"];
+    assert_eq!(reference["type"], json!(["integer", "string", "null"]));
+    assert!(!api.to_string().contains(r#""items":false"#));
 }

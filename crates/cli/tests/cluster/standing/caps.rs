@@ -370,7 +370,7 @@ fn an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close() {
 }
 
 #[test]
-fn a_file_of_bids_that_names_neither_round_nor_load_is_not_taken_in_a_later_round() {
+fn a_file_of_bids_that_names_neither_round_nor_load_is_taken_in_no_round() {
     let board = Board::new("lane");
     board.list("shipper,miles\nshipper-0,100\n");
     fs::write(board.path("listed.csv"), "shipper,miles\nshipper-0,2000\n").unwrap();
@@ -378,10 +378,10 @@ fn a_file_of_bids_that_names_neither_round_nor_load_is_not_taken_in_a_later_roun
     let carrier = board.agent("carrier-0");
     let _running = carrier.start();
     let file = "auction,linehaul,fuel,transit\n0,500,1,9\n";
-    assert_eq!(carrier.upload("POST /v1/rounds/0/bids/offers", file).0, 200);
+    assert_eq!(carrier.upload("POST /v1/rounds/0/bids/offers", file).0, 422);
     board.close();
     let (status, _) = carrier.upload("POST /v1/rounds/1/bids/offers", file);
-    assert_ne!(status, 200, "an old file has bid on another load");
+    assert_eq!(status, 422, "an old file has bid on another load");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::{Expect, agent::Agent};
 use serde_json::json;
 use std::fs;
 
-const COLUMNS: &str = "auction,linehaul,fuel,transit";
+const COLUMNS: &str = "round,auction,linehaul,fuel,transit";
 
 impl Board {
     fn admit_small(&self, quota: &str) -> Agent {
@@ -30,32 +30,53 @@ impl Board {
 }
 
 #[test]
-fn an_edited_old_file_is_refused_and_a_new_one_is_not() {
+fn an_old_file_neither_bids_nor_withdraws_in_the_next_round() {
     let board = Board::with_two_rounds();
     let carrier = board.agent("carrier-0");
-    let running = carrier.start();
-    let send = |round: u8, rest: &str| {
-        let request = format!("POST /v1/rounds/{round}/bids/offers");
-        carrier.upload(&request, &format!("{COLUMNS}{rest}")).0
-    };
-    assert_eq!(send(0, "\n0,500,1,9\n1,600,1,9\n2,700,1,9\n"), 200);
-    drop(running);
-    board.close();
     let _running = carrier.start();
+    let send = |round: u8, file: &str| {
+        let request = format!("POST /v1/rounds/{round}/bids/offers");
+        carrier
+            .upload(&request, &format!("auction,linehaul,fuel,transit,{file}"))
+            .0
+    };
+    let files = [
+        "round
+0,500,1,9,0",
+        "round
+0,,,,0",
+        "miles
+1,500,1,9,100",
+        "miles
+1,,,,100",
+    ];
+    assert_eq!(files.map(|file| send(0, file)), [200; 4]);
+    board.close();
+    assert_eq!(files.map(|file| send(1, file)), [422; 4]);
+    // A new file may have the very same prices under the same numbers.
     assert_eq!(
-        send(1, "\n3,100,1,9\n2,700,1,9\n1,650,1,9\n0,500,1,9\n"),
-        409
+        send(
+            1,
+            "round
+0,500,1,9,1"
+        ),
+        200
     );
-    assert_eq!(send(1, "\n0,500,1,9\n1,8000,1,9\n2,9000,1,9\n"), 200);
-    assert_eq!(send(1, ",round\n0,500,1,9,1\n1,600,1,9,1\n"), 200);
+    assert_eq!(
+        send(
+            1,
+            "miles
+0,,,,2000"
+        ),
+        200
+    );
 }
 
 #[test]
-#[should_panic(expected = "an old file has bid on another load")]
 fn an_old_file_is_known_on_another_folder() {
     let board = Board::with_two_rounds();
     board.copy_of(&board.agent("carrier-0"));
-    fs::write(board.path("old.csv"), format!("{COLUMNS}\n0,500,1,9\n")).unwrap();
+    fs::write(board.path("old.csv"), format!("{COLUMNS}\n0,0,500,1,9\n")).unwrap();
     board
         .run("bidder bidders/carrier-0 --round 0 upload offers old.csv")
         .succeeds();
@@ -67,13 +88,13 @@ fn an_old_file_is_known_on_another_folder() {
 #[test]
 fn a_file_that_came_too_late_does_not_slide_into_the_next_round() {
     let board = Board::with_two_rounds();
-    fs::write(board.path("late.csv"), format!("{COLUMNS}\n0,500,1,9\n")).unwrap();
+    fs::write(board.path("late.csv"), format!("{COLUMNS}\n0,0,500,1,9\n")).unwrap();
     board.close();
     let carrier = |words: &str| board.run(&format!("bidder bidders/carrier-0 {words}"));
     carrier("--round 0 results").succeeds();
     carrier("--round 0 upload offers late.csv").fails();
     let refusal = carrier("--round 1 upload offers late.csv").fails();
-    assert!(refusal.contains("sent to round 0 before"), "{refusal}");
+    assert!(refusal.contains("`round` is 0 here"), "{refusal}");
 }
 
 #[test]
@@ -81,7 +102,7 @@ fn a_file_brings_back_a_withdrawn_bid_only_if_that_is_meant() {
     let board = Board::with_two_rounds();
     let carrier = board.agent("carrier-0");
     let running = carrier.start();
-    let file = format!("{COLUMNS}\n0,500,1,9\n1,600,1,9\n");
+    let file = format!("{COLUMNS}\n0,0,500,1,9\n0,1,600,1,9\n");
     let send =
         |query: &str| carrier.upload(&format!("POST /v1/rounds/0/bids/offers{query}"), &file);
     let withdraw = || carrier.ask("DELETE /v1/rounds/0/bids/offers/1/0", "").0;
@@ -131,7 +152,7 @@ fn bids_are_withdrawn_one_by_one_beyond_the_quota_of_sheets() {
     board.list(&format!("shipper,miles\n{}", "shipper-0,100\n".repeat(40)));
     let carrier = board.admit_small("--bids 40 --sheets 1");
     let _running = carrier.start();
-    let rows = String::from_iter((0..40).map(|auction| format!("\n{auction},500,1,9")));
+    let rows = String::from_iter((0..40).map(|auction| format!("\n0,{auction},500,1,9")));
     let sent = carrier.upload("POST /v1/rounds/0/bids/offers", &format!("{COLUMNS}{rows}"));
     assert_eq!(sent.0, 200);
     for auction in [0, 0].into_iter().chain(0..40) {
@@ -185,38 +206,6 @@ fn nor_does_a_full_quota_of_sheets() {
     drops_at_a_full_quota("--sheets 1");
 }
 
-/// What a file for round 1 is answered, after one for round 0 with this query.
-fn status_of_second_file(query: &str, first: &str, second: &str) -> u16 {
-    let board = Board::with_two_rounds();
-    let carrier = board.agent("carrier-0");
-    let _running = carrier.start();
-    let send = |round: u8, query: &str, rows: &str| {
-        let request = format!("POST /v1/rounds/{round}/bids/offers{query}");
-        carrier.upload(&request, &format!("{COLUMNS}\n{rows}\n")).0
-    };
-    assert_eq!(send(0, query, first), 200);
-    board.close();
-    send(1, "", second)
-}
-
-#[test]
-fn a_new_file_withdraws_the_same_numbers_as_an_old_one() {
-    let rows = "2,,,\n3,,,";
-    assert_eq!(status_of_second_file("", rows, rows), 200);
-}
-
-#[test]
-fn a_new_file_may_share_one_row_with_a_short_old_one() {
-    let rows = "0,500,1,9\n1,8000,1,9\n2,9000,1,9";
-    assert_eq!(status_of_second_file("", "0,500,1,9", rows), 200);
-}
-
-#[test]
-fn a_new_file_may_repeat_a_dry_run() {
-    let row = "0,500,1,9";
-    assert_eq!(status_of_second_file("?dry_run=true", row, row), 200);
-}
-
 /// The cap of 1 on short loads makes the wider standing bid pass over the first auctions.
 fn overlapping_standing_bids_are_placed_and_taken_back(quota: &str) {
     let board = Board::new("lane");
@@ -232,7 +221,7 @@ fn overlapping_standing_bids_are_placed_and_taken_back(quota: &str) {
     }
     let bids = until_in_force(&carrier, 0, 10);
     let rows = in_force(&bids).into_iter();
-    let rows = String::from_iter(rows.map(|it| format!("\n{},,,", it["auction"])));
+    let rows = String::from_iter(rows.map(|it| format!("\n0,{},,,", it["auction"])));
     let (status, answer) =
         carrier.upload("POST /v1/rounds/0/bids/offers", &format!("{COLUMNS}{rows}"));
     assert_eq!((status, &answer["saved"]), (200, &json!(10)), "{answer}");
