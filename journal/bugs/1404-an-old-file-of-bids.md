@@ -1,4 +1,6 @@
-# An old file of bids goes to today's loads (partly open)
+# An old file of bids goes to today's loads
+
+**Mended:** [a file now names its round or its loads](../2361-input-that-reads-two-ways.md). What follows is the first, partial mend, which is gone.
 
 **Found by** an independent trial of files and the board.
 

@@ -1,4 +1,6 @@
-# A poster can steer a tie by shifting auction numbers (finding 1424, open)
+# A poster can steer a tie by shifting auction numbers (finding 1424)
+
+**Mended** by [a lot](../2360-ties-go-by-a-lot.md). What follows is why no numbering could do it.
 
 **How it showed.** The threat model admitted it. One more posting shifts the numbers after it, and `lane` gives a tie to the lowest `carrier XOR auction`. A cheating operator can do the same with a friend's unsaved posting.
 The numbers are fixed before anybody bids on them, and matter only between equal prices.

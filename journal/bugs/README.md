@@ -362,7 +362,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1401](1401-a-new-folder-reposts-what-has-ended.md) | A new folder posted what had been awarded or cancelled |
 | [1402](1402-a-long-absence-held-all-loads.md) | A long absence held all loads, and resuming revived cancelled ones |
 | [1403](1403-other-devices-post-a-loads-reference.md) | Other devices posted a load's reference unasked |
-| [1404](1404-an-old-file-of-bids.md) | An old file of bids goes to today's loads (partly open) |
+| [1404](1404-an-old-file-of-bids.md) | An old file of bids goes to today's loads |
 | [1405](1405-post-file-looked-back-one-round.md) | `post-file` looked back one round, and asked about no dates |
 | [1406](1406-words-in-a-files-own-columns.md) | A weekday that contradicted its date was ignored |
 | [1407](1407-a-repeat-after-a-lost-disk.md) | After a lost disk, a repeat replaced a later bid |
@@ -382,7 +382,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open) |
 | [1422](1422-the-host-of-the-phones-page.md) | The host of the phone's page can change its code (finding 1422, outside the model) |
 | [1423](1423-an-approval-of-a-node-that-is-cut-off.md) | An approval cannot be taken back while its node is cut off (finding 1423, no mend exists) |
-| [1424](1424-a-poster-can-steer-a-tie.md) | A poster can steer a tie by shifting auction numbers (finding 1424, open) |
+| [1424](1424-a-poster-can-steer-a-tie.md) | A poster can steer a tie by shifting auction numbers (finding 1424) |
 | [1425](1425-a-release-before-an-abort.md) | An abort took back the charge for a release (finding 1425) |
 | [1426](1426-two-cheaters-can-cause-an-outage.md) | With one worker down, two cheaters can have a window opened again (finding 1426, no mend exists) |
 | [1427](1427-a-later-sheet-after-an-early-close.md) | After an early close or a revocation, a later sheet can count (finding 1427, no mend exists) |
