@@ -28,6 +28,7 @@ EXAMPLES = sorted((ROOT / "examples").rglob("*.bh"))
 FIRST_FIELD = 6
 VARIATIONS = 60
 LAYOUTS = ["--workers 1", "--workers 3 --shards 5 --streams 1 --naive", "--workers 2 --shards 2 --for-rtt-ms 60 --for-mbit 1000 --cold"]
+LOT = "let lot = declassify random(u32) to {read: all};"
 PAIRED = ["lane", "budget", "capacity", "market", "secret_winner", "best_and_final"]
 # Its outputs are always the same, and its work shows a bid.
 LEAKS_BY_ITS_WORK = """committee 7 tolerating 2;
@@ -147,15 +148,17 @@ class Checks:
 
     def layouts(self):
         for rule in EXAMPLES[:1] if self.is_planted else EXAMPLES:
-            # A cluster draws other random values than the interpreter.
-            if "random(" in rule.read_text():
+            # A cluster draws other random values than the interpreter, which can follow only a published lot.
+            if "random(" in rule.read_text().replace(LOT, ""):
                 continue
             self.generate(rule, "--auctions", 8, "--equivocate", 0.01)
-            central = self.evaluate(rule)
+            shutil.copytree(self.folder / "load", self.folder / "central", dirs_exist_ok=True)
             if self.is_planted:
                 self.generate(rule, "--auctions", 8, "--equivocate", 0.01, "--seed", 1)
             for layout in LAYOUTS:
-                if self.run(rule, *layout.split()) != central:
+                results = self.run(rule, *layout.split())
+                central = self.say("eval", rule, "central", "--lots", "out/results.jsonl")
+                if results != [json.loads(line) for line in central.splitlines()]:
                     yield f"{rule.name} gives other results with {layout}"
 
     def observe(self, rule):
@@ -179,6 +182,11 @@ class Checks:
     def worlds(self):
         (self.folder / "leaky.bh").write_text(LEAKS_BY_ITS_WORK)
         for rule in [self.folder / "leaky.bh"] if self.is_planted else [ROOT / f"examples/{name}.bh" for name in PAIRED]:
+            # Two runs draw other lots, and the worlds must release the same.
+            if LOT in rule.read_text():
+                fixed = rule.read_text().replace(LOT, "let lot = endorse auction to {trust: all};")
+                rule = self.folder / rule.name
+                rule.write_text(fixed)
             inputs = self.generate(rule, "--auctions", 12, "--members", 6, "--equivocate", 0.05)
             outputs = self.evaluate(rule)
             releases = self.releases(rule)

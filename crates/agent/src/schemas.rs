@@ -110,6 +110,7 @@ pub fn specialise(openapi: &mut Value, program: &Description) {
 pub fn complete(openapi: &mut Value) {
     widen(openapi);
     describe_dry_runs(openapi);
+    put_choices_outermost(openapi);
     // Generators of clients take a tuple's length as a count, and not as the schema `false`.
     visit(openapi, &|part| {
         if part["items"] == false {
@@ -117,6 +118,21 @@ pub fn complete(openapi: &mut Value) {
             part["minItems"] = length.into();
             part["maxItems"] = length.into();
             part.as_object_mut().map(|it| it.shift_remove("items"));
+        }
+    });
+}
+
+/// A record with an enum flattened into it becomes a choice of records. Generators of clients know only that form.
+fn put_choices_outermost(openapi: &mut Value) {
+    let original = openapi.clone();
+    visit(&mut openapi["components"]["schemas"], &|schema| {
+        if let Some([first, others @ ..]) = schema["allOf"].as_array().map(Vec::as_slice)
+            && let Some(pointer) = first["$ref"].as_str().and_then(|it| it.strip_prefix('#'))
+            && let Some(Value::Array(choices)) = original.pointer(&format!("{pointer}/oneOf"))
+        {
+            let record = |choice: &Value| json!({"allOf": ([std::slice::from_ref(choice), others].concat())});
+            schema["oneOf"] = choices.iter().map(record).collect();
+            schema.as_object_mut().map(|it| it.shift_remove("allOf"));
         }
     });
 }

@@ -1,6 +1,6 @@
-use crate::{rule::RuleFile, tables};
-use anyhow::Result;
-use bulkhead_workload::evaluate;
+use crate::{files, rule::RuleFile, tables};
+use anyhow::{Context, Result};
+use bulkhead_workload::{Lots, ResultRow, evaluate_under};
 use std::path::PathBuf;
 
 /// Run a program in plaintext, on this machine alone, and print a line of JSON for each auction
@@ -16,6 +16,9 @@ pub struct Arguments {
     /// Where the program's random values come from
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Take the lots that these results show, such as a run's results.jsonl, to compare with them
+    #[arg(long, value_name = "FILE")]
+    lots: Option<PathBuf>,
 }
 
 pub fn run(
@@ -23,11 +26,21 @@ pub fn run(
         file,
         workload,
         seed,
+        lots,
     }: Arguments,
 ) -> Result<()> {
     let program = RuleFile::read(&file)?.central()?;
     let workload = tables::read_workload(&workload, &program.interface)?;
-    for line in evaluate(&program, &workload, seed)? {
+    let mut shown: Vec<ResultRow> = Vec::new();
+    if let Some(path) = lots {
+        let text = files::read_text(&path)?;
+        let lines = serde_json::Deserializer::from_str(&text).into_iter();
+        shown = lines
+            .collect::<Result<_, _>>()
+            .with_context(|| format!("cannot understand {}", path.display()))?;
+    }
+    let lots = Lots::published_in(&program, &shown);
+    for line in evaluate_under(&program, &workload, &lots, seed)? {
         crate::print_line(line)?;
     }
     Ok(())

@@ -159,7 +159,11 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
     )
     .succeeds();
     bulkhead("audit {} --cluster {}", &[&out, &cluster]).succeeds();
-    let expected = bulkhead("eval {} {}", &[&lane, &workload]).succeeds();
+    let expected = bulkhead(
+        "eval {} {} --lots {}",
+        &[&lane, &workload, &out.join("results.jsonl")],
+    )
+    .succeeds();
     assert_eq!(
         lines::<ResultRow>(&fs::read_to_string(out.join("results.jsonl")).unwrap()),
         lines(&expected)

@@ -140,7 +140,9 @@ fn a_key_is_rotated_and_an_operator_replaced_while_bidders_keep_their_file() {
     assert!(report.rounds.iter().all(|round| round.bids_saved > 0));
     assert!(report.blamed.is_empty());
     let results = |text: &str| crate::run::lines::<bulkhead_workload::ResultRow>(text);
-    let expected = site.run("eval {} out/agreed").succeeds();
+    let expected = site
+        .run("eval {} out/agreed --lots out/results.jsonl")
+        .succeeds();
     assert_eq!(results(&site.read("out/results.jsonl")), results(&expected));
     site.run("audit out --cluster founders.toml").succeeds();
     site.run("audit out --cluster cluster.toml").succeeds();

@@ -192,5 +192,6 @@ fn json_is_read_as_it_was_meant_and_answered_as_described() {
     assert_eq!(schemas["ReadBack"]["required"], keys);
     let reference = &schemas["Award"]["properties"]["reference"];
     assert_eq!(reference["type"], json!(["integer", "string", "null"]));
+    assert!(schemas["Event"]["oneOf"][0]["allOf"].is_array());
     assert!(!api.to_string().contains(r#""items":false"#));
 }
