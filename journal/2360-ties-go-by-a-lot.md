@@ -42,3 +42,8 @@ Every checker skipped a rule that calls `random`, so `lane` would have lost them
 A rule's own tests say `public.lot = "any"`, or choose the lot with `draws.lot`. Taking the expected `public.lot` as the draw would have been shorter, but a case that expects `true` of a fair coin would then pass.
 
 **Tests.** `a_tie_in_lane_goes_each_way_whatever_the_auctions_number` replaces the expected failure `no_poster_changes_the_number_of_anothers_auction`, which no numbering can pass. See also `nothing_is_decided_by_a_number_that_posters_can_shift`, `a_released_lot_is_opened_if_it_saves_a_sorting_network` and `results_are_checked_under_the_lots_that_they_show`.
+
+## What the new source shook loose
+
+The new text of `lane` shifted the simulator's draws, and `bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off` then had a timely bid refused. So did 6 of 40 other schedules.
+The lot had no part in it. The newcomer had dialled a paused worker at five operators, and a client calls the roll only once three have welcomed it, so it waited out a greeting of 12 s. It now calls each sibling once, after 2 s.

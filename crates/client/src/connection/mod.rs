@@ -215,6 +215,10 @@ impl Connection {
                     tracing::info!(path = "next-gateway-tried", operator = %self.operator, address);
                     Some((next, Greeting::Due))
                 }
+                sibling = self.first_welcome_elsewhere(address) => {
+                    tracing::info!(path = "silent-first-gateway-left", operator = %self.operator, address);
+                    Some((sibling, Greeting::Due))
+                }
                 home = self.reach_home(address) => Some((home, Greeting::Done)),
             };
             self.rpc.disconnected(self.operator);

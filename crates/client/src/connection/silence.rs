@@ -63,6 +63,29 @@ impl Connection {
         }
     }
 
+    /// A client calls the roll only once t + 1 operators have welcomed it. Until then nothing else
+    /// would leave a gateway that hangs before its greeting runs out, so each sibling is called once.
+    pub(super) async fn first_welcome_elsewhere(&self, present: &str) -> (&str, Link) {
+        let is_stuck = || self.welcome.get().is_none() && self.rpc.link(self.operator).is_none();
+        let gateways = self.contact.gateways.iter().map(String::as_str);
+        let mut others = gateways.filter(|address| *address != present);
+        let patience = self.step_timeout(SILENCE / 2);
+        while is_stuck()
+            && let Some(other) = others.next()
+        {
+            self.host.sleep(patience).await;
+            self.until_turn(Urgency::Pressing).await;
+            if is_stuck()
+                && let Some(tried) = self.host.timeout(patience, self.try_gateway(other)).await
+                && let Some((link, Reply::Welcome(_) | Reply::CutOff)) = tried
+                && is_stuck()
+            {
+                return (other, link);
+            }
+        }
+        std::future::pending().await
+    }
+
     /// One attempt at a link that is the only one which its gateway has of ours.
     async fn redial<'a>(
         &'a self,

@@ -303,3 +303,32 @@ fn a_bidder_leaves_one_lost_worker_whose_receipt_it_needs_though_a_quorum_answer
         });
     }
 }
+
+/// Each newcomer picks a gateway of each operator at random, so some find five or more that hang.
+#[test]
+fn a_client_starts_although_most_of_its_first_gateways_hang() {
+    let mut setup = Setup::default();
+    setup.policy.spares = 1;
+    test_with(setup, async |exchange| {
+        let parties = || (1..=15).map(|number| Party { number, ..CARRIER });
+        let bidder = |party| Bidder {
+            party,
+            key: party_key(party).public().clone(),
+            quota: Quota::UNLIMITED,
+        };
+        let admission = Change::Admit {
+            deployment: 0,
+            bidders: parties().map(bidder).collect(),
+        };
+        exchange.admin.change(admission).await.unwrap();
+        exchange.world.sleep(A_WHILE).await;
+        owners(&exchange).await.iter().for_each(Machine::pause);
+        let paused = exchange.world.now();
+        join_all(parties().map(|party| exchange.client(party))).await;
+        let wait = exchange.world.now().since(paused);
+        assert!(
+            wait < Duration::from_secs(5),
+            "a client took {wait:?} to start"
+        );
+    });
+}
