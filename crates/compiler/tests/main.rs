@@ -3,12 +3,12 @@
 #![cfg(test)]
 
 mod attacks;
+mod choices;
 mod common;
 mod dishonest_clients;
 mod examples;
 mod limits;
 mod misleading;
-mod open_bugs;
 mod posted;
 mod random_programs;
 mod refusals;

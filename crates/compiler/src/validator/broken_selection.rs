@@ -141,7 +141,7 @@ fn a_commitment_that_is_released_only_if_others_bid() {
     let release = "output opened to all = bids.map(|_| declassify reserve to {read: all});";
     assert_refused(
         Check::ReleasedForEveryBid,
-        &[BIDS, reserve, release],
+        &[BIDS, reserve, ENDORSE, release],
         "does not release",
     );
 }
