@@ -109,7 +109,7 @@ pub fn multiply_each(values: &mut [Gf2p126], factors: &[Gf2p126]) {
     }
 }
 
-/// A [`portable::Table`] by columns: for each byte of the image, what the low and the high half of a
+/// A [`table`] by columns: for each byte of the image, what the low and the high half of a
 /// byte add to it. One PSHUFB then looks up 32 (Plank, Greenan and Miller, FAST 2013).
 pub type Shuffles = [[__m128i; 2]; 16];
 
@@ -120,7 +120,7 @@ const IMAGE_BYTES_AT_ONCE: usize = 4;
 pub fn shuffles(images: &[[Gf2p126; 8]]) -> Vec<Shuffles> {
     let mut shuffles = Vec::with_capacity(images.len());
     for images in images {
-        let [low, high] = portable::table(images);
+        let [low, high] = table(images);
         let rows = std::array::from_fn(|nibble| cast([low[nibble], high[nibble]]));
         shuffles.push(cast(transpose(rows)));
     }
@@ -182,4 +182,16 @@ fn transpose(mut rows: [__m256i; 16]) -> [__m256i; 16] {
         }
     }
     rows
+}
+
+/// The images of a byte's low half, and of its high half.
+fn table(images: &[Gf2p126; 8]) -> [[Gf2p126; 16]; 2] {
+    std::array::from_fn(|half| {
+        let mut table = [Gf2p126::ZERO; 16];
+        for nibble in 1..16usize {
+            table[nibble] =
+                table[nibble & (nibble - 1)] + images[4 * half + nibble.trailing_zeros() as usize];
+        }
+        table
+    })
 }

@@ -5,9 +5,9 @@
 //! | --- | --- | --- | --- | --- |
 //! | `avx512` | VAES | VPCLMULQDQ | GFNI | 512 bits |
 //! | `avx2` | AES-NI | PCLMULQDQ | PSHUFB | 256 bits |
-//! | `portable` | the `aes` crate | integer products | tables | the target's default |
+//! | `portable` | the `aes` crate | integer products | bit planes | the target's default |
 //!
-//! The tables are indexed by shares, so at the last level a proof's timing depends on the cache.
+//! At no level does a share choose an address or a branch.
 
 #![allow(unsafe_code)]
 
@@ -215,7 +215,7 @@ pub(crate) const LANES: usize = 64;
 pub(crate) struct ByteMaps(ByteMapsAt);
 
 enum ByteMapsAt {
-    Tables(Vec<portable::Table>),
+    Images(Vec<portable::Images>),
     #[cfg(target_arch = "x86_64")]
     Shuffles(Vec<avx2::Shuffles>),
     #[cfg(target_arch = "x86_64")]
@@ -223,10 +223,10 @@ enum ByteMapsAt {
 }
 
 impl ByteMaps {
-    /// Each map is given by the images of a byte's eight bits.
+    /// Each map is given by the images of a byte's eight bits, which must be public.
     pub fn new(images: &[[Gf2p126; 8]]) -> Self {
         Self(match LEVEL.get() {
-            Level::Portable => ByteMapsAt::Tables(images.iter().map(portable::table).collect()),
+            Level::Portable => ByteMapsAt::Images(images.to_vec()),
             // SAFETY: a level is current only if its features were detected.
             #[cfg(target_arch = "x86_64")]
             Level::Avx2 => ByteMapsAt::Shuffles(unsafe { avx2::shuffles(images) }),
@@ -240,7 +240,7 @@ impl ByteMaps {
     /// Byte 16 i + j lands in lane 4 j + i, as the fastest kernel leaves it.
     pub fn apply(&self, lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
         match &self.0 {
-            ByteMapsAt::Tables(tables) => portable::apply(tables, lines, out),
+            ByteMapsAt::Images(images) => portable::apply(images, lines, out),
             // SAFETY: this variant is made only at a level that was detected.
             #[cfg(target_arch = "x86_64")]
             ByteMapsAt::Shuffles(shuffles) => unsafe { avx2::apply(shuffles, lines, out) },
@@ -302,6 +302,23 @@ mod tests {
     #[test]
     fn slab_products_agree() {
         all_levels_agree(|| bytes_of(&slab_dot(noise("a", 5).iter().zip(&noise("b", 5)))).to_vec());
+    }
+
+    #[test]
+    fn the_portable_byte_maps_add_up_the_images_of_the_bits_that_are_set() {
+        let images: Vec<[Gf2p126; 8]> = noise("images", 3);
+        let lines: Vec<Bits512> = noise("lines", 3);
+        let mut expected = [0; LANES];
+        for (images, line) in images.iter().zip(&lines) {
+            for (index, byte) in bytes_of(line).iter().enumerate() {
+                for bit in (0..8).filter(|bit| byte >> bit & 1 == 1) {
+                    expected[index % 16 * 4 + index / 16] ^= images[bit].0;
+                }
+            }
+        }
+        let mut out = [Gf2p126::ZERO; LANES];
+        portable::apply(&images, &lines, &mut out);
+        assert_eq!(out.map(|it| it.0), expected);
     }
 
     #[test]

@@ -91,28 +91,72 @@ pub fn multiply_each(values: &mut [Gf2p126], factors: &[Gf2p126]) {
     }
 }
 
-/// The images of a byte's low half, and of its high half.
-pub type Table = [[Gf2p126; 16]; 2];
+/// The images of a byte's eight bits.
+pub type Images = [Gf2p126; 8];
 
-pub fn table(images: &[Gf2p126; 8]) -> Table {
-    from_fn(|half| {
-        let mut table = [Gf2p126::ZERO; 16];
-        for nibble in 1..16usize {
-            table[nibble] =
-                table[nibble & (nibble - 1)] + images[4 * half + nibble.trailing_zeros() as usize];
+/// The lines are secret and the images are public. So this works on planes, each of which has one
+/// bit of all 64 lanes, and only the images choose among them: the method of the four Russians.
+/// No address and no branch depends on a line.
+pub fn apply(maps: &[Images], lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
+    assert_eq!(maps.len(), lines.len());
+    // For each half of the result, the plane of each of its bits.
+    let mut halves = [[0_u64; 64]; 2];
+    for (images, line) in maps.iter().zip(lines) {
+        let planes = planes_of(line);
+        for (planes, images) in planes.chunks(4).zip(images.chunks(4)) {
+            let mut sums = [0; 16];
+            for subset in 1..16_usize {
+                sums[subset] =
+                    sums[subset & (subset - 1)] ^ planes[subset.trailing_zeros() as usize];
+            }
+            // Nibble n of word k says which of the four images have bit 4 n + k.
+            for phase in 0..4 {
+                let mut subsets = 0;
+                for (place, image) in images.iter().enumerate() {
+                    subsets |= (image.0 >> phase & (u128::MAX / 15)) << place;
+                }
+                for (half, bits) in halves
+                    .iter_mut()
+                    .zip([subsets as u64, (subsets >> 64) as u64])
+                {
+                    for nibble in 0..16 {
+                        half[4 * nibble + phase] ^= sums[(bits >> (4 * nibble) & 15) as usize];
+                    }
+                }
+            }
         }
-        table
+    }
+    let [low, high] = halves.map(transposed);
+    for (place, (low, high)) in low.into_iter().zip(high).enumerate() {
+        let byte = place % 8 * 8 + place / 8;
+        out[byte % 16 * 4 + byte / 16] = Gf2p126(u128::from(high) << 64 | u128::from(low));
+    }
+}
+
+/// Bit 8 j + w of plane b is bit b of byte 8 w + j.
+fn planes_of(line: &Bits512) -> [u64; 8] {
+    let words: &[[u8; 8]; 8] = bytemuck::cast_ref(line);
+    from_fn(|bit| {
+        let mut plane = 0;
+        for (index, word) in words.iter().enumerate() {
+            plane |= (u64::from_le_bytes(*word) >> bit & (u64::MAX / 255)) << index;
+        }
+        plane
     })
 }
 
-pub fn apply(tables: &[Table], lines: &[Bits512], out: &mut [Gf2p126; LANES]) {
-    assert_eq!(tables.len(), lines.len());
-    *out = [Gf2p126::ZERO; LANES];
-    for ([low, high], line) in tables.iter().zip(lines) {
-        let bytes: &[u8; LANES] = bytemuck::cast_ref(line);
-        for (index, byte) in bytes.iter().enumerate() {
-            let lane = &mut out[index % 16 * 4 + index / 16];
-            *lane = *lane + low[usize::from(byte & 15)] + high[usize::from(byte >> 4)];
+/// Bit j of word i becomes bit i of word j, by swapping ever smaller blocks.
+fn transposed(mut words: [u64; 64]) -> [u64; 64] {
+    for width in [32, 16, 8, 4, 2, 1] {
+        let low_halves = u64::MAX / ((1 << width) + 1);
+        for block in words.chunks_mut(2 * width) {
+            let (upper, lower) = block.split_at_mut(width);
+            for (upper, lower) in upper.iter_mut().zip(lower) {
+                let change = (*upper >> width ^ *lower) & low_halves;
+                *upper ^= change << width;
+                *lower ^= change;
+            }
         }
     }
+    words
 }
