@@ -161,8 +161,8 @@ impl Sources<'_> {
         Ok(in_hex(hasher))
     }
 
-    /// The same tokens may compute otherwise with another Rust or library, wherever those leave behaviour open.
-    fn hash_of_tools(&self) -> Result<String> {
+    /// The name, version and checksum of each library that the hashed code can reach.
+    pub fn libraries(&self) -> Result<BTreeSet<String>> {
         let names = MODULES.iter().filter_map(|it| it.split('/').next());
         // The hashed code encodes, hashes and draws through `primitives`.
         let names = BTreeSet::from_iter(names.chain(["primitives"]));
@@ -171,8 +171,13 @@ impl Sources<'_> {
             manifests.push((self.read)(&self.crates.join(name).join("Cargo.toml"))?);
         }
         let lock = (self.read)(&self.crates.join("../Cargo.lock"))?;
+        libraries(&manifests, &lock)
+    }
+
+    /// The same tokens may compute otherwise with another Rust or library, wherever those leave behaviour open.
+    fn hash_of_tools(&self) -> Result<String> {
         let mut tools = vec![self.rustc.to_owned()];
-        tools.extend(libraries(&manifests, &lock)?);
+        tools.extend(self.libraries()?);
         let mut hasher = Sha256::new();
         add(&mut hasher, &tools);
         Ok(in_hex(hasher))

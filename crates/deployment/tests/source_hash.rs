@@ -173,3 +173,37 @@ fn no_circuit_depends_on_an_order_that_the_standard_library_leaves_open() {
         }
     }
 }
+
+/// The hash goes by `Cargo.lock`, so it is true only of a build that has just those versions.
+#[test]
+fn a_build_that_ignores_the_lock_takes_the_hashed_libraries_all_the_same() {
+    const HEADING: &str = "[target.'cfg(any())'.dependencies]\n";
+    let crates = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let sources = sources::Sources {
+        crates: &crates,
+        read: &|file| std::fs::read_to_string(file),
+        rustc: "",
+        version: Version::Newest,
+    };
+    let mut pins = String::new();
+    for library in sources.libraries().unwrap() {
+        // What follows a plus is no part of a requirement.
+        let mut words = library.split([' ', '+']);
+        let name = words.next().unwrap();
+        let version = words.next().unwrap();
+        let key = format!("{name}-{}", version.replace('.', "-"));
+        pins += &format!(
+            "{key} = {{ package = \"{name}\", version = \"={version}\", default-features = false }}\n"
+        );
+    }
+    let file = crates.join("pins/Cargo.toml");
+    let manifest = std::fs::read_to_string(&file).unwrap();
+    let (head, pinned) = manifest.split_once(HEADING).unwrap();
+    if std::env::var_os("PIN_GOLDEN").is_some() {
+        return std::fs::write(file, format!("{head}{HEADING}{pins}")).unwrap();
+    }
+    assert!(
+        pinned == pins,
+        "the pins are not those of Cargo.lock: run `make golden`"
+    );
+}
