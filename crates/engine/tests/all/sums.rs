@@ -167,3 +167,31 @@ fn a_slow_network_gets_sums_and_searches_in_few_exchanges() {
         }
     }
 }
+
+/// An array's products are written out one by one. Each on its own, they would be so many gates that
+/// the engine ran them in parts, with exchanges for each part.
+#[test]
+fn products_over_an_array_take_no_more_exchanges_than_those_over_a_list() {
+    let source = "committee 4 tolerating 1; party Alice; party Bob; const N = 7;
+        program matrix() {
+            input left: [[u32; N]; N]? from Alice {read: Alice, trust: Alice};
+            input right: [[u32; N]; N]? from Bob {read: Bob, trust: Bob};
+            let (a, b) = endorse (left.or_zero(), right.or_zero()) to {trust: all};
+            let product = indices(N).map(|i| indices(N).map(|j| indices(N).map(|k| a[i][k] * b[k][j]).sum()));
+            output product to all = declassify product to {read: all};
+        }";
+    let [array, list] = [source, &source.replace("indices(N)", "(0..N)")].map(|source| {
+        let engine = engine(source, false).with_shape(CostModel::SMALL);
+        let plan = Arbitrary {
+            rounds: 1,
+            auctions: 3,
+            ..Arbitrary::default()
+        };
+        let workload = plan.generate(engine.interface());
+        let run = rehearse(&engine, &workload).unwrap();
+        let expected = evaluate(&bulkhead_language::lower(source).unwrap(), &workload, 0).unwrap();
+        assert_eq!(compare(&expected, &run.lines), []);
+        run.joints[0].exchanges
+    });
+    assert!(array <= 2 * list, "{array} exchanges against {list}");
+}
