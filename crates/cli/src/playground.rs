@@ -60,6 +60,8 @@ struct Cast {
     rivals: Vec<Client>,
     /// The agent's own client. The demo posts made-up auctions through it, and never bids.
     user: Client,
+    /// How many made-up auctions one party may post in a round.
+    postings_max: u32,
 }
 
 impl Cast {
@@ -117,7 +119,7 @@ impl Playground {
         admin: &Admin,
         parties: &[Party],
     ) -> Result<Infallible> {
-        let deployment = self.deploy(admin, parties).await.with_context(|| {
+        let (deployment, postings_max) = self.deploy(admin, parties).await.with_context(|| {
             let folder = self.folder.display();
             format!(
                 "cannot set the demo up; if {folder} was first used with another --rule, \
@@ -159,7 +161,11 @@ impl Playground {
         let welcomed = agent.welcomed();
         let playing = async {
             let user = welcomed.await.context("the agent has stopped")?;
-            let cast = Cast { rivals, user };
+            let cast = Cast {
+                rivals,
+                user,
+                postings_max,
+            };
             let first = self.open(&host, admin, deployment, &cast).await?;
             self.announce(cast.rivals.len(), &address)?;
             let Some(first) = first else {
@@ -179,7 +185,8 @@ impl Playground {
         home::within(&self.folder, self.rule.interface(), party)
     }
 
-    async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<DeploymentId> {
+    /// Also gives [`Cast::postings_max`].
+    async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<(DeploymentId, u32)> {
         access::until_ready(admin).await;
         crate::deployment::deploy_for_a_trial(admin, self.program.clone()).await?;
         let deployment = admin.deployment(&self.program.name).await;
@@ -192,21 +199,27 @@ impl Playground {
             };
             keys.push((party, key));
         }
-        let mut bidders = first_bidders(&self.program, keys);
-        for bidder in &mut bidders {
-            // One made-up party may post most of a round, and give its terms for each posting.
-            if self.program.form.may_post(bidder.party) {
-                bidder.quota.postings += u64::from(self.auctions);
-                bidder.quota.bids += u64::from(self.auctions);
+        // One made-up party may post most of a round, and give its terms for each posting. A rule
+        // with much state has no room for all of them to do so, and only the ledger knows how much.
+        let mut postings_max = self.auctions;
+        loop {
+            let mut bidders = first_bidders(&self.program, keys.clone());
+            for bidder in &mut bidders {
+                if self.program.form.may_post(bidder.party) {
+                    bidder.quota.postings += u64::from(postings_max);
+                    bidder.quota.bids += u64::from(postings_max);
+                }
             }
-        }
-        admin
-            .change(Change::Admit {
+            let admission = Change::Admit {
                 deployment,
                 bidders,
-            })
-            .await?;
-        Ok(deployment)
+            };
+            match admin.change(admission).await {
+                Ok(_) => return Ok((deployment, postings_max.max(1))),
+                Err(_) if postings_max > 0 && self.is_posted() => postings_max /= 2,
+                Err(error) => return Err(error.into()),
+            }
+        }
     }
 
     fn is_posted(&self) -> bool {
@@ -331,6 +344,7 @@ impl Playground {
                     posts.push(Post::new(reference, listing.parameters.clone()));
                 }
             }
+            posts.truncate(cast.postings_max as usize);
             // It may have posted before the demo was stopped.
             let earlier = client.own_postings(round).await?;
             if earlier
