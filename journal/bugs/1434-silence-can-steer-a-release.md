@@ -1,4 +1,6 @@
-# Silence, or an open input, can steer a release without an endorsement (finding 1434, open)
+# Silence, or an open input, can steer a release without an endorsement (finding 1434)
+
+**Mended** by [finishing the third attempt](../2362-silence-pins-and-tables.md). What follows is how it stood before.
 
 **How it showed.** The documents admitted it. The compiler trusts who has bid, and accepts a lot that is drawn from one party's open input and from sealed bids.
 

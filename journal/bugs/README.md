@@ -392,7 +392,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1431](1431-early-output-keys-last-for-ever.md) | The keys to outputs from before an admission are never erased (finding 1431, outside the model) |
 | [1432](1432-side-channels-of-shares.md) | A worker's shares may show in its cache, its swap or its disk (finding 1432, outside the model) |
 | [1433](1433-timing-of-a-value-for-one-operator.md) | The count of gates told of a value that only operators may read (finding 1433) |
-| [1434](1434-silence-can-steer-a-release.md) | Silence, or an open input, can steer a release without an endorsement (finding 1434, open) |
+| [1434](1434-silence-can-steer-a-release.md) | Silence, or an open input, can steer a release without an endorsement (finding 1434) |
 | [1435](1435-an-author-can-mislead.md) | A rule's author can mislead its readers (finding 1435, outside the model) |
 | [1436](1436-five-keys-can-forge-a-proof.md) | Five keys of one roster can forge a proof, and three that of a saved bid (finding 1436, outside the model) |
 | [1437](1437-another-user-took-the-webhooks-port.md) | Another user could take a webhook's port (finding 1437) |
@@ -547,7 +547,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1901](1901-agent-hangs-when-its-key-changes-as-it-joins.md) | An agent hung if its key was replaced while it joined (finding 1901) |
 | [1902](1902-new-code-shut-out-older-devices.md) | `replace-code` shut out the devices of 8ac24a05 (finding 1902) |
 | [1903](1903-borrower-gets-no-room-to-withdraw.md) | A party that had used up its loan got no further room to withdraw (finding 1903) |
-| [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904, partly open) |
+| [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904) |
 | [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, partly open) |
 | [1911](1911-bidders-stayed-with-paused-workers.md) | Bidders stayed with paused workers that spares had replaced |
 | [1912](1912-a-restored-folder-passed-its-cap-after-a-lost-round.md) | A restored folder passed a standing bid's cap after a lost round |
