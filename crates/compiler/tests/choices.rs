@@ -75,6 +75,21 @@ fn an_endorsement_of_an_input_covers_its_presence() {
             "let shown = wish.by_sender(|_, own| if own.count() > 1 { pair.first } else { pair.second });",
             "output it to each = declassify shown to {read: each};",
         ),
+        (
+            MANY,
+            "let is_wished = wish.group_by(|it| it.sender).count() > 1;",
+            PICK,
+        ),
+        (
+            MANY,
+            "let is_wished = wish.map(|_| (0..2).map(|it| it)).flatten().count() > 2;",
+            PICK,
+        ),
+        (
+            MANY,
+            "let shown = wish.enumerate().by_party(|(_, it)| it.sender, |_, own| if own[0].0 > 0 { pair.first } else { pair.second });",
+            "output it to each = declassify shown to {read: each};",
+        ),
         (MANY, "let is_wished = wish.any(|it| it.slot == 7);", PICK),
         (
             MANY,
@@ -114,7 +129,8 @@ fn presence_needs_no_endorsement_where_it_steers_nobodys_secret() {
     for body in [
         "output it to all = wish.count();",
         "output it to each = declassify wish.by_sender(|_, _| pair.first) to {read: each};",
-        "output it to each = declassify wish.by_sender(|who, _| pair.first == who.number as u8) to {read: each};",
+        "output it to each = declassify wish.by_sender(|who, _| pair.first as u32 == who.number) to {read: each};",
+        "output it to each = declassify wish.by_sender(|_, _| [pair.first].concat([pair.second])) to {read: each};",
         "output it to all {trust: nobody} = declassify wish to {read: all};",
         "let first = declassify pair.first to {read: all}; output it to all = wish.count() > first;",
     ] {

@@ -18,6 +18,11 @@ impl Reach {
         Self(onward)
     }
 
+    /// Those that are made from this variable in one step.
+    pub fn next(&self, var: Var) -> &[Var] {
+        &self.0[var.index()]
+    }
+
     /// These variables, and all that follows from them.
     pub fn onward(&self, sources: impl IntoIterator<Item = Var>) -> BTreeSet<Var> {
         let mut pending: Vec<Var> = sources.into_iter().collect();

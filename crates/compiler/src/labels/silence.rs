@@ -5,7 +5,7 @@
 //! sent it must have no say in the release of anybody else's secret.
 
 use super::{
-    Labels,
+    Labels, idioms,
     open_bids::{have_one_sender, length_flows},
     reach::Reach,
 };
@@ -13,9 +13,8 @@ use crate::rewrite;
 use bulkhead_language::{
     Diagnostic,
     ir::{Op, Program, Statement, Var},
-    scalar::Binary,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// One error for each input that is never endorsed, and whose absence steers a release.
 pub fn check(program: &Program, labels: &Labels) -> Vec<Diagnostic> {
@@ -28,18 +27,14 @@ pub fn check(program: &Program, labels: &Labels) -> Vec<Diagnostic> {
     });
     let values = Reach::of(program, rewrite::dependencies);
     let steering = Reach::of(program, steering_flows);
-    let lengths = Reach::of(program, |statement| {
-        let mut flows = steering_flows(statement);
-        flows.retain(|&(from, to)| program[from].ty.depth > 0 && program[to].ty.depth > 0);
-        flows
-    });
+    let lengths = Lengths::of(program);
     let secrecy = Reach::of(program, |statement| {
         let mut flows = rewrite::dependencies(statement);
         flows.retain(|&(from, to)| !labels.of(from).is_public() && !labels.of(to).is_public());
         flows
     });
 
-    let harmless = facts_of_any_group(program);
+    let harmless = idioms::that_count_nothing(program);
 
     let mut errors = Vec::new();
     for declaration in program.stages.iter().flatten() {
@@ -50,7 +45,7 @@ pub fn check(program: &Program, labels: &Labels) -> Vec<Diagnostic> {
         if !values.onward(columns.clone()).is_disjoint(&endorsed) {
             continue;
         }
-        let sized = lengths.onward(declaration.results.iter().copied());
+        let sized = lengths.sized_by(&declaration.results);
         // Whether a single input is given, or the slots of a list.
         let mut choices = vec![declaration.results[1]];
         program.visit(|statement| {
@@ -81,6 +76,49 @@ pub fn check(program: &Program, labels: &Labels) -> Vec<Diagnostic> {
     errors
 }
 
+/// How lengths pass from list to list. A list of lists has lengths at two levels, and a table of answers
+/// is as long as there are senders, whatever the length of each answer.
+struct Lengths<'a> {
+    program: &'a Program,
+    /// Keeps the lengths of each level, counted from the innermost.
+    copies: Reach,
+    /// From one list's own length to another's.
+    outermost: Reach,
+}
+
+impl<'a> Lengths<'a> {
+    fn of(program: &'a Program) -> Self {
+        let outermost = Reach::of(program, |statement| match statement.op {
+            Op::Group { .. } | Op::Flatten(_) => rewrite::dependencies(statement),
+            _ => length_flows(statement),
+        });
+        Self {
+            program,
+            copies: Reach::of(program, rewrite::dependencies),
+            outermost,
+        }
+    }
+
+    /// The lists whose own length follows from that of these variables.
+    fn sized_by(&self, sources: &[Var]) -> BTreeSet<Var> {
+        let depth = |var: Var| self.program[var].ty.depth;
+        let own_length = |var: &Var| (*var, depth(*var));
+        let mut pending = Vec::from_iter(sources.iter().map(own_length));
+        let mut reached = BTreeSet::new();
+        while let Some((var, level)) = pending.pop() {
+            if !(1..=depth(var)).contains(&level) || !reached.insert((var, level)) {
+                continue;
+            }
+            pending.extend(self.copies.next(var).iter().map(|&it| (it, level)));
+            if level == depth(var) {
+                pending.extend(self.outermost.next(var).iter().map(own_length));
+            }
+        }
+        reached.retain(|&(var, level)| level == depth(var));
+        reached.into_iter().map(|(var, _)| var).collect()
+    }
+}
+
 /// The flows of values and of lengths, as far as an `endorse`.
 fn steering_flows(statement: &Statement) -> Vec<(Var, Var)> {
     if matches!(statement.op, Op::Endorse { .. }) {
@@ -99,57 +137,6 @@ fn sources_of_others(program: &Program, own: usize) -> Vec<Var> {
         _ => {}
     });
     sources
-}
-
-/// What `by_sender` and `group_by` read from a column that is the same in all rows of a group: its
-/// key, and that it is not empty. A group always has a row, so neither tells how many it has.
-fn facts_of_any_group(program: &Program) -> BTreeSet<Var> {
-    let mut constants = BTreeMap::new();
-    let mut uniform_lists = BTreeSet::new();
-    let mut of_all_groups = BTreeSet::new();
-    let mut of_one_group = BTreeSet::new();
-    let mut facts = BTreeSet::new();
-    program.visit(|Statement { results, op, .. }| match op {
-        Op::Constant(word) => {
-            constants.insert(results[0], *word);
-        }
-        Op::Map { body, .. } => {
-            let columns = body.yields.iter().zip(results);
-            uniform_lists.extend(
-                columns
-                    .filter(|(it, _)| constants.contains_key(it))
-                    .map(|it| it.1)
-                    .copied(),
-            );
-            let rows = rewrite::rows(op).filter(|(list, _)| of_all_groups.contains(list));
-            of_one_group.extend(rows.map(|(_, row)| row));
-        }
-        Op::Group { keys, lists } => {
-            for (list, &grouped) in lists.iter().zip(results) {
-                if keys.contains(list) || uniform_lists.contains(list) {
-                    of_all_groups.insert(grouped);
-                }
-            }
-        }
-        Op::Index { list, index }
-            if of_one_group.contains(list) && constants.get(index) == Some(&0) =>
-        {
-            facts.extend(results);
-        }
-        Op::Reduce { lists, body } if lists.iter().all(|it| of_one_group.contains(it)) => {
-            if let [
-                Statement {
-                    op: Op::Binary(Binary::Or, ..),
-                    ..
-                },
-            ] = body.statements[..]
-            {
-                facts.extend(results);
-            }
-        }
-        _ => {}
-    });
-    facts
 }
 
 /// Its results, if it reads across the rows of one of these lists, as a count does.
@@ -177,7 +164,9 @@ fn public_releases_by_row(
     let mut releases = Vec::new();
     if rewrite::rows(&statement.op).any(|(list, _)| sized.contains(&list)) {
         statement.visit(&mut |inner| {
-            if matches!(inner.op, Op::Declassify { .. }) && labels.of(inner.results[0]).is_public()
+            if let Op::Declassify { value, .. } = inner.op
+                && !labels.of(value).is_public()
+                && labels.of(inner.results[0]).is_public()
             {
                 releases.push(inner.results[0]);
             }
