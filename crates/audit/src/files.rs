@@ -87,7 +87,7 @@ impl PublicRecord {
             genesis,
             ..
         } = cover?;
-        let format = genesis.statement.format;
+        let format = genesis.statement.present_format();
         ensure!(
             format == FORMAT,
             "this record is in another format ({format}) than this release reads. Audit it with the release that wrote it"

@@ -24,7 +24,7 @@ pub(crate) async fn latest(source: &impl LogSource, roster: &Roster) -> Option<(
             // With fewer signatures, cheaters could give us a ledger of their own making.
             if let Answer::Snapshot(Some(summary)) = answer
                 && !summaries.contains(&summary.statement)
-                && summary.verify(&Roster::new(*roster.genesis(), source.latest_keys())?)
+                && summary.verify(&roster.with_only(source.latest_keys())?)
             {
                 summaries.push(summary.statement);
             }

@@ -119,9 +119,13 @@ pub fn configure(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<(
     files::write_durably(&folder.join(SETTINGS), settings)
 }
 
-/// Gives the folder's lock too.
+/// Gives the folder's lock too, and converts any journals of format 12.
 pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
-    Ok((read(folder)?, files::lock(folder)?))
+    let config = read(folder)?;
+    let lock = files::lock(folder)?;
+    bulkhead_migrate::bidder::convert_folder(folder)
+        .with_context(|| format!("cannot convert {} from format 12", folder.display()))?;
+    Ok((config, lock))
 }
 
 /// For a command that leaves the folder's journals alone, and so may run beside its agent.
@@ -129,7 +133,7 @@ pub fn read(folder: &Path) -> Result<Config> {
     let config = read_of_any_format(folder)?;
     let shown = folder.display();
     ensure!(
-        !bulkhead_refound::bidder::needs_conversion(folder)?,
+        !bulkhead_migrate::eleven::bidder::needs_conversion(folder)?,
         "{shown} is in format 11. Once the operators have refounded their cluster, run `bulkhead refound bidder {shown}`"
     );
     Ok(config)

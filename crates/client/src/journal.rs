@@ -20,8 +20,8 @@ use std::{
 };
 use tokio::sync::{mpsc, oneshot};
 
-/// It differs from that of format 11, whose journals do not name their format.
-pub(crate) const ROUND_PREFIX: &str = "sheets-";
+/// It differs from those of earlier formats, since a journal does not name its format.
+pub const ROUND_PREFIX: &str = "round-";
 const LAZY_SYNC: Duration = Duration::from_secs(2);
 /// Sheets that come closer together than this share a sync, a frame to each operator, and often a
 /// receipt. A sheet that comes alone does not wait.

@@ -24,7 +24,7 @@ mod series;
 pub use keeper::{CONTENTS, Keeper, Layout};
 pub use series::{ColdSeries, Contents, Numbered, Part};
 
-use bulkhead_primitives::{Digest, OperatorId, codec};
+use bulkhead_primitives::{Digest, OperatorId, Roster, codec};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -53,6 +53,15 @@ impl Retention {
             store: self.store.within(&format!("{genesis}/{}", operator.0)),
             ..*self
         }
+    }
+
+    /// The part that this cluster's nodes use. A migration has converted the old objects into it.
+    pub fn of_cluster(&self, roster: &Roster, operator: OperatorId) -> Self {
+        let mut part = self.of(roster.genesis(), operator);
+        if let Some(start) = roster.log_start() {
+            part.store = part.store.within(&format!("format-{}", start.format));
+        }
+        part
     }
 }
 

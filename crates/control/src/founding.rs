@@ -44,7 +44,7 @@ const OUTCOMES_MAX: usize = 64;
 
 /// Our side of the first ceremony, as the vault keeps it.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub struct Progress {
     draw: Draw,
     signed: Vec<Outcome>,
     /// The id that our folder had when we signed the last of those.
@@ -292,6 +292,7 @@ impl Founding<'_> {
             nonces,
             seeds,
             predecessor: None,
+            migration: None,
         }
     }
 

@@ -26,6 +26,7 @@ mod founding;
 mod golden;
 mod judge;
 pub mod message;
+pub mod migration;
 mod node;
 mod placement;
 pub mod refounding;

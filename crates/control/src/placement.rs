@@ -40,7 +40,7 @@ pub(crate) type ShardKey = (DeploymentId, u16);
 
 /// What outlasts a restart.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Layout {
+pub struct Layout {
     pub homes: BTreeMap<ShardKey, String>,
     stamps: BTreeMap<ShardKey, Stamp>,
     pub draining: BTreeSet<String>,
@@ -53,7 +53,7 @@ pub(crate) struct Layout {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Health {
+pub enum Health {
     Alive,
     /// Not heard from, but not yet for long.
     Awaited,
@@ -61,7 +61,7 @@ pub(crate) enum Health {
 }
 
 /// What is known when shards are placed.
-pub(crate) struct Survey<'a> {
+pub struct Survey<'a> {
     pub now: Instant,
     /// The configured ones first, in their order.
     pub workers: &'a [(&'a str, Health)],

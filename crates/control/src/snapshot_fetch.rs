@@ -136,7 +136,7 @@ pub(crate) async fn latest_snapshot(
     };
     loop {
         if let Some(retention) = &context.config.retention {
-            let cold = ColdLog::new(&retention.of(roster.genesis(), context.me));
+            let cold = ColdLog::new(&retention.of_cluster(&roster, context.me));
             if read_whole_log(host, &roster, Some(cold), |_| {})
                 .await
                 .is_ok()
@@ -214,7 +214,7 @@ impl Replacement {
             return false;
         }
         // With fewer signatures, cheaters could give us a ledger of their own making.
-        let signers = Roster::new(*self.roster.genesis(), self.directory.cluster().keys());
+        let signers = self.roster.with_only(self.directory.cluster().keys());
         signers.is_some_and(|it| summary.verify(&it))
     }
 }

@@ -25,7 +25,7 @@ use std::{
 const PREFIX: &str = "vault-";
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Contents {
+pub struct Contents {
     /// While the first ceremony lasts.
     pub founding: Option<Progress>,
     pub genesis: Option<SignedGenesis>,

@@ -56,7 +56,7 @@ pub enum Error {
     Damaged,
     #[error(
         "this folder is in another format ({0}) than this release reads. Keep it, and {advice}",
-        advice = if *.0 == 11 {
+        advice = if *.0 < FORMAT {
             "carry the cluster over with `bulkhead refound`, as docs/runbook.md says"
         } else {
             "run the release that wrote it"
@@ -153,7 +153,8 @@ fn decode(record: &[u8]) -> Result<Record, Error> {
     codec::decode(rest).map_err(|_| Error::Damaged)
 }
 
-async fn write(host: &Host, record: Record) -> Result<(), Error> {
+/// Only a migration calls this from outside.
+pub async fn write(host: &Host, record: Record) -> Result<(), Error> {
     let (mut journal, _) = host.open_journal(JOURNAL).await?;
     journal.append(codec::encode(&(FORMAT.to_le_bytes(), record)));
     Ok(journal.sync().await?)

@@ -20,7 +20,7 @@ const JOIN_BYTES: u64 = 64;
 
 /// One operator's sighting, as far as it concerns some sheets of the store.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SharedSighting {
+pub struct SharedSighting {
     pub signer: OperatorId,
     pub signature: Signature,
     /// Each sheet's index in the group, rising, and its index in the store.

@@ -125,7 +125,7 @@ impl BookReport {
 /// A sheet's index is its position among the journal's sheets. Each item of the journal has some of
 /// these, one after another.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Record<'a> {
+pub enum Record<'a> {
     Sheet(Cow<'a, Sheet>),
     /// More of this operator's own book.
     Book(Vec<u32>),

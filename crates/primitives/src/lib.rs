@@ -24,7 +24,7 @@ pub use keys::{BadKey, PublicKey, SecretKey, Signature, verify_together};
 pub use lineage::{Ancestor, Lineage};
 pub use names::{AuctionId, Committee, DeploymentId, OperatorId, Party, SeedEpoch, Shard, Window};
 pub use outcome::Outcome;
-pub use signed::{Certificate, Roster, Signed, Statement};
+pub use signed::{Certificate, LogStart, Roster, Signed, Statement};
 pub use term::{LiveRoster, Term};
 pub use time::{Instant, Time};
 

@@ -3,6 +3,7 @@
 use crate::{
     Committee, Digest, Lineage, OperatorId, PublicKey, SecretKey, Signature, Term, Window,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Something that can be signed. Its domain keeps it from being taken for any other kind of
@@ -38,10 +39,21 @@ pub struct Roster {
     genesis: Digest,
     origin: Digest,
     lineage: Lineage,
+    log_start: Option<Box<LogStart>>,
     committee: Committee,
     keys: Vec<PublicKey>,
     /// In the order of their retirement.
     retired: Vec<RetiredKey>,
+}
+
+/// Where the log of a cluster begins that has come from an earlier format.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LogStart {
+    /// Tells this log from the earlier one, which had the same genesis.
+    pub id: Digest,
+    pub format: u32,
+    /// Who speaks for each operator in its first block, as the ledger encodes that.
+    pub epoch_ends: Bytes,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -67,6 +79,7 @@ impl Roster {
             genesis,
             origin: genesis,
             lineage: Lineage::default(),
+            log_start: None,
             committee,
             keys,
             retired: Vec::new(),
@@ -87,6 +100,32 @@ impl Roster {
         }
     }
 
+    /// The roster of a cluster that has come from an earlier format.
+    #[must_use]
+    pub fn migrated(self, start: LogStart) -> Self {
+        Self {
+            log_start: Some(Box::new(start)),
+            ..self
+        }
+    }
+
+    pub fn log_start(&self) -> Option<&LogStart> {
+        self.log_start.as_deref()
+    }
+
+    /// Names the log in votes and checkpoints, so that none of an earlier log counts in it.
+    pub fn log_id(&self) -> &Digest {
+        self.log_start().map_or(&self.genesis, |start| &start.id)
+    }
+
+    /// The same cluster and log, in which only these keys count.
+    pub fn with_only(&self, keys: Vec<PublicKey>) -> Option<Self> {
+        Some(Self {
+            log_start: self.log_start.clone(),
+            ..Self::new(self.genesis, keys)?
+        })
+    }
+
     pub fn lineage(&self) -> &Lineage {
         &self.lineage
     }
@@ -96,13 +135,13 @@ impl Roster {
         self.lineage.genesis_of(window).unwrap_or(&self.genesis)
     }
 
-    /// Ends the greeting on each link between two nodes, so that those of a cluster that is given up
-    /// are not heard. They have the same keys. It is empty unless there has been a disaster.
+    /// Ends the greeting on each link between two nodes, so that those of an earlier log are not heard.
+    /// They have the same keys. It is empty if there has been no such log.
     pub fn link_mark(&self) -> &[u8] {
-        if self.lineage.0.is_empty() {
+        if self.lineage.0.is_empty() && self.log_start.is_none() {
             return &[];
         }
-        &self.genesis.0[..8]
+        &self.log_id().0[..8]
     }
 
     /// That genesis, if an earlier cluster may have run a window of the same name.

@@ -9,7 +9,6 @@ use crate::{
     ledger::{Entry, Ledger},
     limits::{Capacity, Quota},
     motion::{ApprovedMotion, Bidder, Change, Program, Schedule},
-    release::{PROTOCOLS, Release},
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Bid, Header, Sheet, SheetId},
     sighting::{CheckedSighting, SightedSheet},
@@ -64,6 +63,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         format: FORMAT,
         roots: Vec::new(),
         predecessor: None,
+        migration: None,
         keys,
         nonces: Vec::new(),
         seeds: Vec::new(),
@@ -147,26 +147,6 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
 
 pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> Signed<T> {
     Signed::new(statement, ledger.roster(), signer, &operator_key(signer))
-}
-
-/// All operators log a release that has the newest protocol, which raises the ledger to it.
-pub fn raise_protocol(ledger: &mut Ledger) {
-    let release = Release {
-        name: String::new(),
-        protocols: PROTOCOLS,
-        circuits: Digest::ZERO,
-        previous_circuits: None,
-    };
-    for operator in ledger.roster().committee().operators() {
-        let word = sign(
-            ledger,
-            operator,
-            ledger.next_release(operator, release.clone()),
-        );
-        ledger
-            .apply(&Entry::Release(word))
-            .expect("its next release");
-    }
 }
 
 /// The next checkpoint, under a quorum's signatures.

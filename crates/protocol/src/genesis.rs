@@ -1,8 +1,11 @@
 //! How a cluster is founded, and how its seeds are renewed.
 
-use crate::{incarnation::Incarnation, roster::RosterHistory, snapshot::SnapshotId};
+use crate::{
+    incarnation::Incarnation, ledger::EpochEnds, roster::RosterHistory, snapshot::SnapshotId,
+};
 use bulkhead_primitives::{
-    Digest, Lineage, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement,
+    Digest, Lineage, LogStart, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +14,7 @@ use serde::{Deserialize, Serialize};
 ///
 /// A node that replayed a log of another format would skip the entries that it cannot decode, and
 /// so could open a closed window again. So a node takes part only in a cluster of its own format.
-pub const FORMAT: u32 = 12;
+pub const FORMAT: u32 = 13;
 
 /// The file that every operator and bidder starts from. Its keys are the root of all trust.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +80,23 @@ pub struct Genesis {
     pub seeds: Vec<Digest>,
     /// `None` unless the cluster was refounded.
     pub predecessor: Option<Box<Predecessor>>,
+    /// `None` while the cluster is in its founders' format. It is no part of the [id](Self::id).
+    #[serde(default)]
+    pub migration: Option<Box<Migration>>,
+}
+
+/// How a cluster came into a later format. It keeps its id, so all that was signed for it still counts.
+/// Only its log begins anew.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    /// The [`FORMAT`] that it came into.
+    pub format: u32,
+    /// The digest of the old log's last block.
+    pub last_block: Digest,
+    /// The ledger from which the new log starts.
+    pub start: SnapshotId,
+    /// Those of that ledger.
+    pub epoch_ends: EpochEnds,
 }
 
 /// What a refounded cluster goes on from. It has a new log, but the same seeds, and its epochs,
@@ -97,12 +117,32 @@ pub struct Predecessor {
 
 impl Genesis {
     pub fn id(&self) -> Digest {
-        Digest::of("genesis", self)
+        let Self {
+            format,
+            keys,
+            roots,
+            nonces,
+            seeds,
+            predecessor,
+            migration: _,
+        } = self;
+        Digest::of(
+            "genesis",
+            &(format, keys, roots, nonces, seeds, predecessor),
+        )
+    }
+
+    /// The [`FORMAT`] that the cluster is in.
+    pub fn present_format(&self) -> u32 {
+        self.migration.as_ref().map_or(self.format, |it| it.format)
     }
 
     /// The image that the cluster starts from. One that is founded afresh has none.
     pub fn start(&self) -> Option<SnapshotId> {
-        Some(self.predecessor.as_ref()?.start)
+        match &self.migration {
+            Some(migration) => Some(migration.start),
+            None => Some(self.predecessor.as_ref()?.start),
+        }
     }
 
     /// Whether its founders have agreed on their nonces alone.
@@ -110,10 +150,9 @@ impl Genesis {
         self.seeds.is_empty() && !self.nonces.is_empty()
     }
 
-    /// `None` if the keys are no committee's, or if the cluster was founded in another format than
-    /// this release's.
+    /// `None` if the keys are no committee's, or if the cluster is in another format than this release's.
     pub fn roster(&self) -> Option<Roster> {
-        if self.format != FORMAT {
+        if self.present_format() != FORMAT {
             return None;
         }
         self.roster_in_any_format()
@@ -121,7 +160,14 @@ impl Genesis {
 
     /// The same for whoever only checks signatures.
     pub fn roster_in_any_format(&self) -> Option<Roster> {
-        let roster = Roster::new(self.id(), self.keys.clone())?;
+        let mut roster = Roster::new(self.id(), self.keys.clone())?;
+        if let Some(migration) = &self.migration {
+            roster = roster.migrated(LogStart {
+                id: Digest::of("migrated log", self),
+                format: migration.format,
+                epoch_ends: codec::encode(&migration.epoch_ends),
+            });
+        }
         Some(match &self.predecessor {
             Some(it) => roster.descended_from(it.origin, it.ancestors.clone()),
             None => roster,
@@ -188,7 +234,7 @@ impl SignedGenesis {
     /// administrators have agreed on takes a quorum's.
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
-        let signers = match self.statement.predecessor {
+        let signers = match self.statement.start() {
             None if !self.statement.leaves_seeds_to_the_log() => roster.committee().size(),
             _ => roster.committee().quorum(),
         };
@@ -200,7 +246,10 @@ impl SignedGenesis {
             return false;
         }
         let predecessor = roster.lineage().0.last();
-        let named = predecessor.map_or(&[][..], |it| &it.new_keys);
+        let named = match &self.statement.migration {
+            Some(migration) => migration.epoch_ends.new_keys(),
+            None => predecessor.map_or(&[][..], |it| &it.new_keys),
+        };
         // Otherwise anybody could found a successor under keys of its own.
         let Some(roster) = self
             .history
@@ -232,6 +281,7 @@ mod tests {
             nonces: Vec::new(),
             seeds: Vec::new(),
             predecessor: None,
+            migration: None,
         };
         assert!(Ledger::new(ours.clone()).is_some());
         assert!(

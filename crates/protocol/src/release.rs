@@ -4,18 +4,20 @@
 //! [circuits](crate::circuits) cover which mask goes on which value. A release that changes either
 //! still has the previous one, and runs whichever the ledger names.
 
-use crate::genesis::FORMAT;
 use bulkhead_primitives::{Digest, Statement};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// A cluster starts on the number of its [format](FORMAT). It never falls.
+/// A cluster's never falls.
 pub type ProtocolVersion = u32;
+
+/// The one on which a cluster of this [format](crate::genesis::FORMAT) starts. Format 12 has had 12 and 13.
+pub const FIRST_PROTOCOL: ProtocolVersion = 14;
 
 /// Those of this release.
 pub const PROTOCOLS: Protocols = Protocols {
-    oldest: FORMAT,
-    newest: 13,
+    oldest: FIRST_PROTOCOL,
+    newest: FIRST_PROTOCOL,
 };
 
 const NAME_BYTES_MAX: usize = 64;

@@ -5,7 +5,7 @@
 //! operators certify in a [`Summary`]. An image travels in [`Piece`]s. Each proves itself, so any
 //! operator may give any of them, and none can make us keep a false byte.
 
-use bulkhead_primitives::{Digest, Statement, merkle};
+use bulkhead_primitives::{Digest, Roster, Statement, merkle};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -23,6 +23,10 @@ pub struct Checkpoint {
 
 impl Statement for Checkpoint {
     const DOMAIN: &'static str = "checkpoint";
+
+    fn digest_in(&self, roster: &Roster) -> Digest {
+        self.digest(roster.log_id())
+    }
 }
 
 /// "This block holds this checkpoint, and the ledger after it has this image. Both are on my disk."
@@ -36,6 +40,10 @@ pub struct Summary {
 
 impl Statement for Summary {
     const DOMAIN: &'static str = "snapshot";
+
+    fn digest_in(&self, roster: &Roster) -> Digest {
+        self.digest(roster.log_id())
+    }
 }
 
 /// Names an [`Image`].

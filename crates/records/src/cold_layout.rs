@@ -38,11 +38,16 @@ impl Parts {
     ) -> Self {
         let shard = format!("d{deployment}-{index}");
         let store_of = |genesis: &Digest| retention.of(genesis, me).store.within(&shard);
-        let ancestors = roster.lineage().0.iter();
+        // A migration has brought the ancestors' windows into this cluster's part.
+        let ancestors = roster
+            .lineage()
+            .0
+            .iter()
+            .filter(|_| roster.log_start().is_none());
         Self {
             roster: roster.clone(),
             deployment,
-            store: store_of(roster.genesis()),
+            store: retention.of_cluster(roster, me).store.within(&shard),
             ancestors: ancestors
                 .map(|it| (it.genesis, store_of(&it.genesis)))
                 .collect(),
@@ -67,7 +72,8 @@ impl Parts {
                 Err(Failure::Lost) => {}
                 outcome => return Ok(outcome?.min(Window { round, ..first })),
             }
-            let Some(ancestor) = ancestors.next() else {
+            let Some(ancestor) = ancestors.find(|it| self.ancestors.contains_key(&it.genesis))
+            else {
                 return Ok(first);
             };
             store = &self.ancestors[&ancestor.genesis];

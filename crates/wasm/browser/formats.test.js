@@ -8,7 +8,7 @@ import { readFile, readdir, rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
-import { PATIENCE_MS, root, until } from "../../agent/browser/visit.js";
+import { PATIENCE_MS, root, run, until } from "../../agent/browser/visit.js";
 import { openExchange } from "./exchange.js";
 
 const LOADS = Array(2).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000");
@@ -23,6 +23,14 @@ async function prepare(cwd) {
     if ((await readFile(file).catch(() => "")).includes(FOLDER_PREFIX)) await rm(file);
   }
   execFileSync("tar", ["-xf", join(root, "verify/formats/12/phone.tar.xz")], { cwd });
+  let hash;
+  for (const step of ["report", "plan", "sign", "finish"]) {
+    for (let operator = 0; operator < 7; operator++) {
+      const chosen = ["sign", "finish"].includes(step) ? [hash] : [];
+      const { stdout } = await run(["refound", step, ...chosen, "--config", `cluster/operator-${operator}/operator.toml`], { cwd });
+      if (step === "plan") hash = stdout.trim().split(/\s/).at(-1);
+    }
+  }
 }
 
 // Runs in the browser.

@@ -11,6 +11,9 @@ pub struct Agent(PageAgent);
 
 impl Agent {
     pub async fn open(host: Host, store: Store, config: Config) -> Result<Self, JsError> {
+        bulkhead_migrate::bidder::convert(&host)
+            .await
+            .map_err(thrown)?;
         let agent = PageAgent::open(host, store, config).await;
         Ok(Self(agent.map_err(thrown)?))
     }

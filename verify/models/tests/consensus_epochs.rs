@@ -117,6 +117,7 @@ fn genesis() -> Ledger {
         format: FORMAT,
         roots: Vec::new(),
         predecessor: None,
+        migration: None,
         keys,
         nonces: Vec::new(),
         seeds: Vec::new(),

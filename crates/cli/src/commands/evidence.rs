@@ -185,7 +185,7 @@ fn verdicts(file: &EvidenceFile, cluster: &Cluster, json: bool) -> Result<Vec<St
     } = file;
     // The file brings its own genesis. Anyone can make one up, so it counts only if the operators
     // of our own cluster file have signed it.
-    let roster = match genesis.statement.roster() {
+    let roster = match genesis.statement.roster_in_any_format() {
         Some(roster) if roster.keys() == cluster.first_keys() && genesis.verify(&roster) => roster,
         _ => anyhow::bail!("the evidence is not about this cluster"),
     };

@@ -47,7 +47,7 @@ pub fn run(
     };
     files::create_private_folder(&process.folder)?;
     let _lock = files::lock(&process.folder)?;
-    bulkhead_refound::check_is_not_halfway(&process.folder)?;
+    bulkhead_migrate::nodes::check_is_not_halfway(&process.folder)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host(&process.folder);
     if index.is_some() && matches!(runtime.block_on(bulkhead_folder::read(&host)), Ok(None)) {

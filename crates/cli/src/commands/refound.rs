@@ -1,18 +1,23 @@
 mod disaster;
 mod format_11;
+mod format_12;
 
 use crate::{files, home, node};
 use anyhow::{Context, Result, ensure};
 use bulkhead_host::{Runtime, Threads};
+use bulkhead_migrate::{
+    eleven,
+    nodes::{Consent, old_format},
+    twelve,
+};
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, codec};
-use bulkhead_refound::{Consent, ORIGINALS};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
-/// Go on after three or four lost disks, or carry a cluster of format 11 over to this release
+/// Go on after three or four lost disks, or carry a cluster of format 11 or 12 over to this release
 ///
 /// The operators stop their nodes, and each runs `report`, `plan`, `sign` and `finish`. Between the steps
 /// they give each other the files in the exchange folder. Those hold no seed and no readable bid. Any
@@ -25,7 +30,7 @@ pub struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Step {
-    /// Write this operator's report. In format 11 that changes no data folder
+    /// Write this operator's report. In format 11 or 12 that changes no data folder
     Report {
         #[command(flatten)]
         place: Place,
@@ -36,7 +41,7 @@ enum Step {
     },
     /// Print what the reports keep and what is lost, and the plan's hash. It changes nothing
     Plan(Place),
-    /// Sign a plan. From then on the release of format 11 does not start on this operator's folders
+    /// Sign a plan. From then on the old release does not start on this operator's folders
     Sign {
         #[command(flatten)]
         chosen: Chosen,
@@ -49,7 +54,7 @@ enum Step {
     },
     /// Write this operator's new folders, once five operators have signed
     Finish(Chosen),
-    /// Convert a bidder's or an agent's folder from format 11
+    /// Convert a bidder's or an agent's folder from format 11. One of format 12 needs no command
     Bidder {
         /// The bidder's folder
         folder: PathBuf,
@@ -112,9 +117,15 @@ fn convert_bidder(runtime: &Runtime, folder: &Path) -> Result<String> {
     home::read_of_any_format(folder)?;
     let _lock = files::lock(folder)?;
     let shown = folder.display();
-    Ok(match bulkhead_refound::bidder::convert(runtime, folder)? {
+    if bulkhead_migrate::bidder::convert_folder(folder)? > 0 {
+        return Ok(format!("{shown} is converted"));
+    }
+    Ok(match eleven::bidder::convert(runtime, folder)? {
         0 => format!("{shown} has nothing to convert"),
-        _ => format!("{shown} is converted, and keeps its old journals in {ORIGINALS}"),
+        _ => format!(
+            "{shown} is converted, and keeps its old journals in {}",
+            eleven::ORIGINALS
+        ),
     })
 }
 
@@ -133,11 +144,13 @@ impl Place {
                 "this takes the folders of all the operator's nodes, which must be stopped. For a lost one, make an empty folder",
             )?);
         }
+        let format = old_format(runtime, &operator);
+        if format == Some(twelve::FORMAT) {
+            return step(&format_12::open(runtime, &operator, key)?);
+        }
         // The rules in the exchange folder show what a repeated step is about, once the folders are converted.
-        if bulkhead_refound::is_in_format_11(runtime, &operator)
-            || self.files("rule").is_ok_and(|it| !it.is_empty())
-        {
-            return step(&bulkhead_refound::Site::open(runtime, &operator, key)?);
+        if format == Some(eleven::FORMAT) || self.files("rule").is_ok_and(|it| !it.is_empty()) {
+            return step(&eleven::Site::open(runtime, &operator, key)?);
         }
         step(&disaster::Disaster::open(runtime, &operator, key)?)
     }

@@ -38,6 +38,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let operators = files::read_toml::<Cluster>(&arguments.cluster)?.first_keys();
     let text = fs::read_to_string(&arguments.file);
     let text = text.with_context(|| format!("cannot read {file}"))?;
+    let text = bulkhead_migrate::proof::convert(&text).unwrap_or(text);
     let proves = proof::verify_file(&text, &operators);
     let proves = proves.with_context(|| format!("{file} proves nothing"))?;
     if let Some(folder) = &arguments.record {

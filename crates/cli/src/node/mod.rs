@@ -48,7 +48,7 @@ pub struct FormerOptions {
 
 /// A host on the node's folder, which no node ever makes.
 pub fn host(runtime: &Runtime, process: &Process) -> Result<Host> {
-    bulkhead_refound::check_is_not_halfway(&process.folder)?;
+    bulkhead_migrate::nodes::check_is_not_halfway(&process.folder)?;
     runtime.host_in_existing(&process.folder).with_context(|| {
         format!(
             "cannot use {}. Mount its disk, or make a new folder with `bulkhead folder`",

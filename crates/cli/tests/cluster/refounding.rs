@@ -63,7 +63,7 @@ impl Site {
         command
     }
 
-    fn step(&self, words: &str, operator: u8) -> Command {
+    pub fn step(&self, words: &str, operator: u8) -> Command {
         self.run(&format!(
             "refound {words} --config operator-{operator}/operator.toml"
         ))

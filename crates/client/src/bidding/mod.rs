@@ -27,7 +27,7 @@ mod outgoing;
 mod precedence;
 mod ranges;
 mod receipt_room;
-mod records;
+pub(crate) mod records;
 mod recovery;
 mod register;
 mod rekeying;

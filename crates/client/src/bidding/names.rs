@@ -30,7 +30,7 @@ impl RequestName {
 
 /// A request's name, and what the request is about.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Naming {
+pub struct Naming {
     pub name: RequestName,
     /// Covers what is public of each order, and none of its values.
     subjects: Digest,
@@ -38,7 +38,7 @@ pub(crate) struct Naming {
 
 impl Naming {
     /// `subjects` has each order's subject, and whether it withdraws.
-    pub fn new(
+    pub(crate) fn new(
         name: RequestName,
         window: Window,
         subjects: impl Iterator<Item = (Subject, bool)>,
@@ -103,7 +103,7 @@ impl NameMark {
 
 /// What became of the first request of a name.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct NamedRequest {
+pub struct NamedRequest {
     pub naming: Naming,
     /// The sheets that were signed for it.
     pub fresh: Vec<SheetId>,
@@ -112,7 +112,7 @@ pub(crate) struct NamedRequest {
 
 /// Postings that have their versions. Whoever signs them makes the very same sheets.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Versioned {
+pub struct Versioned {
     /// That in which they are sent.
     pub window: Window,
     /// One for each post.
@@ -125,7 +125,7 @@ pub(crate) struct Versioned {
 
 /// Postings that may be signed once their terms are saved.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SentTerms {
+pub struct SentTerms {
     pub versioned: Versioned,
     /// By the sheet that carries their terms.
     pub posts_by_sheet: OrdersBySheet,

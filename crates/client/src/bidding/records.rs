@@ -10,10 +10,14 @@ use bulkhead_protocol::{
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
+/// One record.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum JournalRecord {
+pub enum JournalRecord {
+    /// It is synced before it is sent.
     Sheet(Arc<SheetWithValues>),
+    /// One operator's, for some of the sheets.
     Receipt(Arc<Receipt>),
+    /// What became of a sheet.
     Fate(SheetId, Fate),
     /// Why t + 1 operators would not receipt the sheet. It may count all the same.
     Objection(SheetId, Refusal),
@@ -33,7 +37,7 @@ pub(crate) enum JournalRecord {
 
 /// Whether the workers show that another process has reserved above a sheet's range.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Rivalry {
+pub enum Rivalry {
     RuledOut,
     Shown,
     /// They show none, but have started since the range was granted.

@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use unique_keys::UniqueKeys;
 
-/// Names the file's layout. A later release that writes another must still read this one.
-const FILE_FORMAT: &str = "bulkhead proof 1";
+/// Names the file's layout. The crate `migrate` converts the files of earlier layouts.
+pub const FILE_FORMAT: &str = "bulkhead proof 2";
 
 /// A party picks the sheets that it shows, and may have got only five receipts for each.
 const LIMITS_OF_BIDS: &str = "It does not show the values, or that no later version replaced \

@@ -138,7 +138,7 @@ fn a_name_whose_sheet_has_not_reached_the_disk_is_free_again() {
 
         let host = machine.boot();
         let mut journals = host.journals().await.unwrap().into_iter();
-        let of_round = journals.find(|it| it.starts_with("sheets-")).unwrap();
+        let of_round = journals.find(|it| it.starts_with("round-")).unwrap();
         let (_, records) = host.open_journal(&of_round).await.unwrap();
         assert_eq!(records.len(), 2);
         host.destroy_journal(&of_round).await.unwrap();

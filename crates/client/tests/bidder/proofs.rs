@@ -168,7 +168,7 @@ fn a_party_two_cheaters_and_a_retired_key_cannot_prove_a_false_award() {
             verify_file(&of_another_release, &keys(&exchange)),
             Ok(proved)
         );
-        let unreadable = of_another_release.replace("bulkhead proof 1", "bulkhead proof 0");
+        let unreadable = of_another_release.replace("bulkhead proof 2", "bulkhead proof 0");
         let refused = verify_file(&unreadable, &keys(&exchange)).unwrap_err();
         assert!(refused.to_string().contains(r#"try release "0.0.1""#));
         let mut strangers = keys(&exchange);

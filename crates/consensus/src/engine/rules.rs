@@ -76,7 +76,7 @@ impl Rules {
             .map(|key| convert(key.to_bytes()))
             .collect();
         let participants = Set::from_iter_dedup(keys.iter().cloned());
-        let namespace = Digest::of("log votes", roster.genesis());
+        let namespace = Digest::of("log votes", roster.log_id());
         let verifier = Scheme::verifier(&namespace.0, participants.clone());
         let members = Members {
             committee: roster.committee(),

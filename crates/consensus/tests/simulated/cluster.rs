@@ -65,6 +65,7 @@ fn genesis() -> Genesis {
         format: FORMAT,
         roots: Vec::new(),
         predecessor: None,
+        migration: None,
         keys,
         nonces: Vec::new(),
         seeds: Vec::new(),

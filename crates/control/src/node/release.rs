@@ -1,11 +1,7 @@
 //! Tells the log which release this operator runs, and puts a new cluster on its protocol (rules I1 and I6).
 
 use super::ControlNode;
-use bulkhead_protocol::{
-    ledger::Entry,
-    release::{PROTOCOLS, Release},
-    timing,
-};
+use bulkhead_protocol::{ledger::Entry, release::Release, timing};
 
 impl ControlNode {
     /// Its bytes are the same each time, so the log's pool keeps one.
@@ -27,7 +23,7 @@ impl ControlNode {
     /// A cluster starts on the protocol of its format, and by itself the ledger leaves that only on the
     /// word of all. One absent operator must not keep a new cluster on rules that have been mended.
     pub(super) fn raise_a_new_cluster(&mut self) {
-        let version = PROTOCOLS.newest;
+        let version = self.context.config.release.protocols.newest;
         let committee = self.context.committee;
         let began_with = |operator: &_| self.ledger.began_with(*operator, version);
         // An operator that has upgraded may want to go back, so only its administrator speaks for it.

@@ -139,7 +139,8 @@ impl ControlNode {
     /// The latest keys that we know of, which sign the snapshots that we may skip to.
     pub(super) fn latest_keys(&self) -> Roster {
         let roster = self.ledger.roster();
-        Roster::new(*roster.genesis(), self.context.config.cluster.keys())
+        roster
+            .with_only(self.context.config.cluster.keys())
             .unwrap_or_else(|| roster.clone())
     }
 

@@ -15,10 +15,15 @@ pub const NEXT: ProtocolVersion = PROTOCOLS.newest + 1;
 const LAGGARD: u8 = 6;
 
 async fn start_with_a_laggard(cluster: &mut Cluster) {
-    for release in &mut cluster.releases.lock()[..usize::from(LAGGARD)] {
-        release.protocols.newest = NEXT;
-    }
     start(cluster, 2).await;
+    cluster.pass(3).await;
+    for operator in 0..LAGGARD {
+        cluster.releases.lock()[usize::from(operator)]
+            .protocols
+            .newest = NEXT;
+        cluster.boot(operator);
+        cluster.ready(&ALL).await;
+    }
     cluster.pass(3).await;
 }
 
@@ -53,38 +58,27 @@ async fn assert_takes_part_once_upgraded(cluster: &Cluster, round: u64) {
 #[test]
 fn one_operator_keeps_no_new_cluster_on_an_old_protocol() {
     simulate(1, async |cluster| {
-        cluster.releases.lock()[usize::from(LAGGARD)]
-            .protocols
-            .newest = PROTOCOLS.oldest;
+        for release in &mut cluster.releases.lock()[..usize::from(LAGGARD)] {
+            release.protocols.newest = NEXT;
+        }
         start(cluster, 2).await;
         cluster.pass(20).await;
         let failures = std::mem::take(&mut *cluster.failures.lock());
         let [Error::Protocol(LacksProtocol { wanted, .. })] = failures[..] else {
             panic!("{failures:?}");
         };
-        assert_eq!(wanted, PROTOCOLS.newest);
+        assert_eq!(wanted, NEXT);
     });
 }
 
 #[test]
 fn six_that_have_upgraded_wait_for_the_seventh() {
     simulate(1, async |cluster| {
-        for release in cluster.releases.lock().iter_mut() {
-            release.protocols.newest = PROTOCOLS.oldest;
-        }
-        start(cluster, 2).await;
-        cluster.pass(3).await;
-        for operator in 0..LAGGARD {
-            cluster.releases.lock()[usize::from(operator)].protocols = PROTOCOLS;
-            cluster.boot(operator);
-            cluster.ready(&ALL).await;
-        }
+        start_with_a_laggard(cluster).await;
         cluster.pass(20).await;
         assert!(cluster.failures.lock().is_empty());
         // The log takes this only because it knows of the upgrades.
-        let change = Change::RaiseProtocol {
-            version: PROTOCOLS.newest,
-        };
+        let change = Change::RaiseProtocol { version: NEXT };
         cluster.control(LAGGARD).crash();
         cluster.enact(&ALL[..5], Motion { serial: 0, change }).await;
     });

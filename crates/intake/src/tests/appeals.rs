@@ -582,7 +582,10 @@ fn replace_key(ledger: &mut Ledger) {
             key: working.public().to_bytes(),
         }],
         devices: Vec::new(),
-        keyring: Keyring::default(),
+        keyring: Keyring {
+            adopted_seed: Some([0; 32]),
+            ..Keyring::default()
+        },
     };
     let application = Application {
         deployment: ledger.deployments()[0].program.name.clone(),

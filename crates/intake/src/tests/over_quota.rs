@@ -215,20 +215,23 @@ fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
     );
 
     assert_eq!(send(true, QUOTA.bids, QUOTA.postings), Ok(()));
+    // A sheet with a single withdrawal costs only the sheet.
     assert_eq!(
-        send(true, 1, 0),
+        send(true, 2, 0),
         Err(Refusal::OverWithdrawalQuota(QUOTA.bids))
     );
     assert_eq!(
-        send(true, 0, 1),
+        send(true, 0, 2),
         Err(Refusal::OverWithdrawalQuota(QUOTA.postings))
     );
-    for _ in 1..QUOTA.sheets {
+    // One party may have half of the spare sheets, which are a quarter of the capacity.
+    let spare = fixtures::CAPACITY.sheets / 8;
+    for _ in 1..QUOTA.sheets + spare {
         assert_eq!(send(true, 0, 0), Ok(()));
     }
     assert_eq!(
         send(true, 0, 0),
-        Err(Refusal::OverSheetQuota(2 * QUOTA.sheets))
+        Err(Refusal::OverSheetQuota(2 * QUOTA.sheets + spare))
     );
 }
 
@@ -327,7 +330,7 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
 
 #[test]
 fn each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own() {
-    let mut bench = with_spare_sheets();
+    let mut bench = Bench::new(0);
     bench.submit(&bench.sheet(0, 0), 0..7);
     // The first few are idle.
     let withdrawals = Vec::from_iter((1..=QUOTA.bids + 5).map(|it| withdrawal(&bench, 0, it)));
@@ -343,7 +346,7 @@ fn each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own() {
 
 #[test]
 fn spare_sheets_are_bounded_and_take_nothing_from_a_quota() {
-    let mut bench = with_spare_sheets();
+    let mut bench = Bench::new(0);
     let mut flood = |party| {
         let is_saved = |version: &u64| {
             let sheet = withdrawal(&bench, party, *version);
@@ -359,7 +362,7 @@ fn spare_sheets_are_bounded_and_take_nothing_from_a_quota() {
 #[test]
 #[should_panic(expected = "a saved bid cannot be withdrawn")]
 fn each_saved_bid_can_be_withdrawn_alone_after_a_flood_of_withdrawals() {
-    let mut bench = with_spare_sheets();
+    let mut bench = Bench::new(0);
     for version in 0..fixtures::CAPACITY.sheets / 4 {
         bench.submit(&withdrawal(&bench, 1, version), 0..7);
     }
@@ -369,12 +372,6 @@ fn each_saved_bid_can_be_withdrawn_alone_after_a_flood_of_withdrawals() {
         bench.submit(&sheet, 0..7);
         assert!(bench.is_saved(&sheet), "a saved bid cannot be withdrawn");
     }
-}
-
-fn with_spare_sheets() -> Bench {
-    let mut ledger = fixtures::ledger(1);
-    fixtures::raise_protocol(&mut ledger);
-    Bench::on(ledger, 0)
 }
 
 fn withdrawal(bench: &Bench, number: u32, version: u64) -> Sheet {

@@ -26,7 +26,6 @@ impl Trading {
     /// Each party has a quota of one sheet. One that borrows can get eight more.
     fn new(borrows: bool, spare_sheets: u64) -> Self {
         let mut ledger = fixtures::ledger(1);
-        fixtures::raise_protocol(&mut ledger);
         let capacity = Some(Capacity {
             sheets: 4 * spare_sheets,
             pool: Pool {

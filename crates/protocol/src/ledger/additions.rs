@@ -66,29 +66,3 @@ impl<'de> Visitor<'de> for StateVisitor {
         Ok(state)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::ledger;
-    use bulkhead_primitives::codec;
-
-    #[test]
-    fn a_snapshot_of_protocol_12_has_the_bytes_that_8ac24a05_gave_it() {
-        use bulkhead_primitives::{Digest, golden::sample};
-        let snapshot: super::super::Snapshot = sample();
-        let bytes = codec::encode(&(&snapshot.genesis, Writing(&snapshot.state)));
-        let digest = Digest::of_bytes(&bytes).to_string();
-        assert_eq!(
-            (bytes.len(), &digest[..32]),
-            (2463, "38c6997ea6e123dfb63db10a23ebf772")
-        );
-    }
-
-    #[test]
-    fn an_image_of_protocol_12_has_no_additions() {
-        let ledger = ledger(1);
-        let old = codec::encode(&Writing(&ledger.state));
-        assert_eq!(ledger.image().unwrap().bytes()[..], old[..]);
-    }
-}

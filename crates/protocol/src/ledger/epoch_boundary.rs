@@ -71,11 +71,19 @@ impl EpochEnds {
     pub fn checkpoints(&self) -> u64 {
         self.checkpoints
     }
+
+    pub fn new_keys(&self) -> &[(OperatorId, PublicKey)] {
+        &self.new_keys
+    }
 }
 
 impl EpochBoundary {
-    /// As things stand at genesis.
+    /// As things stand before the log's first block.
     pub fn new(roster: &Roster) -> Self {
+        if let Some(start) = roster.log_start() {
+            let ends = codec::decode(&start.epoch_ends).expect("a genesis has encoded them");
+            return Self::after(roster, ends);
+        }
         let predecessor = roster.lineage().0.last();
         let ends = EpochEnds {
             latest: vec![None; roster.committee().size()],

@@ -6,8 +6,7 @@ mod tests;
 use super::{Ledger, Rejection, is_next, require, require_now};
 use crate::{
     circuits::Circuits,
-    genesis::FORMAT,
-    release::{NewRelease, ProtocolVersion, Release},
+    release::{FIRST_PROTOCOL, NewRelease, ProtocolVersion, Release},
     snapshot::Image,
 };
 use bulkhead_primitives::{DeploymentId, OperatorId, Signed, codec};
@@ -24,7 +23,7 @@ pub(super) struct Releases {
 impl Default for Releases {
     fn default() -> Self {
         Self {
-            protocol: FORMAT,
+            protocol: FIRST_PROTOCOL,
             logged: Arc::default(),
         }
     }
@@ -52,7 +51,7 @@ impl Releases {
 impl Image {
     /// Any release can tell this, even if it cannot read the rest.
     pub fn protocol(&self) -> ProtocolVersion {
-        codec::decode_start(self.bytes()).map_or(FORMAT, |(version, _)| version)
+        codec::decode_start(self.bytes()).map_or(FIRST_PROTOCOL, |(version, _)| version)
     }
 }
 

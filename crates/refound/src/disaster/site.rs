@@ -323,7 +323,14 @@ fn prepare(folder: &DataFolder, plan: &Plan, stays: impl Fn(&str) -> bool) -> Re
 
 fn certify(plan: &Plan, consents: &[Consent]) -> Result<SignedGenesis> {
     let statement = plan.ledger.genesis().clone();
-    let signers = quorum_of(consents, &[statement.digest(&plan.id())], &plan.old)?;
+    let digest = statement.digest(&plan.id());
+    // Whoever has found the lost disks has their identity keys.
+    let has_root = |consent: &&Consent| {
+        let root = plan.old.root(consent.signer);
+        root.is_none_or(|root| consent.by_root.is_some_and(|it| root.verify(&digest, &it)))
+    };
+    let consents = Vec::from_iter(consents.iter().filter(has_root).cloned());
+    let signers = quorum_of(&consents, &[digest], plan.old.roster())?;
     Ok(SignedGenesis {
         history: plan.old.roster_history().clone(),
         statement,

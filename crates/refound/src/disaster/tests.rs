@@ -2,7 +2,7 @@
 
 use super::{DisasterReport, Plan, Site};
 use crate::{
-    check_is_not_halfway,
+    data_folder::check_is_not_halfway,
     tests::{Cluster, refusal},
 };
 use anyhow::Result;

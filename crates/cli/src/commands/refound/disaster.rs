@@ -4,12 +4,10 @@ use super::{Chosen, Place, Procedure, warn_of_report};
 use crate::{cold_store, commands::evidence, files};
 use anyhow::{Result, ensure};
 use bulkhead_host::Runtime;
+use bulkhead_migrate::nodes::Consent;
 use bulkhead_primitives::{SecretKey, Signed};
 use bulkhead_protocol::{genesis::Cluster, operator::Operator};
-use bulkhead_refound::{
-    Consent,
-    disaster::{DisasterReport, Plan, Site},
-};
+use bulkhead_refound::disaster::{DisasterReport, Plan, Site};
 use std::{fs, path::PathBuf};
 
 pub struct Disaster<'a> {

@@ -3,8 +3,11 @@
 use super::{Chosen, Place, Procedure, warn_of_report};
 use crate::files;
 use anyhow::{Context, Result, ensure};
+use bulkhead_migrate::{
+    eleven::{ORIGINALS, Plan, Site},
+    nodes::Consent,
+};
 use bulkhead_primitives::{Digest, SecretKey};
-use bulkhead_refound::{Consent, ORIGINALS, Plan, Site};
 use std::fs;
 
 fn plan_of(site: &Site, place: &Place) -> Result<Plan> {

@@ -1,8 +1,12 @@
 //! What the first release of format 12 stored opens whole, and goes on as it did under that release.
 
 use crate::{
-    Expect, Turn, agent::Agent, disaster::forget_witnesses, files_in, processes::until,
-    refounding::Site,
+    Expect, Turn,
+    agent::Agent,
+    disaster::forget_witnesses,
+    files_in,
+    processes::until,
+    refounding::{Site, killed_and_repeated},
 };
 use serde_json::{Value as Json, json};
 use std::{
@@ -10,6 +14,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
+    ops::Range,
     process::Command,
 };
 use tempfile::TempDir;
@@ -40,6 +45,22 @@ fn unpack() -> (TcpListener, Site) {
         }
     }
     (receiver.into_inner().unwrap(), Site(folder))
+}
+
+/// These operators report, sign and finish. Gives the plan's hash.
+fn migrate(site: &Site, operators: Range<u8>, run: fn(&mut Command)) -> String {
+    for operator in operators.clone() {
+        run(&mut site.step("report", operator));
+    }
+    let plans = Vec::from_iter(operators.clone().map(|it| site.step("plan", it).succeeds()));
+    assert!(plans.iter().all(|plan| *plan == plans[0]), "{plans:?}");
+    let hash = plans[0].split_whitespace().last().unwrap();
+    for step in ["sign", "finish"] {
+        for operator in operators.clone() {
+            run(&mut site.step(&format!("{step} {hash}"), operator));
+        }
+    }
+    hash.into()
 }
 
 /// A later release may add fields, and change none.
@@ -105,35 +126,6 @@ fn assert_the_webhook_goes_on(site: &Site, shipper: &Agent, receiver: &TcpListen
 }
 
 #[test]
-fn a_refounding_before_protocol_13_voids_no_published_round() {
-    let _turn = Turn::take();
-    let (_receiver, site) = unpack();
-    for file in files_in(&site.path("")) {
-        if file.to_string_lossy().contains("journal-record-d0-r9-") {
-            fs::remove_dir_all(file.parent().unwrap()).ok();
-        }
-    }
-    let step = |words: &str, operator| {
-        site.run(&format!(
-            "refound {words} --config operator-{operator}/operator.toml"
-        ))
-    };
-    let refusal = step("report", 0).fails();
-    for operator in 0..3 {
-        step(
-            &format!("report {}", refusal.split('`').nth(1).unwrap()),
-            operator,
-        )
-        .succeeds();
-    }
-    let plan = step("plan", 0).succeeds();
-    assert!(
-        plan.contains("CUT: round 9 ") && !plan.contains("VOID: round 9"),
-        "{plan}"
-    );
-}
-
-#[test]
 fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let _turn = Turn::take();
     let (receiver, site) = unpack();
@@ -144,6 +136,14 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     assert_the_webhook_goes_on(&site, shipper, &receiver);
     assert_answers_as_before(&site, "stored");
 
+    let refusal = site
+        .run("control --config operator-0/operator.toml")
+        .fails();
+    assert!(
+        refusal.contains("another format (12)") && refusal.contains("bulkhead refound"),
+        "{refusal}"
+    );
+    migrate(&site, 0..7, killed_and_repeated);
     let _nodes = site.start(0..7);
     site.await_all_ready();
     for agent in &agents {

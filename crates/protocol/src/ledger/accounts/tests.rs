@@ -231,6 +231,7 @@ fn a_stolen_working_key_gives_no_hold_on_the_account_and_never_comes_back() {
     let stolen = owner.keys[0].1.clone();
     let mut thief = Owner::new("Thief", &["carrier"]);
     thief.adopts = Some(stolen.clone());
+    thief.adopted_seed = Some([0; 32]);
     assert_refused(thief.join(&mut ledger), KEY_IN_USE);
 
     let mut program = Box::new(ledger.deployments()[0].program.clone());
@@ -276,6 +277,7 @@ fn with_adopted_party() -> (Ledger, [SecretKey; 2]) {
     agree_a_round(&mut ledger);
     let mut owner = Owner::new("Acme", &["carrier"]);
     owner.adopts = Some(bidder_key(party(0)));
+    owner.adopted_seed = Some([0; 32]);
     assert_eq!(owner.join(&mut ledger), Ok(vec![party(0)]));
     agree_a_round(&mut ledger);
     (ledger, [bidder_key(party(0)), owner.keys.remove(0).1])
@@ -404,7 +406,6 @@ fn a_replaced_key_has_no_part_in_a_round_that_a_refounding_opens_again() {
 #[test]
 fn an_adopted_party_gets_no_second_number_for_a_further_role() {
     let mut ledger = with_registrar();
-    raise_protocol(&mut ledger);
     let [carrier, broker] = [&["carrier"][..], &["carrier", "shipper"]].map(|roles| Owner {
         adopts: Some(bidder_key(party(0))),
         adopted_seed: Some([0; 32]),
@@ -418,7 +419,6 @@ fn an_adopted_party_gets_no_second_number_for_a_further_role() {
 #[test]
 fn an_account_cannot_deny_its_adoption_and_so_take_its_number_in_another_role() {
     let mut ledger = with_registrar();
-    raise_protocol(&mut ledger);
     let mut owner = Owner::new("Acme", &["carrier"]);
     owner.adopts = Some(bidder_key(party(0)));
     assert_refused(owner.join(&mut ledger), "has taken over");

@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    fixtures::{QUOTA, held_seal, ledger, motion, party, raise_protocol, sign},
+    fixtures::{QUOTA, held_seal, ledger, motion, party, sign},
     folder::Folder,
     incarnation::NewIncarnation,
     ledger::Entry,
@@ -86,7 +86,19 @@ fn a_motion_that_was_kept_cannot_undo_a_later_one() {
         let mut ledger = ledger(1);
         let kept = motion(&ledger, change(1));
         ledger.apply(&motion(&ledger, change(2))).unwrap();
-        assert!(matches!(ledger.apply(&kept), Err(Rejection::Invalid(_))));
+        let outcome = ledger.apply(&kept);
+        assert!(matches!(
+            outcome,
+            Err(Rejection::Invalid(_) | Rejection::Superseded)
+        ));
+        // Its approvals may be renewed, and its serial is spent all the same.
+        let Entry::Motion(kept) = kept else {
+            unreachable!()
+        };
+        assert!(matches!(
+            ledger.allows_motion(&kept.motion),
+            Err(Rejection::Invalid(_))
+        ));
     }
 }
 
@@ -171,17 +183,12 @@ fn a_motion_ends_the_approvals_of_those_that_need_room_and_of_no_others() {
         (list(5), list(6), false),
         (limit(1), RETIRE, false),
     ] {
-        for is_raised in [false, true] {
-            let mut ledger = ledger(1);
-            if is_raised {
-                raise_protocol(&mut ledger);
-            }
-            let [first, kept] = [&first, &second].map(|it| motion(&ledger, it.clone()));
-            ledger.apply(&first).unwrap();
-            let ended = (is_rival && is_raised).then_some(Rejection::Superseded);
-            assert_eq!(ledger.allows(&kept).err(), ended, "{second:?}");
-            let renewed = motion(&ledger, second.clone());
-            ledger.apply(&renewed).unwrap();
-        }
+        let mut ledger = ledger(1);
+        let [first, kept] = [&first, &second].map(|it| motion(&ledger, it.clone()));
+        ledger.apply(&first).unwrap();
+        let ended = is_rival.then_some(Rejection::Superseded);
+        assert_eq!(ledger.allows(&kept).err(), ended, "{second:?}");
+        let renewed = motion(&ledger, second.clone());
+        ledger.apply(&renewed).unwrap();
     }
 }

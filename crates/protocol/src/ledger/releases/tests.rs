@@ -18,8 +18,8 @@ fn old(ledger: &Ledger) -> Release {
     Release {
         name: "1.0".into(),
         protocols: Protocols {
-            oldest: FORMAT,
-            newest: FORMAT,
+            oldest: FIRST_PROTOCOL,
+            newest: FIRST_PROTOCOL,
         },
         circuits: deployment(ledger).program.first_circuits.hash,
         previous_circuits: None,
@@ -98,7 +98,7 @@ fn versions_rise_only_once_all_have_them_and_open_rounds_keep_their_circuits() {
     let first = deployment(&ledger).circuits();
     log(&mut ledger, 0..6, new);
     assert_eq!(deployment(&ledger).circuits(), first);
-    assert_eq!(ledger.protocol(), FORMAT);
+    assert_eq!(ledger.protocol(), FIRST_PROTOCOL);
 
     log(&mut ledger, 6..7, new);
     let future = deployment(&ledger).first_future_round();
@@ -108,14 +108,14 @@ fn versions_rise_only_once_all_have_them_and_open_rounds_keep_their_circuits() {
         (raised.serial, raised.hash),
         (CircuitsSerial(1), NEW_CIRCUITS)
     );
-    assert_eq!(ledger.image().unwrap().protocol(), FORMAT + 1);
+    assert_eq!(ledger.image().unwrap().protocol(), FIRST_PROTOCOL + 1);
 }
 
 #[test]
 fn two_liars_can_neither_hold_a_version_back_nor_lower_it() {
     let mut ledger = ledger(1);
     let raise = Change::RaiseProtocol {
-        version: FORMAT + 1,
+        version: FIRST_PROTOCOL + 1,
     };
     log(&mut ledger, 0..7, old);
     log(&mut ledger, 0..4, new);
@@ -139,8 +139,16 @@ fn two_liars_can_neither_hold_a_version_back_nor_lower_it() {
     });
     log(&mut ledger, 0..2, old);
     assert_eq!(deployment(&ledger).circuits(), raised);
-    assert_eq!(ledger.protocol(), FORMAT + 1);
-    assert!(enact(&mut ledger, Change::RaiseProtocol { version: FORMAT }).is_err());
+    assert_eq!(ledger.protocol(), FIRST_PROTOCOL + 1);
+    assert!(
+        enact(
+            &mut ledger,
+            Change::RaiseProtocol {
+                version: FIRST_PROTOCOL
+            }
+        )
+        .is_err()
+    );
 }
 
 #[test]

@@ -28,13 +28,11 @@ fn check(ledger: &Ledger, named: &str, signer: &str) -> Result<(), Refusal> {
 }
 
 #[test]
-fn after_a_removal_the_owner_signs_in_the_open_rounds_from_protocol_13_on() {
+fn after_a_removal_the_owner_signs_in_the_open_rounds() {
     let mut ledger = with_registrar();
     let owner = Owner::new("Acme", &["carrier"]);
     owner.join(&mut ledger).unwrap();
     owner.with_new_key(key("new")).change(&mut ledger).unwrap();
-    assert_eq!(check(&ledger, "new", "new"), Err(Refusal::NotReady));
-    raise_protocol(&mut ledger);
     assert_eq!(check(&ledger, "new", "new"), Ok(()));
     let admission = ledger.deployments()[0].admission(ACME).unwrap();
     assert!(admission.bars(0, None) && !admission.bars(0, Some(&bytes("new"))));
@@ -46,7 +44,6 @@ fn after_a_removal_the_owner_signs_in_the_open_rounds_from_protocol_13_on() {
 #[test]
 fn each_key_of_an_open_round_has_party_seals_of_its_own() {
     let mut ledger = with_registrar();
-    raise_protocol(&mut ledger);
     let mut owner = Owner::new("Acme", &["carrier"]);
     owner.join(&mut ledger).unwrap();
     for name in ["second", "third"] {

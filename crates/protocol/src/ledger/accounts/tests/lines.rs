@@ -1,10 +1,7 @@
 //! Numbers and revocations across a rule's versions.
 
 use super::*;
-use crate::{
-    ledger::Line,
-    limits::{Capacity, Quota},
-};
+use crate::limits::{Capacity, Quota};
 
 const ROLES: [&str; 2] = ["carrier", "shipper"];
 const SMALL: Quota = Quota { slots: 1, ..QUOTA };
@@ -16,7 +13,7 @@ const NEWEST: DeploymentId = 3;
 struct Market(Ledger);
 
 impl Market {
-    fn on_protocol_12() -> Self {
+    fn new() -> Self {
         let mut market = Self(ledger(1));
         for name in ["old", "new", "newest"] {
             let mut program = Box::new(market.0.deployments()[0].program.clone());
@@ -26,12 +23,6 @@ impl Market {
             market.enact(Change::Deploy { program, schedule }).unwrap();
         }
         market.appoint(OLD, Some(FIRST_NUMBER), None);
-        market
-    }
-
-    fn new() -> Self {
-        let mut market = Self::on_protocol_12();
-        raise_protocol(&mut market.0);
         market
     }
 
@@ -246,33 +237,6 @@ fn a_succession_gives_no_two_accounts_one_number() {
     assert!(market.numbers(NEW, &second).is_empty());
 }
 
-/// The numbers are those that the last release gives.
-#[test]
-fn a_log_of_protocol_12_keeps_its_meaning_and_its_clashes_can_be_mended() {
-    let mut market = Market::on_protocol_12().with_a_gap();
-    let broker = in_both_roles("Broker");
-    let harmless = market.acceptance(OLD, &carrier("Late"));
-    assert_eq!(market.0.allows_as_in_a_line(&harmless), Ok(()));
-    for (owner, numbers) in [
-        (&broker, vec![1001, 1000]),
-        (&carrier("Gone").next(), vec![1002]),
-    ] {
-        assert!(
-            market
-                .0
-                .allows_as_in_a_line(&market.acceptance(NEW, owner))
-                .is_err()
-        );
-        assert_eq!(market.join(NEW, owner), Ok(numbers));
-    }
-    raise_protocol(&mut market.0);
-    let escaped = Line::of(market.0.deployments(), &[OLD]).escaped();
-    assert_eq!(escaped, [(NEW, party(1002))].into());
-    market.revoke(NEW, 1002);
-    market.succeed(NEW, NEWEST);
-    assert_eq!(market.numbers(NEWEST, &broker), [1001; 2]);
-}
-
 #[test]
 fn a_succession_gives_bare_keys_that_shared_a_number_one_new_number() {
     let mut market = Market::new();
@@ -330,33 +294,6 @@ fn a_dismissal_revokes_no_key_that_the_administrators_admitted() {
     }
 }
 
-/// Gateways of this release pass no such acceptance on. Those of the last one do.
-#[test]
-#[should_panic(expected = "a revoked account is back in")]
-fn a_revoked_account_stays_out_under_protocol_12_too() {
-    let mut market = Market::on_protocol_12().with_a_gap();
-    let joined = market.join(NEW, &carrier("Gone").next());
-    assert!(joined.is_err(), "a revoked account is back in");
-}
-
-#[test]
-#[should_panic(expected = "the administrators' party is revoked")]
-fn a_dismissal_spares_an_account_that_was_admitted_under_protocol_12_too() {
-    let mut market = Market::on_protocol_12();
-    market.appoint(NEWEST, Some(FIRST_NUMBER), None);
-    market.join(NEWEST, &carrier("Guest")).unwrap();
-    market.admit(OLD, 1500, 0, "Guest carrier");
-    market.appoint(OLD, Some(2000), None);
-    market.join(OLD, &carrier("Fake")).unwrap();
-    raise_protocol(&mut market.0);
-    market.appoint(OLD, None, Some(FIRST_NUMBER));
-    assert!(market.version(OLD).is_revoked(party(2000)));
-    assert!(
-        !market.version(OLD).is_revoked(party(1500)),
-        "the administrators' party is revoked"
-    );
-}
-
 #[test]
 #[should_panic(expected = "a stranger's number keeps it from a further role")]
 fn an_adopted_party_gets_a_further_role_although_a_stranger_has_its_number_there() {
@@ -372,36 +309,4 @@ fn an_adopted_party_gets_a_further_role_although_a_stranger_has_its_number_there
     market
         .join(OLD, &owner)
         .expect("a stranger's number keeps it from a further role");
-}
-
-/// Whether an administrator who signed an appointment of protocol 12, and one who did not, pass for late.
-fn are_late_under_protocol_12() -> [bool; 2] {
-    let mut market = Market::on_protocol_12();
-    let appointment = Appointment {
-        serial: 1,
-        mandate: market.version(OLD).registrar.mandate.clone(),
-        revoke_from: None,
-    };
-    let change = Change::Registrar {
-        deployment: OLD,
-        appointment,
-    };
-    let id = market.0.next_motion(change.clone()).id();
-    market.enact(change).unwrap();
-    assert!(market.0.has_enacted(&id));
-    [0, 6].map(|it| market.0.was_appointed_without(&[OperatorId(it)], id))
-}
-
-#[test]
-fn who_made_an_appointment_of_protocol_12_is_not_late_for_it() {
-    assert!(!are_late_under_protocol_12()[0]);
-}
-
-#[test]
-#[should_panic(expected = "a late administrator proposes a refill")]
-fn who_had_no_part_in_an_appointment_of_protocol_12_is_late_for_it() {
-    assert!(
-        are_late_under_protocol_12()[1],
-        "a late administrator proposes a refill"
-    );
 }

@@ -25,8 +25,6 @@ fn an_owner_that_has_its_recovery_code_can_replace_it() {
     let first = Owner::new("Acme", &["carrier"]);
     let parties = first.join(ledger).unwrap();
     let second = first.with_new_key(key("second"));
-    assert_refused(replace(ledger, "Acme", under("new", &second)), "upgrade");
-    raise_protocol(ledger);
     assert_refused(
         replace(ledger, "Acme", under("new", &first.next())),
         "new working keys",
@@ -55,7 +53,6 @@ fn an_owner_that_has_its_recovery_code_can_replace_it() {
 #[test]
 fn nobody_else_replaces_a_recovery_code() {
     let ledger = &mut with_registrar();
-    raise_protocol(ledger);
     let owner = Owner::new("Acme", &["carrier"]);
     let application = owner.application(ledger).application;
     let signers = [&key("thief"), &owner.keys[0].1];

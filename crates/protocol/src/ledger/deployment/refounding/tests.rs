@@ -28,16 +28,6 @@ fn after_rounds(rounds: u64) -> Ledger {
 }
 
 #[test]
-fn no_node_of_protocol_12_runs_a_successor_with_a_cut() {
-    let mut old = after_rounds(3);
-    assert_eq!(refounded(&old, &[3]).protocol(), 12);
-    old.cut(window(2)..window(3));
-    let new = refounded(&old, &[3]);
-    assert!(new.is_cut(window(2)));
-    assert_eq!(new.protocol(), 13);
-}
-
-#[test]
 fn no_mask_or_pad_of_the_old_cluster_covers_anything_new() {
     let old = after_rounds(3);
     let mut new = refounded(&old, &[2]);

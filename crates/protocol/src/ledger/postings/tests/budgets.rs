@@ -239,17 +239,6 @@ fn posted_and_listed_keys_of_state_share_one_capacity() {
 }
 
 #[test]
-fn a_revoked_posters_room_for_keys_is_not_given_twice() {
-    let mut ledger = with_keys(1);
-    revoke(&mut ledger, 0);
-    enact(&mut ledger, admit(party(9), QUOTA)).unwrap();
-    assert_eq!(
-        post(&mut ledger, 0, &lanes(0, 0..2)),
-        [Listed(0), TooManyKeys]
-    );
-}
-
-#[test]
 fn a_registrars_budget_is_promised_what_its_parties_will_take() {
     let mut ledger = postable(3, Some(&[0, 1]));
     let budget = vec![RoleBudget {
@@ -302,7 +291,6 @@ fn saved_postings_are_listed_although_their_posters_room_for_keys_has_gone_to_an
     ];
     for take_room in take_room {
         let mut ledger = with_keys(0);
-        raise_protocol(&mut ledger);
         take_room(&mut ledger);
         enact(&mut ledger, admit(party(9), QUOTA)).unwrap();
         assert_eq!(
@@ -334,7 +322,6 @@ fn saved_postings_are_listed_although_their_posters_room_for_keys_has_gone_to_an
 #[test]
 fn the_capacity_pays_for_the_keys_of_saved_postings_until_they_are_listed() {
     let mut ledger = with_keys(0);
-    raise_protocol(&mut ledger);
     limit(&mut ledger, None, &without_postings(0..BIDDERS)).unwrap();
     let small = Some(Capacity {
         auctions: ALL_POSTINGS,

@@ -1,0 +1,56 @@
+//! The steps from format 12.
+
+use super::{Chosen, Place, Procedure, warn_of_report};
+use crate::{cold_store, files};
+use anyhow::{Result, ensure};
+use bulkhead_host::Runtime;
+use bulkhead_migrate::{
+    nodes::Consent,
+    twelve::{ORIGINALS, Plan, Site},
+};
+use bulkhead_primitives::SecretKey;
+use bulkhead_protocol::operator::Operator;
+
+pub fn open<'a>(runtime: &'a Runtime, operator: &Operator, key: SecretKey) -> Result<Site<'a>> {
+    let cluster = files::read_toml(&operator.cluster)?;
+    let cold = cold_store::retention(operator, &operator.control.folder)?;
+    Site::open(runtime, operator, &cluster, key, cold)
+}
+
+fn plan_of(site: &Site, place: &Place) -> Result<Plan> {
+    site.plan(place.read_all("report")?, warn_of_report)
+}
+
+fn chosen_plan(site: &Site, chosen: &Chosen) -> Result<Plan> {
+    let plan = plan_of(site, &chosen.place)?;
+    chosen.check(plan.id())?;
+    Ok(plan)
+}
+
+impl Procedure for Site<'_> {
+    fn report(&self, place: &Place, give_up: Option<&str>) -> Result<String> {
+        ensure!(give_up.is_none(), "these folders are of format 12");
+        place.write_own(self.operator(), "report", &Site::report(self)?)
+    }
+
+    fn plan(&self, place: &Place) -> Result<String> {
+        let plan = plan_of(self, place)?;
+        self.check(&plan)?;
+        Ok(plan.to_string())
+    }
+
+    fn sign(&self, chosen: &Chosen, _: Option<&SecretKey>, _: &[String]) -> Result<String> {
+        let consent = Site::sign(self, &chosen_plan(self, chosen)?)?;
+        chosen
+            .place
+            .write_own(self.operator(), "signature", &consent)
+    }
+
+    fn finish(&self, chosen: &Chosen, consents: &[Consent]) -> Result<String> {
+        Site::finish(self, &chosen_plan(self, chosen)?, consents)?;
+        Ok(format!(
+            "operator {}'s nodes can start. Each folder keeps its old journals in {ORIGINALS}",
+            self.operator().0
+        ))
+    }
+}

@@ -1,0 +1,299 @@
+//! Accounts: who a party is, and which devices may act for it. Rules AC1 and AC2 of `docs/protocol/governance.md`.
+
+pub mod encoding;
+
+use crate::twelve::protocol::limits::Quota;
+use bulkhead_primitives::{DeploymentId, Digest, PublicKey, Signature};
+use encoding::EncodedRecord;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+pub const ROLES_MAX: usize = 4;
+pub const DEVICES_MAX: usize = 8;
+/// Of a field of a profile.
+pub const TEXT_BYTES_MAX: usize = 200;
+/// Of the name of a role or a device.
+pub const NAME_BYTES_MAX: usize = 64;
+/// How often one account can replace its keys. The ledger keeps them all.
+pub const KEY_CHANGES_MAX: usize = 1000;
+/// Where a registrar begins by default. Lower numbers are left for the parties that administrators admit by a bare key.
+pub const FIRST_NUMBER: u32 = 100_000;
+pub const APPLICATIONS_IN_A_BATCH: usize = 64;
+/// Of an encoded `AccountEntry`.
+pub const ENTRY_BYTES_MAX: usize = 192 << 10;
+
+/// A public key that is not decompressed, which takes six times the memory.
+pub type KeyBytes = [u8; 32];
+/// An account's secret, under a pad.
+pub type Sealed = [u8; 16];
+
+/// All parties can read it. Its owner wrote it, so it is only ever to be shown as text.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Only a registrar can change this.
+    pub company: String,
+    /// Such as a USDOT or MC number. Only a registrar can change this.
+    pub carrier_number: String,
+    pub contact: String,
+    pub phone: String,
+    pub email: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkingKey {
+    /// As rules spell it.
+    pub role: String,
+    pub key: KeyBytes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Device {
+    pub name: String,
+    pub key: KeyBytes,
+    pub secret: Sealed,
+}
+
+/// What leads from the recovery key to the present secret, and from that to all earlier keys.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyring {
+    /// Serves every device.
+    pub encapsulated_key: [u8; 32],
+    pub secret: Sealed,
+    /// Oldest first, each under the one after it.
+    pub earlier_secrets: Vec<Sealed>,
+    /// The bare key that the account has taken over, under its first secret.
+    pub adopted_seed: Option<[u8; 32]>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedRecord", into = "EncodedRecord")]
+pub struct AccountRecord {
+    /// The first, which names the account for good.
+    pub recovery_key: KeyBytes,
+    /// The one that has replaced it, if any.
+    pub new_recovery_key: Option<KeyBytes>,
+    /// How many records the account has had before.
+    pub revision: u32,
+    pub profile: Profile,
+    pub keys: Vec<WorkingKey>,
+    pub devices: Vec<Device>,
+    pub keyring: Keyring,
+}
+
+/// What an account asks of a deployment's registrar.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub deployment: String,
+    /// A bare key that is admitted there. The account's first working key is to replace it.
+    pub adopts: Option<KeyBytes>,
+}
+
+/// An account's next record, signed by every key that it claims. So no account can claim another's key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    pub record: AccountRecord,
+    /// `None` for a change that needs no registrar.
+    pub application: Option<Application>,
+    /// Of the present recovery key, each working key, and an adopted key.
+    pub signatures: Vec<Signature>,
+}
+
+/// Applications that a registrar accepts, all or none.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub deployment: DeploymentId,
+    pub registrar: KeyBytes,
+    pub declarations: Vec<Declaration>,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountEntry {
+    Declared(Box<Declaration>),
+    Accepted(Acceptance),
+    /// From protocol 13 on.
+    NewCode(Box<NewCode>),
+}
+
+/// A record that has another recovery key than the one before it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewCode {
+    pub declaration: Declaration,
+    pub old_key: KeyBytes,
+    /// The old key's.
+    pub signature: Signature,
+}
+
+/// What a motion lets a registrar do.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mandate {
+    pub key: PublicKey,
+    /// The numbers from this one on are the registrar's, with any state or early outputs that they have.
+    pub first_number: u32,
+    pub budget: Vec<RoleBudget>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleBudget {
+    pub name: String,
+    pub role: u8,
+    /// How many more the registrar may admit.
+    pub parties: u32,
+    /// Of each of them.
+    pub quota: Quota,
+}
+
+/// A motion's change to a deployment's registrar.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appointment {
+    /// How many the deployment has had before.
+    pub serial: u64,
+    /// `None` leaves it without one.
+    pub mandate: Option<Mandate>,
+    /// Also revokes the parties from this number on that a registrar of any version of the rule has numbered.
+    pub revoke_from: Option<u32>,
+}
+
+fn is_plain(text: &str) -> bool {
+    let is_steering = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    !text.chars().any(|it| it.is_control() || is_steering(it))
+}
+
+fn is_name(text: &str) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&text.len()) && is_plain(text)
+}
+
+fn are_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.into_iter().all(|item| seen.insert(item))
+}
+
+fn has_signed(key: &KeyBytes, digest: &Digest, signature: &Signature) -> bool {
+    PublicKey::from_bytes(key).is_ok_and(|key| key.verify(digest, signature))
+}
+
+impl Profile {
+    pub fn fields(&self) -> [(&'static str, &str); 5] {
+        [
+            ("company", &self.company),
+            ("carrier_number", &self.carrier_number),
+            ("contact", &self.contact),
+            ("phone", &self.phone),
+            ("email", &self.email),
+        ]
+    }
+
+    pub fn check(&self) -> Result<(), &'static str> {
+        if self.company.trim_ascii().is_empty() {
+            return Err("a profile needs the company's name");
+        }
+        for (_, text) in self.fields() {
+            if text.len() > TEXT_BYTES_MAX {
+                return Err("a field of a profile may have 200 bytes at most");
+            }
+            if !is_plain(text) {
+                return Err("a field of a profile must be one line, with no control characters");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_same_company(&self, other: &Self) -> bool {
+        self.company == other.company && self.carrier_number == other.carrier_number
+    }
+}
+
+impl AccountRecord {
+    pub fn present_recovery_key(&self) -> KeyBytes {
+        self.new_recovery_key.unwrap_or(self.recovery_key)
+    }
+
+    pub fn check(&self) -> Result<(), &'static str> {
+        self.profile.check()?;
+        if !(1..=ROLES_MAX).contains(&self.keys.len()) {
+            return Err("an account has one to four roles");
+        }
+        if self.devices.len() > DEVICES_MAX {
+            return Err("an account has eight devices at most");
+        }
+        if self.keyring.earlier_secrets.len() > KEY_CHANGES_MAX {
+            return Err("an account can replace its keys 1,000 times at most");
+        }
+        let roles = self.keys.iter().map(|it| &it.role);
+        let devices = self.devices.iter().map(|it| &it.name);
+        if !roles.clone().chain(devices.clone()).all(|it| is_name(it)) {
+            return Err("the name of a role or a device is one line of 1 to 64 bytes");
+        }
+        if !are_distinct(roles) || !are_distinct(devices) {
+            return Err("two roles or two devices have the same name");
+        }
+        let keys = self.keys.iter().map(|it| it.key).chain([self.recovery_key]);
+        if !are_distinct(keys.chain(self.new_recovery_key)) {
+            return Err("one key is given twice");
+        }
+        Ok(())
+    }
+}
+
+impl Declaration {
+    pub fn digest(&self) -> Digest {
+        Digest::of("declaration", &(&self.record, &self.application))
+    }
+
+    #[must_use]
+    pub fn verify(&self) -> bool {
+        let mut signers = vec![self.record.present_recovery_key()];
+        signers.extend(self.record.keys.iter().map(|it| it.key));
+        signers.extend(self.application.as_ref().and_then(|it| it.adopts));
+        if self.record.keys.len() > ROLES_MAX || signers.len() != self.signatures.len() {
+            return false;
+        }
+        let digest = self.digest();
+        let mut signed = signers.iter().zip(&self.signatures);
+        signed.all(|(key, signature)| has_signed(key, &digest, signature))
+    }
+}
+
+pub fn new_code_digest(declaration: &Declaration) -> Digest {
+    Digest::of("new recovery code", &declaration.digest())
+}
+
+pub fn acceptance_digest(
+    genesis: &Digest,
+    deployment: DeploymentId,
+    declarations: &[Declaration],
+) -> Digest {
+    Digest::of("acceptance", &(genesis, deployment, declarations))
+}
+
+impl AccountEntry {
+    pub fn declarations(&self) -> &[Declaration] {
+        match self {
+            Self::Declared(declaration) => std::slice::from_ref(declaration),
+            Self::NewCode(new) => std::slice::from_ref(&new.declaration),
+            Self::Accepted(acceptance) => &acceptance.declarations,
+        }
+    }
+
+    #[must_use]
+    pub fn verify(&self, genesis: &Digest) -> bool {
+        if let Self::Accepted(it) = self {
+            let digest = acceptance_digest(genesis, it.deployment, &it.declarations);
+            if !has_signed(&it.registrar, &digest, &it.signature) {
+                return false;
+            }
+        }
+        if let Self::NewCode(it) = self
+            && !has_signed(
+                &it.old_key,
+                &new_code_digest(&it.declaration),
+                &it.signature,
+            )
+        {
+            return false;
+        }
+        let declarations = self.declarations();
+        declarations.len() <= APPLICATIONS_IN_A_BATCH
+            && declarations.iter().all(Declaration::verify)
+    }
+}

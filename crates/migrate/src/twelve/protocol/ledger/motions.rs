@@ -1,0 +1,91 @@
+//! Whether a motion is in its place, and whether its approvals still stand.
+
+use super::{Ledger, Rejection, require};
+use crate::twelve::protocol::{
+    incarnation::Scope,
+    motion::{APPROVAL_ROUNDS, Approval, ApprovedMotion, Change, Motion, Serials},
+    release::ProtocolVersion,
+};
+use bulkhead_primitives::Signed;
+
+/// Under an earlier protocol, no motion ends the approvals of another.
+const RIVALS_SINCE: ProtocolVersion = 13;
+
+impl Ledger {
+    fn serials(&self, change: &Change) -> Serials {
+        let deployment = change.deployment().and_then(|id| self.deployment(id));
+        deployment.map_or_else(Serials::default, |deployment| deployment.serials())
+    }
+
+    pub fn rounds_agreed(&self, change: &Change) -> u64 {
+        let mut rounds: u64 = 0;
+        for deployment in self.deployments() {
+            if change.deployment().is_none_or(|id| id == deployment.id) {
+                rounds = rounds.saturating_add(deployment.first_open().round);
+            }
+        }
+        rounds
+    }
+
+    pub fn rivals_enacted(&self, change: &Change) -> u64 {
+        if self.protocol() < RIVALS_SINCE || !change.takes_room() {
+            return 0;
+        }
+        match change {
+            // Each of a rule's rounds has its own window, and its listings name their places. Only
+            // their keys of state add up.
+            Change::List { deployment, .. } => {
+                let others = self.state.enacted.count_besides_listings_of(*deployment);
+                let keys = self
+                    .deployment(*deployment)
+                    .map_or(0, |it| it.state_keys_of_motions());
+                others.saturating_add(keys)
+            }
+            _ => self.motions_enacted(),
+        }
+    }
+
+    fn approval_clock(&self, change: &Change) -> u64 {
+        let rivals = self.rivals_enacted(change);
+        let skipped = rivals.saturating_mul(APPROVAL_ROUNDS + 1);
+        self.rounds_agreed(change).saturating_add(skipped)
+    }
+
+    #[must_use]
+    pub fn stands(&self, approval: &Signed<Approval>, change: &Change) -> bool {
+        approval.statement.incarnation == self.incarnation(Scope::Control, approval.signer)
+            && self.approval_clock(change) <= approval.statement.last_round
+    }
+
+    #[must_use]
+    pub fn quorum_stands(&self, approvals: &[Signed<Approval>], change: &Change) -> bool {
+        let standing = approvals.iter().filter(|it| self.stands(it, change));
+        standing.count() >= self.roster.committee().quorum()
+    }
+
+    pub fn allows_approved(&self, approved: &ApprovedMotion) -> Result<(), Rejection> {
+        let ApprovedMotion { motion, approvals } = approved;
+        // Anybody can copy an entry from the log, and put it there again.
+        if self.has_enacted(&motion.id()) {
+            return Err(Rejection::Repeated);
+        }
+        // An administrator may have been told that its approval has ended.
+        if !self.quorum_stands(approvals, &motion.change) {
+            return Err(Rejection::Superseded);
+        }
+        self.allows_motion(motion)
+    }
+
+    pub fn allows_motion(&self, motion: &Motion) -> Result<(), Rejection> {
+        let next = self.serials(&motion.change).next_for(&motion.change);
+        // It would undo a change that its approvers did not know of.
+        require(
+            motion.serial >= next,
+            "another change of its kind was made first",
+        )?;
+        if motion.serial > next {
+            return Err(Rejection::OutOfTurn);
+        }
+        self.allows_change(&motion.change)
+    }
+}

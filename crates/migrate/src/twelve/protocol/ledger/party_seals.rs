@@ -1,0 +1,133 @@
+//! The ledger's rules for a `PartySeal`.
+
+use super::{FormerKey, Ledger, Rejection, WindowState, require};
+use crate::twelve::protocol::{
+    account::KeyBytes,
+    incarnation::Scope,
+    later_key::LATER_KEYS_SINCE,
+    party_seal::{LaterKeySeal, PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
+};
+use bulkhead_primitives::{OperatorId, Party, Shard, Signed};
+use std::sync::Arc;
+
+/// A party seal of either kind.
+pub struct AnySeal<'a> {
+    pub seal: &'a PartySeal,
+    pub later_key: Option<KeyBytes>,
+    pub signer: OperatorId,
+}
+
+impl<'a> From<&'a Signed<PartySeal>> for AnySeal<'a> {
+    fn from(signed: &'a Signed<PartySeal>) -> Self {
+        Self {
+            seal: &signed.statement,
+            later_key: None,
+            signer: signed.signer,
+        }
+    }
+}
+
+impl<'a> From<&'a Signed<LaterKeySeal>> for AnySeal<'a> {
+    fn from(signed: &'a Signed<LaterKeySeal>) -> Self {
+        Self {
+            seal: &signed.statement.seal,
+            later_key: Some(signed.statement.key),
+            signer: signed.signer,
+        }
+    }
+}
+
+impl Ledger {
+    pub fn unsealed_keys(&self, shard: Shard, party: Party) -> Vec<Option<KeyBytes>> {
+        let Some(deployment) = self.deployment(shard.window.deployment) else {
+            return Vec::new();
+        };
+        let Some(admission) = deployment.admission(party) else {
+            return Vec::new();
+        };
+        let round = shard.window.round;
+        let has_ended = admission.until_round.is_some_and(|until| round >= until);
+        if has_ended || deployment.intake_shard(party, shard.window) != shard {
+            return Vec::new();
+        }
+        // Bidders are then being told which sheets count. A shard that is only full may open again.
+        if deployment.stand(shard.window) != WindowState::Open {
+            return Vec::new();
+        }
+        let mut keys = vec![None];
+        if self.protocol() >= LATER_KEYS_SINCE {
+            let later = FormerKey::later(&admission.former_keys, &admission.key, round);
+            keys.extend(later.map(|key| Some(key.to_bytes())));
+        }
+        keys.retain(|key| {
+            let logged = self.seals_of_key(shard, party, key.as_ref());
+            admission.bars(round, key.as_ref())
+                && logged.is_none_or(|logged| !self.is_quorum(logged))
+        });
+        keys
+    }
+
+    pub fn allows_party_seal(&self, signed: AnySeal) -> Result<(), Rejection> {
+        let seal = signed.seal;
+        let deployment = self.known(seal.shard.window.deployment)?;
+
+        require(deployment.has_shard(seal.shard), "there is no such shard")?;
+        // The first quorum of different signers decides, and no later list may add to theirs.
+        if !self
+            .unsealed_keys(seal.shard, seal.party)
+            .contains(&signed.later_key)
+        {
+            return Err(Rejection::OutOfTurn);
+        }
+        let logged = self.seals_of_key(seal.shard, seal.party, signed.later_key.as_ref());
+        if logged.is_some_and(|logged| logged.signers.contains(&signed.signer)) {
+            return Err(Rejection::Repeated);
+        }
+        // As for a seal: only the process that holds the shard speaks for the operator's book.
+        if seal.incarnation != self.incarnation(Scope::of(seal.shard), signed.signer) {
+            return Err(Rejection::Superseded);
+        }
+        // A book may have all that every operator could have given receipts for.
+        let quota = deployment.ceiling(seal.party, seal.shard.window.round);
+        let operators = self.roster.committee().size() as u64;
+        let mut sheets_max = quota.map_or(0, |quota| quota.all_sheets().saturating_mul(operators));
+        // How many were spare is not known, since the capacity may have shrunk.
+        if self.spare_sheets(deployment, seal.shard.window.round) > 0 {
+            sheets_max = u64::MAX;
+        }
+        require(
+            seal.sheets.len() as u64 <= sheets_max.min(PARTY_SEAL_SHEETS_MAX),
+            "the list is too long",
+        )
+    }
+
+    pub fn add_party_seal(&mut self, signed: &Signed<PartySeal>) {
+        let seal = &signed.statement;
+        let deployment = &mut self.state.deployments[seal.shard.window.deployment as usize];
+        let of_shard = deployment.party_seals.entry(seal.shard).or_default();
+        let logged = Arc::make_mut(Arc::make_mut(of_shard).entry(seal.party).or_default());
+        logged.signers.insert(signed.signer);
+        logged.sheets.extend(&seal.sheets);
+    }
+
+    fn seals_of_key(
+        &self,
+        shard: Shard,
+        party: Party,
+        later_key: Option<&KeyBytes>,
+    ) -> Option<&PartySeals> {
+        match later_key {
+            None => self.party_seals(shard, party),
+            Some(key) => self.state.additions.later_key_seals.get(shard, party, key),
+        }
+    }
+
+    fn party_seals(&self, shard: Shard, party: Party) -> Option<&PartySeals> {
+        let deployment = self.deployment(shard.window.deployment)?;
+        Some(deployment.party_seals.get(&shard)?.get(&party)?)
+    }
+
+    fn is_quorum(&self, logged: &PartySeals) -> bool {
+        logged.signers.len() == self.roster.committee().quorum()
+    }
+}

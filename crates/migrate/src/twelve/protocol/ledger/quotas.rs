@@ -1,0 +1,383 @@
+//! Who is admitted to a deployment, and with which quota in which round.
+
+use super::{
+    Deployment, FormerKey, LISTED_TOO_FAR_AHEAD, Rejection,
+    members::{Census, quota_in},
+    require, require_now,
+};
+use crate::twelve::protocol::{
+    account::RoleBudget,
+    limits::{Capacity, Pool, QUOTAS_MAX, Quota},
+    motion::Bidder,
+};
+use bulkhead_primitives::{Party, PublicKey, Window};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The present one.
+    pub key: PublicKey,
+    /// Oldest first.
+    pub former_keys: Vec<FormerKey>,
+    /// The quota of the rounds from each of these on, in order. There is at least one.
+    pub quotas: Vec<(u64, Quota)>,
+    /// The earliest window that was not yet agreed when the party was admitted.
+    pub since: Window,
+    /// Set once the party is revoked: the first round in which its sheets are invalid.
+    pub until_round: Option<u64>,
+}
+
+impl Admission {
+    pub fn quota(&self, round: u64) -> Option<Quota> {
+        quota_in(&self.quotas, self.until_round, round)
+    }
+
+    pub fn has_a_quota(&self) -> bool {
+        !self.quotas.is_empty()
+    }
+}
+
+/// What the quotas and the pool of one round add up to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Load {
+    /// That any one shard may have to clear.
+    pub bids: u64,
+    /// That the fullest intake shard may have to take, with those that only withdraw.
+    pub sheets: u64,
+    /// The bids that it may have to take, for all clearing shards.
+    pub intake_bids: u64,
+    /// The same for postings.
+    pub intake_postings: u64,
+    /// Of the parties that may post.
+    pub postings: u64,
+    /// The most bids that one input could have in one auction. With groups, the most bids or auctions
+    /// that the round could have.
+    pub largest_auction: u64,
+    /// Those of one clearing shard: listed, or yet to be posted within the quotas.
+    pub auctions: u64,
+    /// The keys of persistent state that are listed, or that posters may yet bring.
+    pub state_keys: u64,
+    /// See `Capacity::sender_entries`.
+    pub sender_entries: u64,
+}
+
+/// What the parties of one intake shard may send.
+#[derive(Clone, Copy)]
+pub struct Intake {
+    pub sheets: u64,
+    pub bids: u64,
+    pub postings: u64,
+}
+
+impl Deployment {
+    pub fn capacity(&self) -> Capacity {
+        self.capacity
+    }
+
+    pub fn former_capacity(&self, round: u64) -> Option<Capacity> {
+        self.former_capacities.get(&round).copied()
+    }
+
+    pub fn load(&self, round: u64, changes: &[(Party, Quota)]) -> Load {
+        self.load_of(self.most_auctions(round), round, changes)
+    }
+
+    pub fn load_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> Load {
+        self.load_in_full(listed, self.pool(round), round, changes, &[])
+    }
+
+    pub fn load_with(&self, pool: Pool, round: u64, changes: &[(Party, Quota)]) -> Load {
+        self.load_in_full(self.most_auctions(round), pool, round, changes, &[])
+    }
+
+    fn load_in_full(
+        &self,
+        listed: u64,
+        pool: Pool,
+        round: u64,
+        changes: &[(Party, Quota)],
+        awaited: &[RoleBudget],
+    ) -> Load {
+        let program = &self.program;
+        let form = &program.form;
+        let sharding = self.sharding(round);
+        let clearing_shards = u64::from(sharding.even_parts());
+        let changes = BTreeMap::from_iter(changes.iter().copied());
+        let mut census = self.admissions.census(sharding.count(), round, &changes);
+        for budget in awaited {
+            let first = Party {
+                role: budget.role,
+                number: self.registrar.next_number,
+            };
+            self.admissions.add_run(
+                &mut census,
+                sharding.count(),
+                first,
+                budget.parties,
+                budget.quota,
+            );
+        }
+
+        let lent = Intake {
+            sheets: pool.sheets,
+            bids: pool.bids / u64::from(sharding.count()),
+            postings: pool.postings,
+        };
+        let mut intakes = vec![lent; sharding.count().into()];
+        for (&(kind, quota), &count) in &census {
+            let intake = &mut intakes[usize::from(kind.intake_shard)];
+            add(&mut intake.sheets, quota.all_sheets(), count);
+            add(&mut intake.bids, quota.bids, count);
+            if kind.may_post {
+                add(&mut intake.postings, self.counted_postings(quota), count);
+            }
+        }
+        let fullest = |part: fn(&Intake) -> u64| intakes.iter().map(part).fold(0, u64::max);
+        let total =
+            |part: fn(&Intake) -> u64| intakes.iter().map(part).fold(0, u64::saturating_add);
+        let bids = total(|it| it.bids);
+        let postings = total(|it| it.postings);
+
+        let mut auctions = listed;
+        if !self.has_postings_for(round) {
+            // The round gets those of the round before, and stands for later ones, which get its own.
+            auctions = listed.saturating_add(postings.max(self.postings_quota(round - 1)));
+        }
+        let auctions = auctions.div_ceil(clearing_shards);
+
+        let mut sender_entries = pool.bids.saturating_mul(form.stages.into());
+        let mut slots = Vec::new();
+        for (&(kind, quota), &count) in &census {
+            // An auction pays for the few parties that it names. An output can go to those who bid
+            // in any earlier stage.
+            if form.is_open_to(kind.role) {
+                let in_all_stages = quota.bids.saturating_mul(form.stages.into());
+                add(&mut sender_entries, auctions.min(in_all_stages), count);
+            }
+            slots.push((kind.role, quota.slots, count));
+        }
+        let largest_auction = match form.group_key {
+            Some(_) => bids.max(auctions).saturating_mul(QUOTAS_MAX),
+            None => form
+                .largest_auction_among(&slots)
+                .saturating_add(pool.slots),
+        };
+        Load {
+            bids,
+            sheets: fullest(|it| it.sheets),
+            intake_bids: fullest(|it| it.bids).saturating_mul(clearing_shards),
+            intake_postings: fullest(|it| it.postings),
+            postings,
+            largest_auction,
+            auctions,
+            state_keys: self.state_keys_promised_to(&census, round, &changes),
+            sender_entries,
+        }
+    }
+
+    pub fn postings_quota(&self, round: u64) -> u64 {
+        let mut postings = 0;
+        add(
+            &mut postings,
+            self.pool(round).postings,
+            self.sharding(round).count().into(),
+        );
+        for ((_, quota), count) in self.posters(round) {
+            add(&mut postings, self.counted_postings(quota), count);
+        }
+        postings
+    }
+
+    pub fn posters(&self, round: u64) -> Census {
+        let mut census =
+            self.admissions
+                .census(self.sharding(round).count(), round, &BTreeMap::new());
+        census.retain(|(kind, _), _| kind.may_post);
+        census
+    }
+
+    pub fn fits(
+        &self,
+        capacity: Capacity,
+        round: u64,
+        changes: &[(Party, Quota)],
+    ) -> Result<(), Rejection> {
+        let mut pool = capacity.pool;
+        if round < self.first_future_round() {
+            pool = pool.max(self.pool(round));
+        }
+        let load = self.load_with(pool, round, changes);
+        require_now(
+            load.bids <= capacity.bids,
+            "the quotas of bids would add up to more than the capacity",
+        )?;
+        require_now(
+            load.sheets <= capacity.sheets,
+            "the quotas of sheets in one shard would add up to more than the capacity",
+        )?;
+        // These quotas may stay in force for any round that the administrators have listed ahead.
+        let later_listings = self.listings.range(round.saturating_add(1)..);
+        let listed = later_listings.map(|(_, listing)| listing.len()).max();
+        let auctions = load.postings.saturating_add(listed.unwrap_or(0) as u64);
+        let auctions_max = capacity
+            .auctions
+            .saturating_mul(self.sharding(round).even_parts().into());
+        require_now(
+            load.postings == 0 || auctions <= auctions_max,
+            "the quotas of postings and the listed auctions would add up to more than the capacity",
+        )?;
+        let skew = self.sharding(round).intake_skew_max();
+        require_now(
+            load.intake_bids <= capacity.bids.saturating_mul(skew)
+                && load.intake_postings <= capacity.auctions.saturating_mul(skew),
+            "the parties of one intake shard would have too large a part of the quotas",
+        )?;
+        // Saved postings may have taken the keys into the surplus. That must not hold up a change that adds none.
+        let adds_no_keys = || {
+            round >= self.first_future_round()
+                && capacity.auctions >= self.capacity.auctions
+                && load.state_keys <= self.state_keys_promised(round, &BTreeMap::new())
+        };
+        require_now(
+            load.state_keys <= capacity.auctions || adds_no_keys(),
+            "the keys of persistent state, with those that parties may post, would be more than the capacity",
+        )?;
+        self.has_room_to_clear(capacity, &load)?;
+        require_now(
+            load.largest_auction <= self.auction_bids_max(),
+            "with these parties' slots, one auction could exceed the deployment's budget",
+        )
+    }
+
+    pub fn has_room_to_clear(&self, capacity: Capacity, load: &Load) -> Result<(), Rejection> {
+        require_now(
+            load.sender_entries <= capacity.sender_entries,
+            "the outputs to every sender in every auction would be more than the capacity",
+        )?;
+        require_now(
+            self.program.form.group_key.is_none()
+                || load.largest_auction <= self.auction_bids_max(),
+            "a round is cleared as one, and with so many bids or auctions it could exceed the deployment's budget",
+        )
+    }
+
+    pub fn are_newcomers(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
+        let mut parties = BTreeSet::new();
+        let mut keys = BTreeSet::new();
+        for Bidder { party, key, .. } in bidders {
+            require(
+                party.number <= Party::NUMBER_MAX,
+                "a party's number is too large",
+            )?;
+            let is_new_party = self.admission(*party).is_none() && parties.insert(party);
+            require(is_new_party, "a party is admitted already")?;
+            // A link is known only by its key, so a key must name one party.
+            let is_new_key = self.party_with_key(key).is_none() && keys.insert(key);
+            require(is_new_key, "a key belongs to another party")?;
+        }
+        Ok(())
+    }
+
+    pub fn allows_admitting(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
+        self.are_newcomers(bidders)?;
+        self.fits(
+            self.capacity,
+            self.first_future_round(),
+            &quotas_of(bidders),
+        )
+    }
+
+    pub fn admit(&mut self, bidders: &[Bidder]) {
+        // The open rounds may have been promised to others in full, whose quotas are lowered only
+        // after them.
+        let newcomers = quotas_of(bidders);
+        let mut open_rounds = self.first_open().round..self.first_future_round();
+        let last_full =
+            open_rounds.rfind(|round| self.fits(self.capacity, *round, &newcomers).is_err());
+        let first_round = last_full.map_or(0, |round| round + 1);
+        let since = self.first_open();
+        for Bidder { party, key, quota } in bidders.iter().cloned() {
+            let admission = Admission {
+                key,
+                former_keys: Vec::new(),
+                quotas: vec![(first_round, quota)],
+                since,
+                until_round: None,
+            };
+            self.admissions.insert(party, admission);
+        }
+    }
+
+    pub fn allows_limits(
+        &self,
+        capacity: Option<Capacity>,
+        quotas: &[(Party, Quota)],
+    ) -> Result<(), Rejection> {
+        require(
+            self.last_round().is_none(),
+            "the deployment is retired, and its last rounds are open",
+        )?;
+        for (party, _) in quotas {
+            let admission = self
+                .admission(*party)
+                .ok_or(Rejection::NotNow("a party is not admitted"))?;
+            require(
+                admission.until_round.is_none(),
+                "a party's admission has been revoked",
+            )?;
+        }
+        let capacity = capacity.unwrap_or(self.capacity);
+        require_now(
+            self.listed_ahead() <= self.listed_ahead_max(capacity),
+            LISTED_TOO_FAR_AHEAD,
+        )?;
+        let auctions = self.load(self.first_future_round(), &[]).auctions;
+        require_now(
+            auctions <= capacity.auctions || capacity.auctions >= self.capacity.auctions,
+            "more auctions are listed or may be posted than that capacity has room for",
+        )?;
+        self.fits(capacity, self.first_future_round(), quotas)
+    }
+
+    fn set_capacity(&mut self, capacity: Capacity) {
+        let is_too_large = |round: &u64| {
+            // Copies of the ledger forget the listings of agreed rounds at different times.
+            *round < self.first_open().round
+                || capacity.pool.max(self.pool(*round)) != capacity.pool
+                || self.fits(capacity, *round, &[]).is_err()
+                || self.load(*round, &[]).auctions > capacity.auctions
+        };
+        let unfinished = self.first_in_backlog().round..self.first_future_round();
+        self.former_capacities = unfinished
+            .filter(is_too_large)
+            .map(|round| (round, self.former_capacity(round).unwrap_or(self.capacity)))
+            .collect();
+        self.capacity = capacity;
+    }
+
+    pub fn set_limits(&mut self, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) {
+        self.serials.limits += 1;
+        if let Some(capacity) = capacity {
+            self.set_capacity(capacity);
+        }
+        let round = self.first_future_round();
+        for (party, quota) in quotas {
+            self.admissions.amend(*party, |admission| {
+                admission.quotas.retain(|(from, _)| *from < round);
+                admission.quotas.push((round, *quota));
+            });
+        }
+    }
+}
+
+fn add(sum: &mut u64, each: u64, count: u64) {
+    *sum = sum.saturating_add(each.saturating_mul(count));
+}
+
+fn quotas_of(bidders: &[Bidder]) -> Vec<(Party, Quota)> {
+    bidders
+        .iter()
+        .map(|bidder| (bidder.party, bidder.quota))
+        .collect()
+}

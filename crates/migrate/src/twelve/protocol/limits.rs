@@ -1,0 +1,122 @@
+//! What each party may send, and what all of that may add up to.
+
+use serde::{Deserialize, Serialize};
+
+/// A party with more than so many quotas of postings in the agreed set has *overdrawn*. In a program
+/// with groups the same holds for bids. The budget pays for this many of every party (rules Q1 to Q3).
+///
+/// An honest client signs one quota at most. The second is slack for sheets that were never saved,
+/// and that cheating operators hide from it after it has lost its disk.
+pub const QUOTAS_MAX: u64 = 2;
+
+/// A party has as many sheets again for withdrawals, up to this many. Each can withdraw any number of
+/// bids, and takes as much room as any other sheet.
+pub const WITHDRAWAL_SHEETS_MAX: u64 = 32;
+
+/// What one party may send in one window.
+///
+/// Sheets that only withdraw come on top, so that a party at its quota can still take back all that it
+/// has sent. They may have as many bids and postings again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Quota {
+    /// For the auctions of any one shard. An amendment counts as one more.
+    pub bids: u64,
+    /// All of them go to its intake shard.
+    pub sheets: u64,
+    /// The party may use only the slots below this, however many an input has.
+    pub slots: u16,
+    /// How many auctions it may post for the next round, if the program lets it post. A change counts as one more.
+    pub postings: u64,
+    /// Whether it may go beyond these while the `Pool` lasts.
+    pub borrows: bool,
+}
+
+impl Quota {
+    /// For a deployment that states no capacity.
+    pub const UNLIMITED: Self = Self {
+        bids: u64::MAX,
+        sheets: u64::MAX,
+        slots: 256,
+        postings: u64::MAX,
+        borrows: false,
+    };
+
+    pub const fn all_sheets(&self) -> u64 {
+        if self.sheets < WITHDRAWAL_SHEETS_MAX {
+            2 * self.sheets
+        } else {
+            self.sheets.saturating_add(WITHDRAWAL_SHEETS_MAX)
+        }
+    }
+}
+
+/// What one shard of one window has room for. All parties' quotas may add up to its bids, and those
+/// of the parties whose sheets it takes to its sheets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    pub bids: u64,
+    pub sheets: u64,
+    /// An auction has a listing and a result even if nobody bids in it. The quotas of postings and
+    /// the administrators' listing may add up to this many for each clearing shard.
+    ///
+    /// It also bounds the keys of persistent state that all rounds and shards have ever listed or
+    /// may yet post, since all of them can come to wait in one shard.
+    pub auctions: u64,
+    /// For a rule with an output to every sender: how many pairs of a party and an auction that it
+    /// bids in there may be.
+    pub sender_entries: u64,
+    /// What a worker needs for one shard at that load. An operator whose workers have less does not
+    /// approve it.
+    pub memory_bytes: u64,
+    /// The same for the disk that the shard's unfinished rounds take.
+    pub disk_bytes: u64,
+    /// The part of that which it needs at any load.
+    pub fixed_disk_bytes: u64,
+    /// What is kept for lending. The quotas must fit beside it.
+    pub pool: Pool,
+}
+
+impl Capacity {
+    /// For rehearsals and benchmarks, in which one player speaks for every bidder.
+    pub const UNLIMITED: Self = Self {
+        bids: u64::MAX,
+        sheets: u64::MAX,
+        auctions: u64::MAX,
+        sender_entries: u64::MAX,
+        memory_bytes: 0,
+        disk_bytes: 0,
+        fixed_disk_bytes: 0,
+        pool: Pool::NONE,
+    };
+}
+
+/// Room in each window that belongs to no party: rules Q6 to Q8 of `docs/protocol/inputs.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pool {
+    /// In each clearing shard.
+    pub bids: u64,
+    /// In each intake shard.
+    pub sheets: u64,
+    /// In each auction.
+    pub slots: u64,
+    /// In each intake shard.
+    pub postings: u64,
+}
+
+impl Pool {
+    pub const NONE: Self = Self {
+        bids: 0,
+        sheets: 0,
+        slots: 0,
+        postings: 0,
+    };
+
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            bids: self.bids.max(other.bids),
+            sheets: self.sheets.max(other.sheets),
+            slots: self.slots.max(other.slots),
+            postings: self.postings.max(other.postings),
+        }
+    }
+}
