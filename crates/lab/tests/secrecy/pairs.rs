@@ -278,7 +278,8 @@ fn compare_worlds(network: Network) {
     }
 
     // The last opening is of the outputs under their pads. All before it is opened for everyone to
-    // see.
+    // see. That includes the lots, so the two worlds must draw the same.
+    let dear = record_on(network, World::Dear, 1, false);
     let [cheap, dear] = [cheap, dear].map(|recording| recording.openings(WINDOW).others);
     assert!(cheap.len() > 1 && cheap[..cheap.len() - 1] == dear[..dear.len() - 1]);
 }

@@ -97,6 +97,11 @@ fn assert_answers_as_before(site: &Site, name: &str) {
             assert_eq!(agent.text(&path), text);
             continue;
         }
+        // A file of bids now names its round.
+        let text = text.replace(
+            r#""csv_template":"auction,"#,
+            r#""csv_template":"round,auction,"#,
+        );
         let mut old: Json = text.parse().unwrap();
         // A round's head depends on which five operators seal it first.
         if name == "afterwards" && path.ends_with("/results") {
