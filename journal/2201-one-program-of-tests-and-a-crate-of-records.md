@@ -29,4 +29,5 @@ A faster allocator would gain perhaps a tenth, but the tests that weigh the heap
 
 `worker/src/shard/records` was 5,000 lines inside the circle around `ShardServer`. It is now the crate `records`, which owns that state and its tasks.
 It needs eight things of the worker, which the trait `Server` lists, and sees a gateway's parties through two more traits.
-The hash of the circuits is unchanged. The frames between counterparts are not: eight variants of `Note` became one.
+The move was meant to keep the hash of the circuits, and its commit says that it does. It does not: two hashed files import `Latest` from another crate now.
+The frames between counterparts changed too, since eight variants of `Note` became one. Format 13 covers both.

@@ -147,11 +147,14 @@ fn so_does_another_version_of_a_library_if_the_hashed_code_can_reach_it() {
     assert_eq!(with_another("mail-parser"), stock);
 }
 
-/// Without them, results would wait in mid-upgrade. Each release puts its own first hash here.
+/// Without them, results would wait in mid-upgrade. Each release puts its format and its first hash here.
 #[test]
 fn this_release_runs_the_circuits_of_the_last() {
+    let (last_format, last_circuits) = (12, "4e1650eaa38452c5");
+    // A migration stops all nodes, and moves every round to the new circuits.
+    let is_migrated = bulkhead_protocol::genesis::FORMAT > last_format;
     let title = bulkhead_deployment::release();
-    assert!(title.contains("4e1650eaa38452c5"), "{title}");
+    assert!(is_migrated || title.contains(last_circuits), "{title}");
 }
 
 /// The next rustc may put equal items in another order, and must give the same results.
