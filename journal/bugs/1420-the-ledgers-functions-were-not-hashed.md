@@ -1,5 +1,7 @@
 # The circuits' hash left out the ledger's functions, rustc and the libraries (finding 1420)
 
+A build no longer has to follow `Cargo.lock`: [the libraries are pinned](../2362-silence-pins-and-tables.md#builds-cannot-differ).
+
 **How it showed.** [An independent check of upgrades](../1151-an-independent-check-of-upgrades.md) found it by reading. A build that differed in `overdrawn`, `stock_cursor`, `pad_owners` or the like had the stock hash, and could put one mask on two values.
 So had a build with another Rust or other libraries, unless a sample rule showed the difference.
 

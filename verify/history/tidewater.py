@@ -145,7 +145,7 @@ class Round:
         """With `crash_s`, a first attempt is killed after so long."""
         name = "offers" if party in self.carriers else "terms"
         columns = ["auction", "slot", *FIELDS[name]]
-        rows = [{column: bid[column] for column in columns} for bid in self.bids[party] if bid["version"] == version]
+        rows = [{"round": "1"} | {column: bid[column] for column in columns} for bid in self.bids[party] if bid["version"] == version]
         if not rows:
             return []
         words = ["--request-name", request_name, "upload", name, str(self.file(party, version, rows))]
@@ -201,7 +201,7 @@ class Round:
             self.demand(not missing, f"{party} lacks {len(missing)} results")
         results = self.site.folder / "results.jsonl"
         results.write_text("".join(json.dumps(line) + "\n" for _, line in sorted(merged.items())))
-        self.demand(oracle.compare(oracle.results(agreed), results) == 0, "the results are not the oracle's")
+        self.demand(oracle.compare(oracle.results(agreed, oracle.shown_lots(results)), results) == 0, "the results are not the oracle's")
 
     def awards(self) -> Iterator[tuple[str, Json]]:
         for parties in self.carriers, self.shippers:

@@ -79,6 +79,11 @@ pub struct RecordSize {
 }
 
 impl RecordSize {
+    /// A migration can add a few bytes to each sheet, after this was signed.
+    pub fn sheets_bytes_max(&self) -> u64 {
+        self.sheets_bytes + 4 * self.sheets
+    }
+
     /// A migration can add a byte to each result, and a few to the record, after this was signed.
     pub fn results_bytes_max(&self) -> u64 {
         self.results_bytes + self.results_bytes / 4 + 8
@@ -220,7 +225,7 @@ impl Piece {
         }
         let bytes_max = OPENING_BYTES_MAX as u64
             + books_bytes_max(&seals)
-            + cleared.record.sheets_bytes
+            + cleared.record.sheets_bytes_max()
             + LENGTH_BYTES_MAX
             + cleared.record.results_bytes_max();
         u64::from(self.of) <= bytes_max.div_ceil(PIECE_BYTES as u64)

@@ -134,10 +134,10 @@ pub async fn send(
 
 /// Send, amend or withdraw many bids
 ///
-/// A CSV file has the columns `auction`, `slot` if need be, and the input's fields, as the input's
+/// A CSV file has the columns `round`, `auction`, `slot` if need be, and the input's fields, as the input's
 /// `csv_template` shows. A row whose fields are all empty withdraws. If any row is wrong, none is sent.
-/// A column `round`, or one that is named after a parameter, must agree with the auction. A file that has neither
-/// gets 409 if its rows were sent before, for other auctions.
+/// A column `round`, or one that is named after a parameter, must agree with the auction. A row that has neither
+/// is refused, since each round numbers its auctions afresh.
 /// A repeat without an `Idempotency-Key` replaces the same bids, and counts against the quota again.
 #[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Options, Naming), responses(Sending),
     request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]

@@ -17,7 +17,11 @@ use crate::load::{
 use bulkhead_primitives::{AuctionId, Digest, OperatorId, Party, Shard, Signed, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 /// Every copy of the ledger has the news of so many listings. A row is stale if its party has older
 /// news that it has not seen.
@@ -37,8 +41,9 @@ pub(super) struct Loads {
     chains: Arc<BTreeMap<Party, Chain>>,
     /// See [`Deployment::unchained_rounds`].
     unchained: Option<(u64, u64)>,
-    /// The sheets of the rounds before this one may have [rows of format 12](crate::load::CarriedRows).
-    carried_before: u64,
+    /// Format 12 has reported on the rounds before these. Its [rows](crate::load::CarriedRows) may be in
+    /// any round up to the last of these.
+    carried: Range<u64>,
 }
 
 impl Loads {
@@ -129,7 +134,12 @@ impl Deployment {
     }
 
     pub(crate) fn takes_carried_rows(&self, round: u64) -> bool {
-        round < self.loads.carried_before
+        round < self.loads.carried.end
+    }
+
+    /// False only for the later stages of a round after which format 12 has listed the next.
+    pub(crate) fn reports_on(&self, round: u64) -> bool {
+        round >= self.loads.carried.start
     }
 
     /// What turns the carried terms of a window into bids. `None` before its round's loads are

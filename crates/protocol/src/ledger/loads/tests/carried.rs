@@ -8,7 +8,7 @@ use crate::{
 };
 
 fn migrated(mut ledger: Ledger) -> Ledger {
-    ledger.state.deployments[1].loads.carried_before = 2;
+    ledger.state.deployments[1].loads.carried = 0..2;
     ledger
 }
 
@@ -150,4 +150,12 @@ fn a_posting_runs_although_its_reference_was_awarded_in_the_round_before() {
         submit_report(&mut ledger, shard(round, 0), &report);
         assert_eq!(fates(&ledger, round + 1), [(1, 7, Listed(0))]);
     }
+}
+
+#[test]
+fn a_round_that_will_have_no_report_takes_no_row() {
+    let mut ledger = postable(1, None);
+    ledger.state.deployments[1].loads.carried = 1..2;
+    let refusal = refusal(&ledger, party(1), 0, &[posting(1, 7, 1, Some(3))]);
+    assert_eq!(refusal, Some(Refusal::Late));
 }
