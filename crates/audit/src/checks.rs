@@ -251,6 +251,17 @@ impl LoadsSoFar {
     ) -> Result<()> {
         let window = records[0].shard().window;
         let ledger = &replay.ledger;
+        if window.stage == 0 {
+            replay
+                .reports
+                .check(&std::mem::take(&mut self.round), ledger)?;
+        }
+        if deployment.program.form.poster.is_some() && (window.stage == 0 || !self.round.is_empty())
+        {
+            self.round.extend_from_slice(records);
+            replay.reports.check(&self.round, ledger)?;
+        }
+
         let carried = deployment.carried_terms(window);
         let carried = carried.context("the loads of the round are not in the log")?;
         let lines = lines_by_auction(records, deployment, &carried);
@@ -272,17 +283,6 @@ impl LoadsSoFar {
             .with_context(|| format!("the loads of {window} are unsound"))?;
         check_shuffle(records, lines, &terms, &overdrawn, deployment, engine)?;
         self.recorded = Some(records.iter().map(|it| it.loads.clone()).collect());
-
-        if window.stage == 0 {
-            replay
-                .reports
-                .check(&std::mem::take(&mut self.round), ledger)?;
-        }
-        if deployment.program.form.poster.is_some() && (window.stage == 0 || !self.round.is_empty())
-        {
-            self.round.extend_from_slice(records);
-            replay.reports.check(&self.round, ledger)?;
-        }
         Ok(())
     }
 }

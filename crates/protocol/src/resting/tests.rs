@@ -210,3 +210,17 @@ fn the_prices_cover_the_longest_encodings() {
     let entry_bytes = codec::encoded_bytes(&codec::encode(&load)) as u64;
     assert!(entry_bytes <= RestingLoad::BYTES_MAX + RestingRow::BYTES_MAX + (2 << 15));
 }
+
+/// A shard that fetches terms has only this digest to go by.
+#[test]
+fn a_shards_result_covers_all_that_it_records_of_loads() {
+    let entry = || Carry(vec![vec![1].into()]);
+    let mut records = [(); 5].map(|()| LoadRecord::default());
+    records[1].news.push((POSTER, Bytes::new()));
+    records[2].run_ends.push((0, RunEnd::Untold));
+    records[3].resting = entry();
+    records[4].resting.0.push(vec![2].into());
+    let digests = records.iter().map(|it| HandOver::of(&Carry::default(), it).digest());
+    let as_state = HandOver::of(&entry(), &records[0]).digest();
+    assert_eq!(BTreeSet::from_iter(digests.chain([as_state])).len(), 6);
+}
