@@ -34,7 +34,7 @@ Json = Any
 Events = list[dict[str, Json]]
 # A round and an auction.
 Place = tuple[int, int]
-# A round, a party and its reference.
+# A round, a party and its reference, which is a number here.
 PostingKey = tuple[int, str, int]
 # The status of the request that carried it, if one came, and its value.
 Bid = tuple[int | None, Json]
@@ -48,6 +48,9 @@ CARRIERS = [f"carrier-{number}" for number in range(4)]
 PERIOD_S = 14
 PATIENCE_S = 120
 SAVED = 200
+CANCELLATION_SAVED = 202
+# A round has the references from so many times its number on.
+REFERENCES_A_ROUND = 100_000
 # After these, what was sent will never count.
 REFUSED = {409, 413, 422, 503}
 
@@ -57,7 +60,7 @@ def nodes(*operators: int, workers: int = WORKERS) -> list[str]:
 
 
 # For each round from 1, its faults as (seconds from the close, kind, processes, seconds that it lasts).
-# Postings are listed just after a close, and vouchers are made about a second after that.
+# Loads are listed just after the results, and vouchers are made about a second after that.
 FAULTS: list[list[tuple[float, str, list[str], float]]] = [
     [(-0.05, "kill", [f"{operator}.{operator % WORKERS}" for operator in range(5)], 4)],
     [(0.05, "kill", nodes(*OPERATORS), 2)],
@@ -198,6 +201,27 @@ class Site:
             if time.monotonic() > deadline or self.ended.wait(0.05):
                 raise RuntimeError(f"{party} waited in vain for {path}: {code} {answer}")
 
+    def post(self, party: str, round_: int, reference: object, body: Json) -> tuple[int | None, Json]:
+        """Posts a load that runs in this round alone, or with no body cancels it. SAVED means that the round's listing will heed that."""
+        if body:
+            return self.ask(party, "PUT", f"loads/{reference}?first_round={round_}&again=0&unusual=true", body)
+        code, answer = self.ask(party, "DELETE", f"loads/{reference}")
+        if code == CANCELLATION_SAVED and self.until(party, "status", lambda status: status["posting_round"])["posting_round"] == round_:
+            return SAVED, answer
+        # It has no such load, or that has ended.
+        return (409 if code in (200, 404, 409) else None), answer
+
+    def loads(self, party: str) -> Events | None:
+        """All of them, or None if the agent does not answer."""
+        loads: Events = []
+        while True:
+            code, answer = self.ask(party, "GET", f"loads?before={loads[-1]['reference']}" if loads else "loads")
+            if code != SAVED:
+                return None
+            if not answer["loads"]:
+                return loads
+            loads += answer["loads"]
+
     def window(self, party: str, round_: int) -> Json:
         """The open window, once it is this round's or a later one."""
         return self.until(party, "status", lambda status: status["window"] and status["window"]["round"] >= round_)["window"]
@@ -214,8 +238,8 @@ def post_loads(site: Site, party: str) -> None:
             reference = changeable[round_].pop(rng.randrange(len(changeable[round_])))
             body = rng.choice([body, body, None, body | {"inputs": {}}])
         else:
-            reference = next(references)
-        code, answer = site.ask(party, "PUT" if body else "DELETE", f"rounds/{round_}/postings/{reference}", body)
+            reference = REFERENCES_A_ROUND * round_ + next(references)
+        code, answer = site.post(party, round_, reference, body)
         site.note("post", party=party, round=round_, reference=reference, body=body, code=code, answer=answer)
         if code == SAVED and body:
             changeable[round_].append(reference)
@@ -263,12 +287,13 @@ def deal_faults(site: Site, pool: ThreadPoolExecutor) -> None:
 
 
 def read_back(site: Site, party: str) -> None:
-    """Notes a party's results, its postings' fates, its awards, and what `verify` says of one award of each round."""
+    """Notes a party's results, its loads' fates, its awards, and what `verify` says of one award of each round."""
     for round_ in range(1, LAST_ROUND + 1):
         for results in site.until(party, f"rounds/{round_}/results", bool):
             site.note("results", party=party, **results)
-        if party in SHIPPERS:
-            site.note("fates", party=party, round=round_, postings=site.until(party, f"rounds/{round_}/postings"))
+    if party in SHIPPERS:
+        site.until(party, "loads", lambda answer: all(load["ended_in"] for load in answer["loads"]))
+        site.note("fates", party=party, loads=site.loads(party))
     awards: list[Json] = []
     while page := site.until(party, f"awards?before={awards[-1]['id']}" if awards else "awards"):
         awards += page
@@ -283,8 +308,7 @@ def read_back(site: Site, party: str) -> None:
 def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     """The offer is made while two operators are down, and then all are killed. One party accepts."""
     outage = pool.submit(site.strike, 0, "kill", nodes(1, 5), 4)
-    site.bulkhead("admin", "deploy", ROOT / "examples/lane.bh", "--name", "lane-2", "--shards", WORKERS)
-    site.bulkhead("admin", "succeed", "lane", "lane-2")
+    site.bulkhead("admin", "succeed", "lane", ROOT / "examples/lane.bh")
     outage.result()
     site.strike(0, "kill", nodes(*OPERATORS), 1)
     for party in SHIPPERS + CARRIERS:
@@ -293,8 +317,9 @@ def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     site.until(party, "successor")
     code, answer = site.ask(party, "POST", "successor/accept", {"deployment": "lane-2"})
     site.note("accept", party=party, code=code, answer=answer)
+    site.bulkhead("admin", "succeed", "lane", ROOT / "examples/lane.bh", "--begin")
     site.until(party, "status", lambda status: status["deployment"] == "lane-2" and status["posting_round"])
-    code, answer = site.ask(party, "PUT", "rounds/1/postings/1000000", {"parameters": {"miles": 1}})
+    code, answer = site.ask(party, "PUT", "loads/under-the-successor", {"parameters": {"miles": 1}})
     site.note("accepted", party=party, code=code, answer=answer)
 
 
@@ -338,9 +363,9 @@ def listed_postings(events: Events) -> dict[Place, PostingKey]:
     """By round and auction, the key of the posting that its poster was told has become it."""
     listed = {}
     for fates in of_kind(events, "fates"):
-        for posting in fates["postings"]:
-            if posting["outcome"] and posting["outcome"]["fate"] == "listed":
-                listed[fates["round"], posting["outcome"]["auction"]] = fates["round"], fates["party"], posting["reference"]
+        for load in fates["loads"]:
+            if run := load["run"]:
+                listed[run["round"], run["auction"]] = run["round"], fates["party"], int(load["reference"])
     return listed
 
 
@@ -400,7 +425,7 @@ def results_follow_the_terms(events: Events) -> Iterator[str]:
 
 
 def awards_are_listed_and_proved(events: Events) -> Iterator[str]:
-    """A party's list has each of its deals once, numbered without a gap, and a proof shows the true price."""
+    """A party's list has each of its deals once, under rising ids, and a proof shows the true price."""
     deals = defaultdict(list)
     for place, heard in sorted(results_by_auction(events).items()):
         for party, result in heard.items():
@@ -410,11 +435,21 @@ def awards_are_listed_and_proved(events: Events) -> Iterator[str]:
         awards = event["awards"][::-1]
         if [(award["round"], award["auction"], award["outputs"].get("price")) for award in awards] != deals[event["party"]]:
             yield f"the awards of {event['party']} are not its deals"
-        if [award["id"] for award in awards] != list(range(1, len(awards) + 1)):
-            yield f"the awards of {event['party']} are numbered with a gap"
+        if [award["id"] for award in awards] != sorted({award["id"] for award in awards}):
+            yield f"the ids of the awards of {event['party']} do not rise"
     for proof in of_kind(events, "proof"):
         if proof["code"] or f'"price":{proof["award"]["outputs"]["price"]},' not in proof["said"]:
             yield f"{proof['party']} cannot prove {proof['award']}: {proof['said']}"
+
+
+def loads_end_as_their_runs_did(events: Events) -> Iterator[str]:
+    """A load is called awarded just if its run has a winner, and its result names it."""
+    results = results_by_auction(events)
+    for fates in of_kind(events, "fates"):
+        for load in fates["loads"]:
+            result = results[load["run"]["round"], load["run"]["auction"]].get(fates["party"]) if load["run"] else None
+            if (load["state"] == "awarded") != bool(result and result["public"]["winner"]) or (result and result["load"] != load["id"]):
+                yield f"{fates['party']} has {load}, and its result is {result}"
 
 
 def a_successor_waits_for_its_owner(events: Events) -> Iterator[str]:
@@ -438,6 +473,7 @@ RULES: list[Rule] = [
     postings_are_listed_once,
     results_follow_the_terms,
     awards_are_listed_and_proved,
+    loads_end_as_their_runs_did,
     a_successor_waits_for_its_owner,
     all_goes_on,
 ]
@@ -458,6 +494,11 @@ def change_the_reserves(events: Events) -> None:
             post["body"]["inputs"]["terms"]["reserve"] += 1
 
 
+def call_awards_expired(events: Events) -> None:
+    for load in of_kind(events, "fates")[0]["loads"]:
+        load["state"] = "expired"
+
+
 # The checks can fail: each of these changes to the record must break its rule.
 DOCTORINGS: list[tuple[Rule, Callable[[Events], object]]] = [
     (postings_are_listed_once, lose_a_posting),
@@ -465,6 +506,7 @@ DOCTORINGS: list[tuple[Rule, Callable[[Events], object]]] = [
     (results_follow_the_terms, change_the_reserves),
     (awards_are_listed_and_proved, lambda events: of_kind(events, "awards")[0]["awards"].pop()),
     (awards_are_listed_and_proved, lambda events: of_kind(events, "proof")[0].update(said="")),
+    (loads_end_as_their_runs_did, call_awards_expired),
     (a_successor_waits_for_its_owner, lambda events: of_kind(events, "offer")[0]["status"].update(deployment="lane-2")),
     (all_goes_on, lambda events: of_kind(events, "results")[0]["proof"].update(head="")),
 ]

@@ -76,10 +76,14 @@ def as_owner(site: Site, code: str, *words: str) -> str:
     return done.stdout
 
 
-def write(site: Site, party: str, slot: list[Json], path: str, value: int, body: Json) -> None:
-    """A value of 0 is a withdrawal."""
+def write(site: Site, party: str, slot: list[Json], value: int, body: Json) -> None:
+    """A slot is a round, a party, and a lane or an auction. A value of 0 is a withdrawal."""
     start_us = time.time_ns() // 1_000
-    code, answer = site.ask(party, "PUT" if value else "DELETE", path, body if value else None)
+    round_, _, place = slot
+    if party in SHIPPERS:
+        code, answer = site.post(party, round_, f"{round_}-{place}", body if value else None)
+    else:
+        code, answer = site.ask(party, "PUT" if value else "DELETE", f"rounds/{round_}/bids/offers/{place}/0", body if value else None)
     site.note("write", party=party, slot=slot, value=value, start_us=start_us, code=code, answer=answer)
 
 
@@ -93,8 +97,7 @@ def post_loads(site: Site, party: str) -> None:
     while (round_ := site.until(party, "status", lambda status: status["posting_round"])["posting_round"]) <= LAST_ROUND:
         lane, value = rng.randrange(LANES), draw_value(rng)
         body = {"parameters": {"lane": lane, "miles": value}, "inputs": {"terms": {"reserve": value}}}
-        path = f"rounds/{round_}/postings/{lane}?repost=true&reaward=true&revive=true&unusual=true"
-        write(site, party, [round_, party, lane], path, value, body)
+        write(site, party, [round_, party, lane], value, body)
         time.sleep(rng.uniform(0.05, 0.4))
 
 
@@ -105,8 +108,7 @@ def place_bids(site: Site, party: str) -> None:
         code, listing = site.ask(SHIPPERS[0], "GET", f"rounds/{round_}/auctions")
         if code == 200 and listing:
             auction, value = rng.randrange(len(listing)), draw_value(rng)
-            path = f"rounds/{round_}/bids/offers/{auction}/0"
-            write(site, party, [round_, CARRIERS[party], auction], path, value, {"price": value})
+            write(site, party, [round_, CARRIERS[party], auction], value, {"price": value})
         time.sleep(rng.uniform(0.02, 0.3))
 
 

@@ -23,7 +23,7 @@ from pathlib import Path
 
 from agents import OPERATORS, REFUSED, SAVED, Events, Json, Place, Site, nodes, of_kind, site_parser
 from faults import ROOT
-from loads import WITHOUT_AWARD, copy, look, shown_states, stop
+from loads import ENDS, WITHOUT_AWARD, copy, look, shown_states, stop
 
 RULE = "freight_confirmed"
 WORKERS = 2
@@ -79,7 +79,7 @@ def receive_webhooks(site: Site, rng: random.Random) -> None:
         secrets.append(base64.b64decode(webhook["secret"].removeprefix("whsec_")))
 
 
-def ship(site: Site, folder: str, references: Iterator[int], cancelled: set[int], rng: random.Random) -> None:
+def ship(site: Site, folder: str, references: Iterator[int], rng: random.Random) -> None:
     while (round_ := window_from(site, 0)["round"]) < LAST_ROUND:
         if round_ < LAST_ROUND - 9 and rng.random() < 0.2:
             reference = next(references)
@@ -87,15 +87,12 @@ def ship(site: Site, folder: str, references: Iterator[int], cancelled: set[int]
             end = rng.choice([f"expires={expires}", f"last_round={round_ + rng.randint(2, 7)}"])
             terms = {"reserve": reserve_of(reference), "max_transit": 40}
             order = {"reference": reference, "parameters": TRIP | {"distance": reference}, "inputs": {"terms": terms}}
-            code, answer = site.ask(folder, "POST", f"loads?{end}", [order])
+            code, answer = site.ask(folder, "POST", f"loads?every=1&{end}", [order])
             site.note("add", folder=folder, reference=reference, end=end, code=code, answer=answer)
         for load in look(site, folder):
             reference = load["reference"]
             if load["state"] in ("waiting", "open") and rng.random() < 0.008:
-                cancelled.add(reference)
                 site.note("cancel", folder=folder, reference=reference, code=site.ask(folder, "DELETE", f"loads/{reference}")[0])
-            elif load["state"] == "held" and reference not in cancelled:
-                site.note("resume", folder=folder, reference=reference, code=site.ask(folder, "POST", "loads/resume", [reference])[0])
         time.sleep(rng.uniform(0.1, 0.5))
 
 
@@ -192,9 +189,8 @@ def record(site: Site, seed: int) -> None:
             standing = {"input": "offers", "value": TRUCK | {"linehaul": STANDING_PRICE}, "limits": {}, "wins_max": WINS_MAX}
             site.ask(STANDING, "PUT", "standing-bids/all?unmatched=true", standing | {"expires": "2099-01-01T00:00:00Z"})
             references = itertools.count(1)
-            cancelled: set[int] = set()
             shipping = [it for it in FOLDERS if party_of(it) in SHIPPERS]
-            tasks = [pool.submit(ship, site, it, references, cancelled, random.Random(f"{seed} {it}")) for it in shipping]
+            tasks = [pool.submit(ship, site, it, references, random.Random(f"{seed} {it}")) for it in shipping]
             tasks += [pool.submit(haul, site, it, random.Random(f"{seed} {it}")) for it in CARRIERS if it != STANDING]
             tasks += [pool.submit(task, site, random.Random(f"{seed} {task.__name__}")) for task in (harm_agents, harm_nodes)]
             for task in tasks:
@@ -216,14 +212,14 @@ def wrong_ends(events: Events) -> Iterator[str]:
     shown = shown_states(events)
     for body in (post["body"] for post in of_kind(events, "webhook")):
         if body["type"].startswith("load."):
-            shown[body["data"]["reference"]].add(body["type"].removeprefix("load."))
+            shown[int(body["data"]["reference"])].add(body["type"].removeprefix("load."))
     for reference, states in shown.items():
         if states & (WITHOUT_AWARD if awards[reference] else {"awarded"}):
             yield f"load {reference} has {awards[reference]} awards, and was called {sorted(states)}"
     last = {event["folder"]: dict(event["states"]) for event in of_kind(events, "states")}
     for add in of_kind(events, "add"):
         state = last[add["folder"]].get(add["reference"])
-        if add["folder"] in NEVER_REPLACED and add["code"] == SAVED and state not in {"awarded", *WITHOUT_AWARD}:
+        if add["folder"] in NEVER_REPLACED and add["code"] == SAVED and state not in ENDS:
             yield f"load {add['reference']} of {add['folder']} ended as {state}"
 
 
@@ -274,7 +270,7 @@ def wrong_feeds(events: Events) -> Iterator[str]:
         for award in end["awards"]:
             deals[place_of(award)].add(json.dumps([award["parameters"], award["outputs"]], sort_keys=True))
             reference, price = award["parameters"]["distance"], float(award["outputs"]["price"])
-            if award["reference"] not in (None, reference) or not (1_000 <= price < 2_000 or price == reserve_of(reference)):
+            if award["reference"] not in (None, str(reference)) or not (1_000 <= price < 2_000 or price == reserve_of(reference)):
                 yield f"{folder} has a wrong award: {award}"
     yield from (f"{place} has several deals: {all_}" for place, all_ in deals.items() if len(all_) > 1)
 
@@ -283,19 +279,19 @@ def wrong_webhooks(events: Events) -> Iterator[str]:
     """Each event is taken, signed and in order, and has one key from whichever folder it comes."""
     taken, latest = set(), Counter[str]()
     keys = defaultdict(set)
+    ids = {end["folder"]: [0, *(event["id"] for event in end["feed"])] for end in of_kind(events, "feed")}
+    following = {(folder, id_): next_id for folder, own in ids.items() for id_, next_id in itertools.pairwise(own)}
     for post in of_kind(events, "webhook"):
         folder, body = post["folder"], post["body"]
         if not post["is_genuine"]:
             yield f"event {body['id']} of {folder} has a wrong signature"
-        if folder in NEVER_REPLACED and body["id"] - latest[folder] not in (0, 1):
+        if folder in NEVER_REPLACED and body["id"] not in (latest[folder], following.get((folder, latest[folder]))):
             yield f"event {body['id']} of {folder} came after {latest[folder]}"
         if post["code"] == 204:
             latest[folder] = body["id"]
             taken.add(body["key"])
-        # A load can be held more than once.
-        if body["type"] != "load.held":
-            subject = body["data"]["reference"] if body["type"].startswith("load.") else place_of(body["data"])
-            keys[party_of(folder), body["type"], subject].add(body["key"])
+        subject = body["data"]["reference"] if body["type"].startswith("load.") else place_of(body["data"])
+        keys[party_of(folder), body["type"], subject].add(body["key"])
     yield from (f"{happening} came under {len(all_)} keys" for happening, all_ in keys.items() if len(all_) > 1)
     uses = Counter(key for all_ in keys.values() for key in all_)
     yield from (f"{key} names {count} events" for key, count in uses.items() if count > 1)

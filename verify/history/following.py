@@ -44,7 +44,7 @@ def post_loads(site: Site, round_: int) -> None:
         {"reference": round_ * LOADS + index, "parameters": {"origin": ORIGINS[index % len(ORIGINS)], **rest}, "inputs": inputs}
         for index in range(LOADS)
     ]
-    save(site, SHIPPER, "POST", f"rounds/{round_}/postings", postings)
+    save(site, SHIPPER, "POST", f"loads?first_round={round_}", postings)
 
 
 def open_the_market(site: Site) -> None:

@@ -39,7 +39,7 @@ def post(site: Site, round_: int, reference: int, miles: int) -> None:
     """Tries until it is saved or too late."""
     body = {"parameters": {"miles": miles}, "inputs": {"terms": {"reserve": 1_000, "max_transit": 9}}}
     while site.window(SHIPPER, 0)["round"] < round_:
-        code, answer = site.ask(SHIPPER, "PUT", f"rounds/{round_}/postings/{reference}", body)
+        code, answer = site.post(SHIPPER, round_, reference, body)
         site.note("post", round=round_, reference=reference, code=code, answer=answer)
         if code == SAVED or site.ended.wait(0.1):
             return

@@ -54,9 +54,8 @@ class Folder:
         return until(f"{self.name} knows its rule", lambda: (status := self.get("status")) and status["deployment"] and status)
 
     def is_current(self) -> bool:
-        status = self.status()
-        window = status["window"] or {}
-        return self.party.is_revoked or window.get("round") == self.exchange.open_rounds.get(status["deployment"])
+        window = self.status()["window"] or {}
+        return self.party.is_revoked or window.get("round") == self.exchange.open_round
 
     def start(self) -> None:
         self.exchange.spawn(self.name, "agent", self.name, "--port", 0)
@@ -80,13 +79,13 @@ class Folder:
 def admitted(exchange: Exchange, name: str) -> Party:
     """One of the bare keys that `up` has admitted."""
     party = Party(name, None)
-    add_folder(exchange, party, f"{name}-0", "lane")
+    add_folder(exchange, party, f"{name}-0")
     return party
 
 
 def with_an_account(exchange: Exchange, role: str) -> Party:
     home = f"{role}-office"
-    code = exchange.run("account", home, "apply", *exchange.address("lane"), "--role", role, "--company", role, "--device", home)
+    code = exchange.run("account", home, "apply", *exchange.address(), "--role", role, "--company", role, "--device", home)
     exchange.run("registrar", "desk", "accept", f"{home}/application.txt")
     [admission] = json.loads(exchange.run("account", home, "show"))["parties"]
     party = Party(admission["party"], code)
@@ -94,11 +93,11 @@ def with_an_account(exchange: Exchange, role: str) -> Party:
     return party
 
 
-def add_folder(exchange: Exchange, party: Party, name: str, version: str) -> Folder:
+def add_folder(exchange: Exchange, party: Party, name: str) -> Folder:
     """One that has nothing but the key or the recovery code to begin with."""
     if party.recovery_code:
-        exchange.run("account", name, "add-device", name, *exchange.address(version), given=party.recovery_code)
+        exchange.run("account", name, "add-device", name, *exchange.address(), given=party.recovery_code)
     else:
         shutil.copytree(exchange.folder / "cluster/bidders" / party.name, exchange.folder / name)
-        exchange.run("bidder", name, "init", *exchange.address(version))
+        exchange.run("bidder", name, "init", *exchange.address())
     return Folder(exchange, party, name)

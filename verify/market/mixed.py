@@ -38,9 +38,6 @@ class Market:
         self.parties += [admitted(exchange, "shipper-0"), admitted(exchange, "carrier-0")]
         # Each shipper's loads that do not expire.
         self.lasting: dict[str, list[int]] = {party.name: [] for party in self.parties}
-        self.cancelled: set[int] = set()
-        # These ended with their version of the rule, and were then ordered anew.
-        self.reordered: set[int] = set()
 
     def present(self) -> list[Folder]:
         return [folder for party in self.parties for folder in party.folders if not folder.rounds_away]
@@ -81,24 +78,18 @@ class Market:
 
     def send_old_loads_again(self) -> None:
         folder = self.pick("shipper")
-        query = f"expires={FAR}&repost={self.random.choice(['true', 'false'])}"
         for reference in self.lasting[folder.party.name][-6:]:
-            if self.send_loads(folder, [reference], query) and reference not in self.cancelled and folder.status()["deployment"] != "lane":
-                self.orders.ended.pop(reference, None)
-                self.reordered.add(reference)
+            self.send_loads(folder, [reference], f"expires={FAR}")
 
     def cancel_a_load(self) -> None:
         folder = self.pick("shipper")
         if references := self.lasting[folder.party.name][-6:]:
-            reference = self.random.choice(references)
-            if self.send(folder, "DELETE", f"loads/{reference}"):
-                self.cancelled.add(reference)
+            self.send(folder, "DELETE", f"loads/{self.random.choice(references)}")
 
-    def resume_held_loads(self) -> None:
-        for folder in self.present():
-            held = {load["reference"] for load in (folder.get("loads?state=held") or {}).get("loads", [])}
-            if wanted := sorted(held - self.cancelled - set(self.orders.ended)):
-                self.send(folder, "POST", "loads/resume", wanted)
+    def change_terms(self) -> None:
+        folder = self.pick("shipper")
+        if references := self.lasting[folder.party.name][-6:]:
+            self.send(folder, "PUT", f"loads/{self.random.choice(references)}/terms", {"terms": {"reserve": 800_000, "max_transit": 40}})
 
     def make_a_standing_bid(self) -> None:
         folder = self.pick("carrier")
@@ -128,7 +119,7 @@ class Market:
 
     def add_a_device(self, beside: Folder | None = None) -> None:
         party = (beside or self.pick()).party
-        add_folder(self.exchange, party, f"{party.name}-{next(self.serials)}", self.random.choice(list(self.exchange.open_rounds)))
+        add_folder(self.exchange, party, f"{party.name}-{next(self.serials)}")
 
     def lose_a_disk(self) -> None:
         folder = self.pick()
@@ -151,6 +142,10 @@ class Market:
     def offer_a_successor(self) -> None:
         self.exchange.offer_successor()
 
+    def begin_the_successor(self) -> None:
+        self.accept_the_successor()
+        self.exchange.begin_successor()
+
     def revoke(self) -> None:
         party = self.random.choice([it for it in self.parties if not it.recovery_code])
         print(f"  of {party.name}")
@@ -162,10 +157,10 @@ class Market:
 
     def steps(self) -> list[Callable[[], None]]:
         """Every kind comes in every run, and each of these pairs in its order."""
-        pairs = [(self.back_up, self.restore)] * 2 + [(self.offer_a_successor, self.accept_the_successor), (self.refound, self.resume_held_loads)]
-        steps: list[Callable[[], None]] = [self.revoke, self.add_loads_that_expire, self.accept_the_successor]
+        pairs = [(self.back_up, self.restore)] * 2 + [(self.offer_a_successor, self.begin_the_successor)]
+        steps: list[Callable[[], None]] = [self.revoke, self.refound, self.add_loads_that_expire] + [self.accept_the_successor] * 3
         steps += [self.add_a_device, self.lose_a_disk, self.go_away] * 2
-        steps += [self.cancel_a_load, self.send_old_loads_again] * 3 + [self.add_loads] * 5 + [self.make_a_standing_bid] * 7
+        steps += [self.cancel_a_load, self.change_terms, self.send_old_loads_again] * 3 + [self.add_loads] * 5 + [self.make_a_standing_bid] * 7
         self.random.shuffle(steps)
         for first, second in pairs:
             earlier, later = sorted(self.random.sample(range(len(steps)), 2))
@@ -177,7 +172,7 @@ class Market:
         for party in self.parties[:2]:
             self.add_a_device(party.folders[0])
         for step in self.steps():
-            print(f"{step.__name__} in {self.exchange.open_rounds}", flush=True)
+            print(f"{step.__name__} in round {self.exchange.open_round}", flush=True)
             step()
             if self.random.random() < 0.6:
                 self.close()
@@ -197,8 +192,11 @@ class Market:
                 folder.start()
         for folder in self.present():
             for load in (folder.get("loads") or {}).get("loads", []):
-                if load["state"] in ("cancelled", "expired") and load["reference"] not in self.reordered:
-                    self.orders.ended.setdefault(load["reference"], f"{folder.name} called it {load['state']} in {self.exchange.open_rounds}")
+                said = f"{folder.name} called it {load['state']} in round {self.exchange.open_round}"
+                if load["state"] == "cancelled":
+                    self.orders.cancelled.setdefault(int(load["reference"]), said)
+                elif load["state"] == "expired":
+                    self.orders.expired.setdefault(load["id"], said)
 
     def faults_of_folders(self) -> list[str]:
         faults, views = [], []
@@ -209,8 +207,7 @@ class Market:
                 faults += failures
                 continue
             awards, events, loads, standing_bids = (answer for _, answer in answers)
-            current = [it for it in loads["loads"] if it["state"] != "cancelled" or it["reference"] not in self.reordered]
-            views.append(View(folder.party.name, folder.status()["deployment"], awards, events, current, standing_bids))
+            views.append(View(folder.party.name, folder.status()["deployment"], awards, events, loads["loads"], standing_bids))
             faults += [f"{folder.name}: {untruth}" for untruth in untruths(views[-1], self.exchange.deals)]
         return [*faults, *differing_keys(views)]
 
@@ -221,7 +218,7 @@ class Market:
         while (faults := self.faults_of_folders()) and time.monotonic() < deadline:
             time.sleep(1)
         self.exchange.audit()
-        faults += broken_orders(self.orders, deals)
+        faults += broken_orders(self.orders, deals, self.exchange.loads)
         faults += [f"the record and the published results differ in {deal}" for deal in deals ^ self.exchange.audited]
         if len(deals) < DEALS_MIN:
             faults.append(f"only {len(deals)} loads were awarded, which shows too little")
@@ -247,7 +244,7 @@ def main() -> int:
         print(f"seed {arguments.seed} failed:", *faults, sep="\n  ")
         return 1
     shutil.rmtree(exchange.folder)
-    print(f"seed {arguments.seed} held: {len(exchange.deals)} awards, {len(market.present())} folders, up to {exchange.open_rounds}")
+    print(f"seed {arguments.seed} held: {len(exchange.deals)} awards, {len(market.present())} folders, up to round {exchange.open_round}")
     return 0
 
 
