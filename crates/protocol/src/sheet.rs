@@ -409,6 +409,10 @@ impl Sheet {
         if is_empty || !in_order || self.weight_bytes() > SHEET_BYTES_MAX {
             return Err(Refusal::Malformed);
         }
+        // Such a row would be saved, and never applied.
+        if !self.header.loads.is_empty() && !deployment.reports_on(window.round) {
+            return Err(Refusal::Late);
+        }
         let of_loads = self.header.check_loads(&program.form)?;
         let of_carried = self.header.check_carried_rows(deployment)?;
 

@@ -114,14 +114,14 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
     // The program's own types are known once the operators have welcomed the agent.
     let describe = async move || {
         let mut description = Value::clone(&description);
-        schemas::widen(&mut description);
+        schemas::complete(&mut description);
         if let Some(bidder) = context.bidder.borrow().as_ref() {
             schemas::specialise(&mut description, &bidder.description);
         }
         Json(description)
     };
     api.route("/openapi.json", get(describe))
-        .route_layer(from_fn(request_checks::refuse_too_many_values))
+        .route_layer(from_fn(request_checks::check_body))
         .route_layer(refuse_unknown_options)
         .layer(from_fn(caller::refuse_changes_by_readers))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
@@ -249,9 +249,11 @@ pub enum Sending {
 }
 
 fn is_csv(headers: &HeaderMap) -> bool {
-    headers
-        .get(header::CONTENT_TYPE)
-        .is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"))
+    headers.get(header::CONTENT_TYPE).is_some_and(|kind| {
+        kind.as_bytes()
+            .to_ascii_lowercase()
+            .starts_with(b"text/csv")
+    })
 }
 
 /// That of the answer to a request that has been signed.

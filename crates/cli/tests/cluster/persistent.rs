@@ -7,7 +7,7 @@ use crate::{
 };
 use bulkhead_devnet::report::RunReport;
 use bulkhead_primitives::Party;
-use bulkhead_workload::{ResultRow, Tidewater, Workload, evaluate};
+use bulkhead_workload::{Lots, ResultRow, Tidewater, Workload, evaluate_under};
 use serde_json::{Value as Json, json};
 use std::{
     collections::BTreeMap,
@@ -92,7 +92,8 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
     let upload = |text| with_file(text, as_party("carrier-0", "--round 0 upload offers"));
     assert!(upload("auction\n0\n").contains("lacks `linehaul`"));
     assert!(
-        upload("auction,linehaul,fuel,transit\n\n0,1,1,256\n").contains("line 3: in `transit`")
+        upload("round,auction,linehaul,fuel,transit\n\n0,0,1,1,256\n")
+            .contains("line 3: in `transit`")
     );
     let list = bulkhead("admin list lane --cluster {}", &[&cluster]);
     assert!(
@@ -158,7 +159,11 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
     )
     .succeeds();
     bulkhead("audit {} --cluster {}", &[&out, &cluster]).succeeds();
-    let expected = bulkhead("eval {} {}", &[&lane, &workload]).succeeds();
+    let expected = bulkhead(
+        "eval {} {} --lots {}",
+        &[&lane, &workload, &out.join("results.jsonl")],
+    )
+    .succeeds();
     assert_eq!(
         lines::<ResultRow>(&fs::read_to_string(out.join("results.jsonl")).unwrap()),
         lines(&expected)
@@ -221,7 +226,7 @@ fn uploads(workload: &Workload, home: impl Fn(Party) -> std::path::PathBuf) -> V
         };
         let header = || {
             format!(
-                "auction,slot,{}\n",
+                "round,auction,slot,{}\n",
                 fields.keys().cloned().collect::<Vec<_>>().join(",")
             )
         };
@@ -231,7 +236,7 @@ fn uploads(workload: &Workload, home: impl Fn(Party) -> std::path::PathBuf) -> V
             .collect::<Vec<_>>()
             .join(",");
         *files.entry((row.party, row.input)).or_insert_with(header) +=
-            &format!("{},{},{cells}\n", row.auction, row.slot);
+            &format!("0,{},{},{cells}\n", row.auction, row.slot);
     }
     let upload = |((party, input), text): ((Party, usize), String)| {
         let (file, input) = (
@@ -304,10 +309,14 @@ fn six_hundred_and_forty_bidders_each_in_a_process_of_its_own() {
             &[&home(*party)],
         )
     };
-    let (expected, mut private_outputs) = (evaluate(&program, &workload, 0).unwrap(), 0);
-    for (party, printed) in parties.iter().zip(together(parties.iter().map(follow))) {
+    let printed = together(parties.iter().map(follow));
+    let heard: Vec<Vec<ResultRow>> = printed.iter().map(|it| lines(it)).collect();
+    let lots = Lots::published_in(&program, &heard.concat());
+    let expected = evaluate_under(&program, &workload, &lots, 0).unwrap();
+    let mut private_outputs = 0;
+    for (party, heard) in parties.iter().zip(heard) {
         let name = interface.party_name(*party);
-        for got in lines::<ResultRow>(&printed) {
+        for got in heard {
             let (right, own) = (&expected[got.auction as usize], |line: &ResultRow| {
                 line.private().unwrap().get(&name).cloned()
             });

@@ -34,7 +34,7 @@ impl RequestName {
 
 /// A request's name, and what the request is about.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Naming {
+pub struct Naming {
     pub name: RequestName,
     /// Covers what is public of each order, and none of its values.
     subjects: Digest,
@@ -42,7 +42,7 @@ pub(crate) struct Naming {
 
 impl Naming {
     /// `subjects` has each order's subject, and whether it withdraws.
-    pub fn new(
+    pub(crate) fn new(
         name: RequestName,
         window: Window,
         subjects: impl Iterator<Item = (Subject, bool)>,
@@ -107,7 +107,7 @@ impl NameMark {
 
 /// What became of the first request of a name.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct NamedRequest {
+pub struct NamedRequest {
     pub naming: Naming,
     /// The sheets that were signed for it.
     pub fresh: Vec<SheetId>,

@@ -243,6 +243,7 @@ impl Deployment {
         }
         for (round, auctions) in &old.listings {
             new.list(*round, auctions);
+            new.loads.note_unchained(*round);
         }
         for round in old.first_open.round..=old.first_future_round {
             let sheets = new.load(round, &[]).sheets.saturating_add(old.spare_sheets);

@@ -283,7 +283,6 @@ fn saved_postings_are_listed_although_their_posters_room_for_keys_has_gone_to_an
     ];
     for take_room in take_room {
         let mut ledger = with_keys(0);
-        raise_protocol(&mut ledger);
         take_room(&mut ledger);
         enact(&mut ledger, admit(party(9), QUOTA)).unwrap();
         assert_eq!(
@@ -315,7 +314,6 @@ fn saved_postings_are_listed_although_their_posters_room_for_keys_has_gone_to_an
 #[test]
 fn the_capacity_pays_for_the_keys_of_saved_postings_until_they_are_listed() {
     let mut ledger = with_keys(0);
-    raise_protocol(&mut ledger);
     limit(&mut ledger, None, &without_postings(0..BIDDERS)).unwrap();
     let small = Some(Capacity {
         auctions: ALL_POSTINGS,
