@@ -119,11 +119,14 @@ pub fn configure(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<(
     files::write_durably(&folder.join(SETTINGS), settings)
 }
 
-/// Gives the folder's lock too, and converts any journals of format 12.
+/// Gives the folder's lock too, and converts whatever it has of format 12.
 pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
     let config = read(folder)?;
     let lock = files::lock(folder)?;
     bulkhead_migrate::bidder::convert_folder(folder)
+        .and_then(|_| {
+            bulkhead_migrate::agent::import_folder(folder, config.first_key(), &config.deployment)
+        })
         .with_context(|| format!("cannot convert {} from format 12", folder.display()))?;
     Ok((config, lock))
 }

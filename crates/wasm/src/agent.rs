@@ -14,6 +14,9 @@ impl Agent {
         bulkhead_migrate::bidder::convert(&host)
             .await
             .map_err(thrown)?;
+        bulkhead_migrate::agent::import(&host, &store, config.first_key(), &config.deployment)
+            .await
+            .map_err(thrown)?;
         let agent = PageAgent::open(host, config).await;
         Ok(Self(agent.map_err(thrown)?))
     }

@@ -185,9 +185,8 @@ fn format_time(time: Time) -> Result<String> {
 impl AgentContext {
     /// `home` is the folder of the host's disk, if that is a real one.
     pub async fn open(host: Host, config: Config, home: Option<&Path>) -> Result<Self> {
-        let first_key = config.former_keys.last().unwrap_or(&config.key);
-        let store = Store::open(&host, first_key.public()).await?;
-        let roll = home.map(|it| Roll::in_folder(it, first_key.public()));
+        let store = Store::open(&host, config.first_key()).await?;
+        let roll = home.map(|it| Roll::in_folder(it, config.first_key()));
         Ok(Self {
             tokens: TokenKeeper::open(host.clone(), store.clone(), roll.unwrap_or_default())?,
             store,
@@ -277,7 +276,7 @@ impl AgentContext {
                 revision.fetch_add(1, Relaxed);
             }
         });
-        let config = Config {
+        let mut config = Config {
             observer: Some(observer),
             ..self.config.clone()
         };
@@ -286,7 +285,12 @@ impl AgentContext {
             let is_unknown = matches!(outcome, Err(Error::Unknown));
             let was_unknown = self.is_unknown.swap(is_unknown, Relaxed);
             if !is_unknown {
-                return Ok(outcome?);
+                let client = outcome?;
+                match self.store.state().moves.get(&market_of(&client)) {
+                    Some(successor) => config.deployment = successor.clone(),
+                    None => return Ok(client),
+                }
+                continue;
             }
             if !was_unknown {
                 tracing::warn!(
@@ -334,9 +338,7 @@ impl AgentContext {
 
     async fn enter(&self, client: &Client, focus: Focus) -> Result<Arc<Bidder>> {
         let joined = client.calendar().await.open;
-        let cluster = client.roster().origin().to_string();
-        let party = client.party().to_word();
-        let market = format!("{cluster:.16}-d{}-p{party}", joined.deployment);
+        let market = market_of(client);
         let ancestors = client.roster().lineage().0.iter();
         let entering = Change::Enter {
             market: market.clone(),
@@ -386,6 +388,13 @@ impl AgentContext {
         }
         error
     }
+}
+
+/// Names the cluster, the market and the party.
+fn market_of(client: &Client) -> String {
+    let cluster = client.roster().origin().to_string();
+    let party = client.party().to_word();
+    format!("{cluster:.16}-d{}-p{party}", client.welcome().deployment)
 }
 
 /// Fails once the client's key is replaced. No operator answers it then, so whatever waits for one must watch this.

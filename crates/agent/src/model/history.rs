@@ -87,7 +87,7 @@ impl History {
     /// The rounds before have nothing for the party.
     pub fn begin_at(&mut self, first_round: u64) {
         self.take_in(Reading {
-            with_all_events: vec![0..Page::listing(first_round).start()],
+            with_all_events: Vec::from_iter(Some(0..Page::listing(first_round).start())),
             ..Reading::default()
         });
     }

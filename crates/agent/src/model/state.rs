@@ -27,6 +27,8 @@ pub struct State {
     /// An earlier release listed all markets' events together. So each market shows those of the others from that
     /// time, on these pages.
     pub imported: BTreeMap<String, (Page, Summary)>,
+    /// An earlier release deployed each version of a rule by itself. By market, the one that the owner had moved on to.
+    pub moves: BTreeMap<String, String>,
 }
 
 /// What belongs to one party in one market of one cluster.

@@ -1,0 +1,133 @@
+//! What an agent of format 11 or 12 kept in plain files, into today's store. It takes no operator, and removes nothing.
+//!
+//! Pages are written first, and then the whole state in one step. So it can be killed and repeated.
+
+mod archive;
+mod events;
+mod files;
+mod loads;
+#[cfg(test)]
+mod tests;
+
+pub use files::OldFolder;
+
+use anyhow::Result;
+use archive::Archive;
+use bulkhead_agent::{model::state::State, store::Store};
+use bulkhead_host::Host;
+use bulkhead_primitives::PublicKey;
+use serde_json::Value;
+
+/// The name of the journal which says that this party's files are imported. It is not in the store, so that a store
+/// which is lost does not bring back the standing bids of that day.
+fn mark_of(first_key: &PublicKey) -> String {
+    format!("imported-{:.16}", first_key.to_string())
+}
+
+/// The same as [`import`] for a folder, on a runtime of its own.
+#[cfg(not(target_family = "wasm"))]
+pub fn import_folder(
+    folder: &std::path::Path,
+    first_key: &PublicKey,
+    deployment: &str,
+) -> Result<()> {
+    use bulkhead_host::{Runtime, Threads};
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+    let host = runtime.host(folder);
+    runtime.block_on(async {
+        if !host.journals().await?.contains(&mark_of(first_key)) {
+            enrol_tokens(folder, first_key).await?;
+        }
+        import(&host, folder, first_key, deployment).await
+    })
+}
+
+/// The first release of format 12 kept no roll of the tokens in force. They all are, unless their file was made after
+/// its last change, as by a copy that keeps the times of changes.
+#[cfg(not(target_family = "wasm"))]
+async fn enrol_tokens(folder: &std::path::Path, first_key: &PublicKey) -> Result<()> {
+    use bulkhead_agent::{model::tokens::Tokens, store::Roll};
+    let party = party_folder(first_key);
+    let file = format!("{party}/tokens.json");
+    let Some(tokens) = files::checked::<Tokens>(folder, &file).await? else {
+        return Ok(());
+    };
+    let metadata = std::fs::metadata(folder.join(file))?;
+    let changed = metadata.modified()?;
+    let is_copy = metadata.created().is_ok_and(|made| made > changed);
+    if is_copy || folder.join(party).join("tokens-in-force.json").exists() {
+        return Ok(());
+    }
+    Roll::in_folder(folder, first_key).write(&tokens.into_keys().collect())
+}
+
+fn party_folder(first_key: &PublicKey) -> String {
+    format!("party-{:.16}", first_key.to_string())
+}
+
+/// Call it before an agent starts on this disk, and hold its lock. `deployment` is the name in the folder's settings.
+pub async fn import(
+    host: &Host,
+    old: &(impl OldFolder + ?Sized),
+    first_key: &PublicKey,
+    deployment: &str,
+) -> Result<()> {
+    let mark = mark_of(first_key);
+    if host.journals().await?.contains(&mark) {
+        return Ok(());
+    }
+    let archives = Archive::find_all(old).await?;
+    let party = party_folder(first_key);
+    let preferences = files::checked(old, &format!("{party}/preferences.json")).await;
+    let webhook = files::changes(old, &format!("{party}/webhook.jsonl"))
+        .await?
+        .pop()
+        .unwrap_or_default();
+    let mut state = State {
+        tokens: files::checked(old, &format!("{party}/tokens.json"))
+            .await?
+            .unwrap_or_default(),
+        // Nothing is bid on them, so the page can start without.
+        preferences: preferences.ok().flatten().unwrap_or_default(),
+        webhook: serde_json::from_value(webhook.clone())?,
+        ..State::default()
+    };
+    if archives.is_empty()
+        && state.tokens.is_empty()
+        && state.preferences.is_empty()
+        && webhook == Value::Null
+    {
+        return Ok(());
+    }
+    let store = Store::open(host, first_key).await?;
+    let loads = loads::read(old, &party).await?;
+    let told = events::read(
+        old,
+        &party,
+        &archives,
+        &loads,
+        webhook["delivered"].as_u64(),
+    )
+    .await?;
+    for archive in &archives {
+        let mut market = archive.import(old, &store).await?;
+        market.loads = loads::import(old, archive, &loads, &told).await?;
+        events::import(old, &party, archive, &told, &store, &mut market).await?;
+        state.moves.extend(
+            archive
+                .successor
+                .clone()
+                .map(|it| (market.name.clone(), it)),
+        );
+        state.other_markets.insert(market.name.clone(), market);
+    }
+    events::share(&told, &store, &mut state).await?;
+    // This is only the market that is shown until the operators have answered.
+    let mut attended = archives.iter().filter(|it| it.successor.is_none());
+    let configured = attended.clone().find(|it| it.is_named(deployment, &told));
+    if let Some(archive) = configured.or(attended.next_back()).or(archives.last()) {
+        state.enter(archive.market.clone());
+    }
+    store.replace(state).await?;
+    Ok(host.mark_journal(&mark).await?)
+}
