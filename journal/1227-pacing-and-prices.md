@@ -299,7 +299,7 @@ An approval of `deploy` goes by the rounds of all deployments together. Of two s
 | `Checkpoint` | five | its serial is the next | ends the consensus epoch, and calls for a [snapshot](../docs/protocol/recovery.md#checkpoints) |
 | `Rotation` | a root key and the new key | see [Y1](../docs/protocol/governance.md#changing-the-roster) | asks for a key change |
 | `KeyChange` | five | its serial is the next, and its key is new | retires a key, and ends the consensus epoch |
-| `PostingsVote` | one | see [D4](../docs/protocol/inputs.md#postings) | a vote on a shard's postings |
+| `PostingsVote` | one | see [D4](../docs/protocol/inputs.md#loads) | a vote on a shard's postings |
 | `PostingsPage` | nobody | three equal votes name its hash | with the last page, lists the next round's posted auctions |
 | `Incarnation` | one | it has the next number. A control node's must also name the current data folder, or its successor | voids what the earlier incarnation signed and the log has not taken |
 | `Release` | one | its serial is that operator's next | records what it can run, and may [raise versions](../docs/protocol/governance.md#releases) |

@@ -15,3 +15,5 @@ The records do not say who listed an auction. If administrators have listed one 
 **Cost.** An old listing takes two readings of records at five operators.
 
 **Test.** `an_award_has_its_reference_long_after_the_ledger_has_forgotten_the_listing` in `crates/cli/tests/cluster/agent/awards.rs`, which fails with 8ac24a05, and the tests in `crates/client/src/old_postings.rs`. One of those is expected to fail, and shows the case that is left. The test of format 12 heals an old folder.
+
+**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). Each end has its reference, and the records keep the ends. The test is `a_new_folder_finds_every_end_in_the_records_with_few_questions_whatever_two_operators_say` (client).

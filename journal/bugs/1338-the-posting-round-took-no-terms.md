@@ -15,3 +15,5 @@
 **Test.** `slips::requests::the_round_that_the_status_offers_takes_postings_with_their_terms` (cli), and `postings.test.js`.
 
 **Still open.** A posting by hand must wait for the next round. `terms_can_be_posted_by_hand_while_carriers_confirm` is expected to fail.
+
+**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). Terms are in their load's own sheet, which any stage takes.

@@ -18,3 +18,5 @@
 That takes a row of the quota, but none that a live load could use. The test is `another_folder_knows_of_a_load_that_expired_without_ever_running`.
 
 **What is left.** With no spare row, or under a rule that is retired, the load expires without a trace. To wait for a row would let dead loads keep live ones from running. `another_folder_knows_of_more_expired_loads_than_the_quota_has_rows` is expected to fail.
+
+**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). A reference is one load on every device, and one that expires without a run leaves an end like any other.

@@ -13,3 +13,5 @@
 **Test.** `loads::changes::a_poster_is_told_that_a_retirement_has_dropped_its_posting` (cli). `a_posting_that_is_saved_two_rounds_ahead_outlasts_a_retirement` is expected to fail.
 
 **An attempt** (941dfb13) lets a retired rule with postings run one more round. Its test passed, but it breaks P247, by which the open rounds are the last. It is not in the product.
+
+**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). A retired rule with loads runs one more round. The test is `a_load_that_is_saved_two_rounds_ahead_outlasts_a_retirement` (client).

@@ -22,3 +22,5 @@ The close still waits if both ways are cut, and `status` does not show that. The
 
 **Tests.** `new_shards` in `worker/tests/rounds`, and the model `verify/models/tests/new_shard.rs`.
 `a_close_that_waits_for_a_cut_off_shard_shows_in_the_status` is expected to fail: with both ways cut, the round is still open a minute after its close, and no status names a shard without a quorum.
+
+**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). No close depends on a shard of the next round any more. The test is `a_close_waits_for_no_cut_off_shard_of_the_next_round` (worker).

@@ -1,4 +1,4 @@
-//! Bidding, as one state machine without I/O: rules R1, R5, V1 to V7, A1, D7, Q1 and Q4 of
+//! Bidding, as one state machine without I/O: rules R1, R5, V1 to V7, A1, D1, Q1 and Q4 of
 //! `docs/protocol/inputs.md`.
 //!
 //! Its driver hands it each [`Input`], and then has it [advance](Bidding::advance). The machine asks for

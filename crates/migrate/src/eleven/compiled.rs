@@ -107,6 +107,11 @@ pub fn convert(encoded: &[u8], hash: Digest) -> Result<bulkhead_compiler::Compil
     for input in inputs.into_iter().flatten() {
         input["of_group"] = false.into();
     }
+    let outputs = named["program"]["interface"]["outputs"].as_array_mut();
+    for output in outputs.into_iter().flatten() {
+        let is_public = output["public"] == true;
+        output["to"] = if is_public { "All" } else { "Parties" }.into();
+    }
     serde_json::from_value(named).context("this release cannot run it")
 }
 
