@@ -1,4 +1,4 @@
-# A standing bid won twice its cap (partly open)
+# A standing bid won twice its cap
 
 **Found by** an independent test of the agent.
 
@@ -22,12 +22,12 @@ Folders may also hold different standing bids, or follow different auctions. One
 
 These were weighed on paper, and only the last was built.
 
-**Still open.** If two folders differ in their overlapping standing bids or in what they follow, and neither sees the other's sheet before the close, their bids can still add up.
-`folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet` and `folders_that_follow_other_auctions_keep_a_cap_beside_hidden_sheets` (agent) show it, and are expected to fail.
+**Left open by that.** If two folders differ in their overlapping standing bids or in what they follow, and neither sees the other's sheet before the close, their bids can still add up.
+`folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet` and `folders_that_follow_other_auctions_keep_a_cap_beside_hidden_sheets` (agent) showed it. They pass since plans replace hidden sheets: see [2300](../2300-a-sheet-can-replace-a-series.md).
 
 **Cost.** Under a rule without postings, all parties' standing bids start from the listing's first match. A rival can work out a party's order, though where it bids was public already. A bid by hand from another device can push out a standing bid.
 
-**Test.** `folders_that_see_none_of_each_others_sheets_bid_in_the_same_auctions` (agent) and `two_folders_with_the_same_standing_bids_win_each_cap_once` (cli). The planted bug `standing-bids-mix-later-auctions` guards the order.
+**Test.** `folders_that_see_none_of_each_others_sheets_win_a_cap_once` (agent) and `two_folders_with_the_same_standing_bids_win_each_cap_once` (cli).
 
 ## A second mend, which was undone
 
@@ -42,5 +42,3 @@ That kept the cap in 3,000 orders of turns, unless the folders followed differen
 | Never bid beyond the allotment | A standing bid beside a full one would skip most rounds |
 | Draw the rows from the operators, as under a strict quota | A draw does not say where, so two devices that draw at once would both lose the round |
 | Save withdrawals, but only on leaving the allotment (built) | It spent the quota for withdrawals, even of a party with one folder: [1891](1891-standing-bids-spent-the-quota-for-withdrawals.md), [1892](1892-overlapping-standing-bids-placed-nothing.md) |
-
-Left to try: give such records an allowance of their own at the operators.

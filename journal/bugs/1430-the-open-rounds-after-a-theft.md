@@ -20,8 +20,8 @@ The commands, the page and the phone needed no new action: they bid, withdraw an
 
 **Cost.** New circuits, which differ only for such sheets, so a deployed rule needs protocol 13 and no switch. A new kind of entry. An account that changes its key can send a second allowance of withdrawals in the two open rounds, for which the capacity does not pay.
 
-**What a thief can still do** before it is removed, and only in the two open rounds: use up the quota of bids, equivocate, or, with a rewritten client, take all draws or get more bids counted than one quota of withdrawals covers. Those are signed acts of the party, and P127 keeps them.
-`a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid` and `a_thief_that_has_equivocated_keeps_the_owner_from_no_auction` (client) are expected to fail.
+**What a thief could still do** before it is removed, and only in the two open rounds: use up the quota of bids, equivocate, or, with a rewritten client, take all draws or get more bids counted than one quota of withdrawals covers. Those are signed acts of the party, and P127 keeps them.
+`a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid` and `a_thief_that_has_equivocated_keeps_the_owner_from_no_auction` (client) failed, until the owner could disown the old key: see [2300](../2300-a-sheet-can-replace-a-series.md).
 Operators cannot tell a theft from an owner that replaces its own key. So a new quota of bids would be one for every account, which the capacity does not pay for (P245) and a hard limit forbids (P246).
 
 **Two mistakes in this mend** were found by reading, and no release had them.

@@ -1,4 +1,4 @@
-# 1472: A quota could keep a party from taking something back (partly open)
+# 1472: A quota could keep a party from taking something back
 
 **Found by** an earlier test of confirming, and while mending [1303](1303-withdrawals-were-charged-as-bids.md).
 
@@ -16,9 +16,9 @@ Sweeps are not in it either: for a party that has used all its sheets, one for e
 The last 16 of a party's 16,384 sheets are for sweeps alone.
 A drop at a full quota is public before the close. A drop waits up to 5 s for the operators' objection, whatever `wait_ms` says.
 
-**Still open.** Spare sheets are shared, and one party gets an eighth of the capacity's sheets at most, within 16,384. Beyond that, or once other parties have flooded the shard with withdrawals, it has only its own. It can then take its bids back only together, and cannot keep some. Past 16 sweeps beyond 16,368 sheets it cannot even do that.
+**Left open by that.** Spare sheets are shared, and one party gets an eighth of the capacity's sheets at most, within 16,384. Beyond that, or once other parties have flooded the shard with withdrawals, it has only its own. It can then take its bids back only together, and cannot keep some. Past 16 sweeps beyond 16,368 sheets it cannot even do that.
 A sheet of its own for each bid would cut the capacity in bids about a hundredfold, and a revocation can name only 16,384 sheets.
-`each_saved_bid_can_be_withdrawn_alone_after_a_flood_of_withdrawals` (intake) is expected to fail.
+`each_saved_bid_can_be_withdrawn_alone_after_a_flood_of_withdrawals` (intake) failed. Merged withdrawals have since taken the place of sweeps: see [2300](../2300-a-sheet-can-replace-a-series.md).
 
 | idea | why not |
 | --- | --- |
@@ -27,5 +27,5 @@ A sheet of its own for each bid would cut the capacity in bids about a hundredfo
 | The client keeps its last sheet for a sweep | It does not know which is the last, since that depends on other parties and other folders |
 | The client marks a sweep, and workers take one such sheet | A thief could spend it, and clients of 8ac24a05 would have none. Slots and versions are public, so a worker can judge by itself |
 
-**Test.** `tests::sweeps`, `each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own` and `spare_sheets_are_bounded_and_take_nothing_from_a_quota` (intake). `bids_are_withdrawn_one_by_one_beyond_the_quota_of_sheets`,
+**Test.** `series` (client), `tests::withdrawals`, `each_saved_bid_can_be_withdrawn_in_a_sheet_of_its_own` and `spare_sheets_are_bounded_and_take_nothing_from_a_quota` (intake). `bids_are_withdrawn_one_by_one_beyond_the_quota_of_sheets`,
 `a_full_quota_of_bids_refuses_no_drop` and `nor_does_a_full_quota_of_sheets` (cli).

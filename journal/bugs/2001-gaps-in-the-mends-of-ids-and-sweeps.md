@@ -9,3 +9,5 @@
 | 2003 | After a restore, a stream that has sent only id 4 makes id 3 pass. Seen once | `note_given` keeps only the highest id |
 
 No mend has been tried, and no test shows them.
+
+2002 went with sweeps: see [2300](../2300-a-sheet-can-replace-a-series.md).

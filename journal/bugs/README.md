@@ -429,7 +429,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1469](1469-outages-that-move-no-close.md) | Some outages move no close (finding 1469, partly open) |
 | [1470](1470-two-fast-clocks.md) | Two fast clocks let cheaters put a close off (finding 1470, open) |
 | [1471](1471-refused-below-a-strict-quota.md) | A party is refused below its strict quota (finding 1471, open) |
-| [1472](1472-withdrawals-and-the-quota.md) | A quota could keep a party from taking something back (partly open) |
+| [1472](1472-withdrawals-and-the-quota.md) | A quota could keep a party from taking something back |
 | [1473](1473-an-early-close-and-the-last-sheets.md) | An early close may refuse the last sheets (finding 1473, open) |
 | [1476](1476-resends-and-busy-operators.md) | Resends after a moved close may ignore `Busy` (finding 1476, partly open) |
 | [1477](1477-cheaters-slow-the-log.md) | Cheaters can slow the log and the fetching of books (finding 1477, open) |

@@ -17,6 +17,9 @@ pub async fn revived(
     client.catch_up_briefly(window.round).await;
     let mut sheets = client.sheets(window.round).await?;
     sheets.retain(|it| !matches!(it.fate, Some(Fate::Refused(_))));
+    let headers = sheets.iter().map(|it| &it.sheet.sheet.header);
+    let of_window = headers.filter(|it| it.shard.window == window);
+    let floor = of_window.map(|it| it.series().floor).max().unwrap_or(0);
     let mut latest = BTreeMap::new();
     for bid in sheets.iter().flat_map(|it| &it.sheet.sheet.header.bids) {
         let highest = latest
@@ -27,7 +30,11 @@ pub async fn revived(
     let mut refilled = BTreeMap::new();
     for (index, order) in orders.iter().enumerate() {
         let slot = (order.auction, order.input, order.slot);
-        if order.value.is_some() && latest.get(&slot).is_some_and(|it| it.withdrawn) {
+        if order.value.is_some()
+            && latest
+                .get(&slot)
+                .is_some_and(|it| it.withdrawn || it.version < floor)
+        {
             refilled.insert(slot, index);
         }
     }

@@ -19,6 +19,7 @@ use crate::{
     standing::StandingBids,
     successor::{MEANT, Upgrade},
     tokens::{Site, TOKENS_FILE, Tokens},
+    tombstones::Tombstones,
 };
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
@@ -76,6 +77,7 @@ pub struct AgentContext {
     pub webhook: Webhook,
     pub loads: Arc<Loads>,
     pub tokens: Tokens,
+    pub tombstones: Arc<Tombstones>,
     pub account: Option<OwnAccount>,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
@@ -96,6 +98,7 @@ pub struct Bidder {
     pub awaited: watch::Sender<Window>,
     pub start: results::Start,
     pub standing: StandingBids,
+    pub tombstones: Arc<Tombstones>,
     pub following: Following,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     pub signing: RwLock<()>,
@@ -140,6 +143,7 @@ impl AgentContext {
             webhook: Webhook::open(&party_folder, events.latest())?,
             events,
             tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
+            tombstones: Arc::new(Tombstones::open(&party_folder)?),
             party_folder,
             site: OnceLock::new(),
         })
@@ -212,6 +216,7 @@ impl AgentContext {
             never = bidder.client.stay_ready() => match never {},
             name = bidder.offer_successor() => Ok(name),
             Err(error) = bidder.place_standing_bids() => Err(error),
+            Err(error) = self.tombstones.keep(self, bidder) => Err(error),
         }
     }
 
@@ -423,6 +428,7 @@ impl Attendance<'_> {
             awaited: watch::Sender::new(start.awaited),
             start,
             standing,
+            tombstones: context.tombstones.clone(),
             following,
             signing: RwLock::default(),
             posting_cache,

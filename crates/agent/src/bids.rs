@@ -8,10 +8,11 @@ use crate::{
     problem::Problem,
 };
 use anyhow::Result;
-use bulkhead_client::{Fate, Origin, Progress, SheetWithValues};
+use bulkhead_client::{Counted, Fate, Origin, Progress, SheetWithValues};
 use bulkhead_language::interface::Interface;
 use bulkhead_protocol::{
-    sheet::{self, Refusal, SheetId},
+    series::Outline,
+    sheet::{self, Header, Refusal, SheetId},
     terms::{TERMS_VERSION, Terms},
     timing,
 };
@@ -89,6 +90,28 @@ struct Content {
     withdrawn: bool,
     /// Null for a withdrawal, and for a bid that was taken back from the operators after a lost disk.
     value: Value,
+}
+
+impl Content {
+    fn withdrawal_by(floor: &Progress) -> Self {
+        Self {
+            version: floor_of(floor),
+            withdrawn: true,
+            value: Value::Null,
+        }
+    }
+}
+
+fn floor_of(sheet: &Progress) -> u64 {
+    sheet.sheet.sheet.header.series().floor
+}
+
+/// Those of these floors that withdraw the sheet if they count.
+fn floors_above<'a>(header: &Header, floors: &[&'a Progress]) -> Vec<&'a Progress> {
+    let withdraws = |it: &&Progress| {
+        it.sheet.sheet.header.shard == header.shard && Outline::of(header).is_below(floor_of(it))
+    };
+    floors.iter().copied().filter(withdraws).collect()
 }
 
 /// A bid in the form that its input's schema gives. The folder keeps it as it was typed, which may
@@ -245,6 +268,11 @@ impl Bidder {
             .await
     }
 
+    /// The bids that standing bids count against their caps.
+    pub async fn counted_bids(&self, counted: &Counted, round: u64) -> Vec<Bid> {
+        self.latest_bids(&counted.sheets, &self.known_own_auctions(round).await)
+    }
+
     async fn bids_with(&self, round: u64, own: &OwnAuctions) -> Result<Vec<Bid>> {
         let sheets = self.client.sheets(round).await?;
         // The next process on this folder must not judge anew what this one has told.
@@ -298,7 +326,7 @@ impl Bidder {
     }
 
     fn author_of(&self, sheet: &SheetWithValues) -> Author {
-        match (sheet.origin, self.client.is_standing(&sheet.sheet)) {
+        match (sheet.origin, sheet.sheet.header.series().plan.is_some()) {
             (Origin::TakenBack, true) => Author::OtherStandingBid,
             (Origin::TakenBack, false) => Author::OtherHand,
             (_, true) => Author::StandingBid,
@@ -322,10 +350,17 @@ impl Bidder {
                 withdrawn: false,
             })
         };
-        let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let is_floor = |it: &&Progress| floor_of(it) > 0 && !it.is_replaced;
+        let floors = Vec::from_iter(sheets.iter().filter(is_floor));
+        let mut slots: BTreeMap<_, Vec<(Content, &Progress)>> = BTreeMap::new();
         for progress in sheets {
             let filled = &progress.sheet;
             let header = &filled.sheet.header;
+            let above = floors_above(header, &floors);
+            // What a floor has withdrawn is listed as withdrawn, and what else is replaced is not listed.
+            if progress.is_replaced && above.is_empty() {
+                continue;
+            }
             let rows = header
                 .bids
                 .iter()
@@ -342,10 +377,15 @@ impl Bidder {
                     withdrawn: bid.withdrawn,
                     value: value.unwrap_or_default(),
                 };
-                slots
-                    .entry((bid.auction, bid.input, bid.slot))
-                    .or_default()
-                    .push((content, progress));
+                let versions = slots.entry((bid.auction, bid.input, bid.slot)).or_default();
+                if !progress.is_replaced {
+                    versions.push((content, progress));
+                }
+                for floor in &above {
+                    if !versions.iter().any(|(_, it)| it.sheet.id == floor.sheet.id) {
+                        versions.push((Content::withdrawal_by(floor), floor));
+                    }
+                }
             }
         }
 

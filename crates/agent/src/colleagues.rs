@@ -80,10 +80,17 @@ pub async fn demand_token(
 ) -> Response {
     let tokens = &colleagues.context.tokens;
     let token = token_in(request.headers());
+    // This folder may be a snapshot from before the token was revoked.
+    if tokens.holder(token).is_some() {
+        let context = &colleagues.context;
+        visit.connection.mark_known();
+        if let Err(problem) = context.tombstones.check_caught_up(&context.host).await {
+            return problem.into_response();
+        }
+    }
     let Some(colleague) = tokens.holder(token) else {
         return unauthorized("this token is unknown or revoked; ask the agent's owner for one");
     };
-    visit.connection.mark_known();
     let mut revoked = Box::pin(tokens.revoked(token));
     let channel = colleagues.channel(token);
     let extensions = request.extensions_mut();

@@ -51,9 +51,11 @@ mod spreadsheet;
 mod standing;
 mod status;
 mod successor;
+mod taking_back;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod tombstones;
 mod versions;
 
 pub use preferences::NAMES_FILE;

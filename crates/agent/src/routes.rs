@@ -76,6 +76,7 @@ pub fn api(context: Arc<AgentContext>) -> Router {
         .routes(routes!(bids))
         .routes(routes!(send_bids))
         .routes(routes!(put_bid, withdraw_bid))
+        .merge(crate::taking_back::routes())
         .merge(postings::routes())
         .routes(routes!(results))
         .routes(routes!(stream_results))

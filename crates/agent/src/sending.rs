@@ -80,9 +80,10 @@ impl Sent {
             .reason
             .as_deref()
             .unwrap_or("only the public record can tell whether the rest counted");
-        let sent = match self.postings {
-            Some(postings) => format!("{postings} postings"),
-            None => format!("{} bids", self.bids.unwrap_or(0)),
+        let sent = match (self.postings, self.bids) {
+            (Some(postings), _) => format!("{postings} postings"),
+            (None, Some(bids)) => format!("{bids} bids"),
+            (None, None) => return format!("it was not saved: {reason}"),
         };
         let advice = if self.repeat {
             " (to send it anew, give it another Idempotency-Key)"

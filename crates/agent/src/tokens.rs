@@ -4,11 +4,14 @@
 //! while the agent was down would be sent a token that still works.
 //!
 //! A token that a restored or copied folder brings is *held*: it may have been revoked since, so it
-//! counts again only on the owner's word.
+//! counts again only on the owner's word. A snapshot of the file system passes for the folder itself, so a
+//! revocation also leaves a [tombstone](crate::tombstones).
 
 mod roll;
 
-use crate::{bidder::AgentContext, caller::Caller, files, platform, problem::Problem};
+use crate::{
+    bidder::AgentContext, caller::Caller, files, platform, problem::Problem, tombstones::Tombstones,
+};
 use anyhow::Result;
 use axum::{
     Extension, Json,
@@ -17,7 +20,11 @@ use axum::{
     http::StatusCode,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+};
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -79,20 +86,16 @@ fn hash(token: &[u8]) -> String {
     blake3::hash(token).to_string()
 }
 
+/// That of the token with this hash, among the tombstones.
+fn name_of(hash: &str) -> String {
+    format!("token {hash}")
+}
+
 impl Tokens {
     pub fn open(file: PathBuf) -> Result<Self> {
         let mut colleagues: Colleagues = files::read_checked_blocking(&file)?.unwrap_or_default();
-        let roll_file = file.with_file_name(roll::FILE);
-        let mut held = Colleagues::new();
-        match roll::read_blocking(&roll_file)? {
-            Some(in_force) => {
-                held.extend(colleagues.extract_if(.., |it, _| !in_force.contains(it)))
-            }
-            None if colleagues.is_empty() => {}
-            // The previous release kept no roll.
-            None if platform::is_known_copy(&file)? => held.append(&mut colleagues),
-            None => roll::write_blocking(&roll_file, colleagues.keys().cloned().collect())?,
-        }
+        let in_force = roll::read_blocking(&file.with_file_name(roll::FILE))?;
+        let held = Colleagues::from_iter(colleagues.extract_if(.., |it, _| !in_force.contains(it)));
         if !held.is_empty() {
             tracing::warn!(
                 path = "tokens-held",
@@ -111,6 +114,21 @@ impl Tokens {
         self.colleagues.borrow().get(&hash(token)).cloned()
     }
 
+    /// Whether none is in force or held.
+    pub async fn is_empty(&self) -> bool {
+        self.held.lock().await.is_empty() && self.colleagues.borrow().is_empty()
+    }
+
+    /// For those that another folder has revoked.
+    pub async fn revoke_if(&self, has_ended: impl Fn(&str) -> bool) -> Result<()> {
+        let remove = |colleagues: &mut Colleagues, held: &mut Colleagues| {
+            colleagues.retain(|hash, _| !has_ended(&name_of(hash)));
+            held.retain(|hash, _| !has_ended(&name_of(hash)));
+            Ok(())
+        };
+        self.change(None, remove).await.map_err(Problem::into_error)
+    }
+
     /// Waits until the token no longer counts.
     pub fn revoked(&self, token: &[u8]) -> impl Future<Output = ()> + use<> {
         let hash = hash(token);
@@ -121,15 +139,24 @@ impl Tokens {
     }
 
     /// A change is on disk before it takes effect, so no restart brings a revoked token back.
-    /// `edit` gets those in force, and those that are held.
+    /// `edit` gets those in force, and those that are held. Any that it removes go to `tombstones`.
     async fn change(
         &self,
+        tombstones: Option<&Tombstones>,
         edit: impl FnOnce(&mut Colleagues, &mut Colleagues) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         let mut changing = self.held.clone().lock_owned().await;
         let mut colleagues = self.colleagues.borrow().clone();
         let mut held = changing.clone();
+        let mut removed = BTreeSet::from_iter(colleagues.keys().chain(held.keys()).cloned());
         edit(&mut colleagues, &mut held)?;
+        if colleagues == *self.colleagues.borrow() && held == *changing {
+            return Ok(());
+        }
+        removed.retain(|it| !colleagues.contains_key(it) && !held.contains_key(it));
+        if let Some(tombstones) = tombstones {
+            tombstones.add(removed.iter().map(|it| name_of(it))).await?;
+        }
         let file = self.file.clone();
         let in_force = self.colleagues.clone();
         // It goes on if the caller hangs up, or else this write could land on top of a later one.
@@ -216,7 +243,11 @@ async fn issue_token(
         colleagues.insert(hash(token.as_bytes()), colleague);
         Ok(())
     };
-    context.tokens.change(add).await?;
+    context
+        .tokens
+        .change(Some(&context.tombstones), add)
+        .await?;
+    context.tombstones.note_addition();
     let site = context.site.get();
     let address = site.map(|site| format!("{}/#{token}", site.url));
     Ok(Json(Issued { token, address }))
@@ -246,7 +277,9 @@ async fn revoke_token(
         revoked = Some(colleague);
         Ok(())
     };
-    context.tokens.change(remove).await?;
+    let tombstones = &context.tombstones;
+    context.tokens.change(Some(tombstones), remove).await?;
+    tombstones.give_time_to_save(&context.host).await;
     Ok(Json(revoked))
 }
 
@@ -271,6 +304,6 @@ async fn resume_token(
         colleagues.insert(hash, colleague);
         Ok(())
     };
-    context.tokens.change(resume).await?;
+    context.tokens.change(None, resume).await?;
     Ok(Json(resumed))
 }

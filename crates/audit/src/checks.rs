@@ -18,6 +18,7 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
     record::Record,
     results::AuctionResult,
+    series,
     sheet::{Sheet, SheetId},
     shuffle::ParticipationBuilder,
     standing::{BidEntry, Stands, resolve_in},
@@ -361,7 +362,7 @@ fn check_shuffle(window: &[Record], deployment: &Deployment, engine: &Engine) ->
     Ok(())
 }
 
-/// The bids and terms of all shards' agreed sheets, so none that is struck. Each line holds its
+/// The bids and terms of all shards' agreed sheets, so none that is struck or replaced. Each line holds its
 /// bid's clear part. The sheets have been inspected, so their lengths add up.
 fn lines_by_auction<'a>(
     window: &'a [Record],
@@ -369,7 +370,10 @@ fn lines_by_auction<'a>(
     listed: &ListedPostings,
 ) -> BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>> {
     let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for sheet in window.iter().flat_map(|record| &record.sheets) {
+    for sheet in window
+        .iter()
+        .flat_map(|it| series::in_force(&it.sheets, deployment))
+    {
         let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];

@@ -214,10 +214,22 @@ impl PublicRecord {
 
 fn sheet_line(engine: &Engine, genesis: &Digest, sheet: &Sheet) -> String {
     let party = engine.interface().party_name(sheet.header.party);
-    line(
-        json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids_and_terms()}),
-        sheet,
-    )
+    let mut gloss =
+        json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids_and_terms()});
+    // Versions are strings, since they go beyond what JSON's readers keep exactly.
+    let series = sheet.header.series();
+    if series.floor > 0 {
+        gloss["floor"] = series.floor.to_string().into();
+    }
+    if let Some(plan) = &series.plan {
+        let runs = plan.keeps.iter();
+        let keeps = Vec::from_iter(runs.map(|it| [it.start(), it.end()].map(u64::to_string)));
+        gloss["plan"] = json!({"serial": plan.serial.to_string(), "keeps": keeps});
+    }
+    if series.disowns {
+        gloss["disowns"] = true.into();
+    }
+    line(gloss, sheet)
 }
 
 fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {

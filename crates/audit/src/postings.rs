@@ -8,6 +8,7 @@ use bulkhead_protocol::{
     ledger::Deployment,
     posting::{PostingFate, Resolution},
     record::Record,
+    series,
 };
 
 /// `window` has the record of each shard of one window.
@@ -19,7 +20,10 @@ pub fn check_postings(window: &[Record], deployment: &Deployment) -> Result<()> 
         return Ok(());
     };
     let mut postings = Vec::new();
-    for sheet in window.iter().flat_map(|record| &record.sheets) {
+    for sheet in window
+        .iter()
+        .flat_map(|it| series::in_force(&it.sheets, deployment))
+    {
         for posting in &sheet.header.postings {
             postings.push((sheet.header.party, posting.clone()));
         }

@@ -6,8 +6,8 @@
 use crate::{
     Error,
     bidding::{
-        Bidding, Call, CallId, Context, Effect, Identity, Input, Job, JobId, OrdersBySheet,
-        Outcome, Rejection, SentTerms, Status, Work,
+        Bidding, Call, CallId, Context, Effect, Identity, Input, Job, JobId, OWN_CALL,
+        OrdersBySheet, Outcome, Rejection, SentTerms, Status, Work,
     },
     facts_appeal::{paced_as_appeal, until_appeal_may_help},
     journal::JournalHandle,
@@ -265,7 +265,7 @@ impl Driver {
         let handle = DriverHandle {
             commands: to_self,
             driver: Arc::downgrade(&driver),
-            last_call: AtomicU64::new(0),
+            last_call: AtomicU64::new(OWN_CALL + 1),
             shards,
             rpc,
             reserved,

@@ -3,7 +3,7 @@
 use crate::{Client, Error, journal::JournalNames, quorum_rpc::QuorumRpc};
 use bulkhead_host::{Condition, DiskError, Host};
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
-use bulkhead_primitives::{Committee, Roster, SeedEpoch, codec};
+use bulkhead_primitives::{Committee, PublicKey, Roster, SeedEpoch, codec};
 use bulkhead_protocol::{
     account::KeyBytes,
     bidder::{Reply, Request, Welcome},
@@ -39,6 +39,16 @@ pub(crate) async fn read_former_pad_keys(
         }
     }
     Ok(all)
+}
+
+/// Whether it has signed this sheet of the party's.
+pub(crate) fn is_of_present_key(
+    header: &Header,
+    former: &[FormerKey],
+    present: &PublicKey,
+) -> bool {
+    let round = header.shard.window.round;
+    FormerKey::signer(former, present, round, header.later_key()) == Some(present)
 }
 
 /// Those of the present key, for a sheet that is signed again.
@@ -99,10 +109,7 @@ impl Client {
 
     /// Whether a sheet of the party is under our key's pads.
     pub(crate) fn is_under_our_key(&self, header: &Header) -> bool {
-        match header.later_key() {
-            Some(key) => *key == self.0.key.public().to_bytes(),
-            None => header.shard.window.round >= self.first_round_of_key(),
-        }
+        is_of_present_key(header, &self.0.welcome.former_keys, self.0.key.public())
     }
 
     /// Those of a sheet that a former key has signed, if this folder has them.

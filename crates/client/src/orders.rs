@@ -18,7 +18,7 @@ use bulkhead_primitives::{AuctionId, SecretKey, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     bidder::Interest,
     shards::Sharding,
-    sheet::{Bid, Refusal, Sheet},
+    sheet::{Bid, Refusal},
     versions,
 };
 use futures::{FutureExt, future::join};
@@ -180,29 +180,6 @@ impl Client {
         Ok(client.sign_and_send(window, naming, content).await?.tickets)
     }
 
-    /// As [`Self::submit`], for bids that no person has asked for one by one. Any folder of the party
-    /// [can tell](Self::is_standing) their sheets from others, and nobody else can.
-    pub async fn submit_standing(
-        &self,
-        window: Window,
-        orders: Vec<Order>,
-    ) -> Result<Vec<Ticket>, Error> {
-        check_given_versions(orders.iter().map(|order| order.version))?;
-        let content = self.draft_orders(window, orders).await?;
-        let submission = Submission {
-            mark: Some(NameMark::of_standing_bids(&self.0.key)),
-            ..self.submission(window, None, content)
-        };
-        let call = Call::Submit(Arc::new(submission));
-        Ok(self.0.driver.call(call).await?.tickets)
-    }
-
-    /// Whether one of the party's sheets comes of [`Self::submit_standing`].
-    pub fn is_standing(&self, sheet: &Sheet) -> bool {
-        let mut keys = self.0.former_keys.iter().chain([&self.0.key]);
-        keys.any(|key| NameMark::of_standing_bids(key).is_on(sheet.header.salt))
-    }
-
     /// Gives a [submission](Self::submit) up after so long, with [`Error::Unanswered`]. It has then signed nothing.
     pub async fn unless_unanswered(
         &self,
@@ -233,7 +210,11 @@ impl Client {
         Ok(self.sign_and_send(window, None, content).await?.tickets)
     }
 
-    async fn draft_orders(&self, window: Window, orders: Vec<Order>) -> Result<Content, Error> {
+    pub(crate) async fn draft_orders(
+        &self,
+        window: Window,
+        orders: Vec<Order>,
+    ) -> Result<Content, Error> {
         let listing = self.listing_for(window.round, &orders);
         let (epoch, listing) = self.unless_key_replaced(listing).await?;
         let chooses = orders.iter().any(|order| order.version.is_none());
@@ -311,6 +292,7 @@ impl Client {
             naming,
             mark: naming.map(|it| NameMark::new(it, &self.0.key)),
             first_call: self.1,
+            kept_serials: None,
             content,
         }
     }
@@ -474,7 +456,7 @@ pub fn made_up_key(random: &mut Rng) -> SecretKey {
     SecretKey::from_seed(&seed)
 }
 
-fn is_made_up(key: &SecretKey) -> bool {
+pub(crate) fn is_made_up(key: &SecretKey) -> bool {
     let seed = key.expose_seed();
     seed[..16] == seed[16..]
 }

@@ -27,8 +27,16 @@ impl SheetWithValues {
         self.sheet.header.shard.window
     }
 
-    /// The version of each of its rows, and what that is a version of.
+    /// Each version that it has, and what that is a version of.
     pub(crate) fn versions(&self) -> impl Iterator<Item = (Subject, u64)> {
+        let series = self.sheet.header.series();
+        let floor = (series.floor > 0).then_some((Subject::Floor, series.floor));
+        let plan = series.plan.as_ref().map(|it| (Subject::Plan, it.serial));
+        self.row_versions().chain(floor).chain(plan)
+    }
+
+    /// The same, but only of its rows.
+    pub(crate) fn row_versions(&self) -> impl Iterator<Item = (Subject, u64)> {
         let header = &self.sheet.header;
         let bids = header.bids.iter().map(|bid| {
             let slot = Subject::Slot(bid.auction, bid.input, bid.slot);
@@ -51,6 +59,10 @@ pub(crate) enum Subject {
     Posting(u64),
     /// Those of the posting with this reference, which is sent in the round before.
     Terms(u64),
+    /// Below which the party withdraws all its bids.
+    Floor,
+    /// That of its standing bids.
+    Plan,
 }
 
 /// Who chose the versions in a sheet.
@@ -114,4 +126,7 @@ pub struct Progress {
     pub objection: Option<Refusal>,
     /// `None` while the sheet is unsettled.
     pub fate: Option<Fate>,
+    /// Whether a saved sheet of the party has [replaced](bulkhead_protocol::series) it. None of its rows counts then,
+    /// nor does its floor.
+    pub is_replaced: bool,
 }

@@ -9,6 +9,7 @@ use bulkhead_host::{DiskError, Extent, Spool};
 use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
     account::KeyBytes,
+    series::{Contents, Outline},
     shards::ClearingShard,
     sheet::{Bid, CheckedSheet, Header, SHEET_BYTES_MAX, Sheet, SheetId},
     versions,
@@ -42,7 +43,7 @@ pub struct Summary {
     /// Each shard that clears some of its bids, and how many.
     pub bids: Box<[(u16, u16)]>,
     pub postings: u32,
-    pub only_withdraws: bool,
+    pub outline: Outline,
     pub weight_bytes: u32,
     /// What it takes in a record.
     pub encoded_bytes: u32,
@@ -62,10 +63,16 @@ impl Summary {
             deployment: sheet.header.shard.window.deployment,
             bids: bids_by_shard(&sheet.header, shards),
             postings: sheet.header.postings.len() as u32,
-            only_withdraws: sheet.header.only_withdraws(),
+            outline: Outline::of(&sheet.header),
             weight_bytes: sheet.weight_bytes() as u32,
             encoded_bytes: bulkhead_primitives::codec::encoded_bytes(sheet) as u32,
         }
+    }
+
+    /// See [`Header::only_withdraws`].
+    pub fn only_withdraws(&self) -> bool {
+        let contents = self.outline.contents;
+        matches!(contents, Contents::Nothing | Contents::Withdrawals)
     }
 }
 
@@ -94,7 +101,7 @@ impl KeptSheet {
     /// About what a sheet takes even when it is on disk: this, where its sightings are, and its
     /// index in a book and in the lists of sheets. At most, in a deployment with so many shards.
     pub fn index_bytes(shards: u16) -> u64 {
-        330 + u64::from(shards) * size_of::<(u16, u16)>() as u64
+        360 + u64::from(shards) * size_of::<(u16, u16)>() as u64
     }
 
     pub fn new(sheet: CheckedSheet, shards: u16, spool: &Spool) -> Self {

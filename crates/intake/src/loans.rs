@@ -41,10 +41,6 @@ fn tiers(size: u64) -> [(u64, u64); 3] {
 /// What one operator has lent in one shard of one window.
 pub struct Loans {
     pool: Pool,
-    /// The shard's [spare sheets](Ledger::spare_sheets).
-    spare_sheets: u64,
-    /// How many sheets that only withdraw it has, of borrowers and others.
-    withdrawal_sheets: u64,
     /// By kind.
     borrowers: BTreeMap<Party, Vec<Balance>>,
     /// By kind, what counts against each of the [`tiers`].
@@ -58,29 +54,23 @@ pub struct Loans {
 #[derive(Default, Clone, Copy)]
 struct Balance {
     used: u32,
-    /// By the withdrawals that come on top of a quota.
-    withdrawn: u32,
-    /// The same, of its later keys. A thief may have used up the rest.
-    withdrawn_after_removal: u32,
+    /// By the sheets that disown the round's own key. A thief may have used up the rest.
+    used_anew: u32,
     /// What it has of the pool, used or not.
     granted: u32,
 }
 
 impl Balance {
-    fn withdrawn_like(&mut self, sheet: &Summary) -> &mut u32 {
-        match sheet.later_key {
-            Some(_) => &mut self.withdrawn_after_removal,
-            None => &mut self.withdrawn,
-        }
+    /// Gives how much the party then needs of the pool.
+    fn charge(&mut self, sheet: &Summary, amount: u32, quota: Quota, kind: usize) -> u32 {
+        let used = if sheet.outline.disowns_first_key() {
+            &mut self.used_anew
+        } else {
+            &mut self.used
+        };
+        *used = used.saturating_add(amount);
+        excess(self.used, quota, kind).saturating_add(excess(self.used_anew, quota, kind))
     }
-}
-
-/// What a sheet's use of one kind of room counts against.
-#[derive(PartialEq)]
-enum Charge {
-    Nothing,
-    Withdrawals,
-    QuotaOrLoan,
 }
 
 fn amounts(sheet: &Summary) -> impl Iterator<Item = (usize, u32)> {
@@ -113,8 +103,6 @@ impl Loans {
     pub fn new(pool: Pool) -> Self {
         Self {
             pool,
-            spare_sheets: 0,
-            withdrawal_sheets: 0,
             borrowers: BTreeMap::new(),
             lent: Vec::new(),
             slots: KeyedMap::default(),
@@ -126,11 +114,8 @@ impl Loans {
     /// first two always has.
     pub fn lend(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) -> bool {
         let has_room = amounts(sheet).all(|(kind, amount)| {
-            let balance = self.balance(sheet.party, kind);
-            if self.charge(sheet, kind, amount, quota) != Charge::QuotaOrLoan {
-                return true;
-            }
-            let wanted = excess(balance.used.saturating_add(amount), quota, kind);
+            let mut balance = self.balance(sheet.party, kind);
+            let wanted = balance.charge(sheet, amount, quota, kind);
             self.can_grant(kind, balance.granted, wanted)
         });
         // The budget of an auction rests on this.
@@ -145,59 +130,13 @@ impl Loans {
         has_room && has_slots
     }
 
-    /// A party can take back all that it has sent, however empty the pool is. Each kind is judged alone, so a
-    /// withdrawal's rows stay free when its sheet has to come out of the quota.
-    fn charge(&self, sheet: &Summary, kind: usize, amount: u32, quota: Quota) -> Charge {
-        if !sheet.only_withdraws {
-            return Charge::QuotaOrLoan;
-        }
-        let mut balance = self.balance(sheet.party, kind);
-        let withdrawn = balance.withdrawn_like(sheet).saturating_add(amount);
-        let is_on_top = if kind == SHEETS {
-            u64::from(withdrawn) <= self.sheets_on_top(sheet, quota)
-        } else if self.spare_sheets > 0 && sheet.is_single_withdrawal() {
-            return Charge::Nothing;
-        } else {
-            withdrawn <= balance.used || excess(withdrawn, quota, kind) == 0
-        };
-        if is_on_top {
-            Charge::Withdrawals
-        } else {
-            Charge::QuotaOrLoan
-        }
-    }
-
-    /// As many as a party that borrows nothing gets.
-    fn sheets_on_top(&self, sheet: &Summary, quota: Quota) -> u64 {
-        let own = match sheet.later_key {
-            Some(_) => quota.all_sheets(),
-            None => quota.all_sheets() - quota.sheets,
-        };
-        if self.withdrawal_sheets < self.spare_sheets {
-            own.saturating_add(self.spare_sheets / 2)
-        } else {
-            own
-        }
-    }
-
     /// Counts the sheet, room or not.
     fn count(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) {
         let party = sheet.party;
         for (kind, amount) in amounts(sheet) {
-            let charge = self.charge(sheet, kind, amount, quota);
             let balance = of_kind(self.borrowers.entry(party).or_default(), kind);
-            match charge {
-                Charge::Nothing => {}
-                Charge::Withdrawals => {
-                    let withdrawn = balance.withdrawn_like(sheet);
-                    *withdrawn = withdrawn.saturating_add(amount);
-                }
-                Charge::QuotaOrLoan => {
-                    balance.used = balance.used.saturating_add(amount);
-                    let wanted = excess(balance.used, quota, kind);
-                    self.grant(party, kind, wanted);
-                }
-            }
+            let wanted = balance.charge(sheet, amount, quota, kind);
+            self.grant(party, kind, wanted);
         }
         for (auction, slots, more) in Vec::from_iter(self.further_slots(party, bids, quota)) {
             self.slots.insert((party, auction), slots);
@@ -286,7 +225,8 @@ impl Intake {
         self.leases.get_or_insert_default().add(leases);
     }
 
-    /// Whether we may sight a sheet that is within its party's ceiling. If so, it has been counted.
+    /// Whether we may sight a sheet that is within its party's ceiling. If so, it has been counted. Withdrawals
+    /// have room of their own.
     /// `read` gives `None` if the disk has failed.
     pub(crate) fn lend<S: Deref<Target = Sheet>>(
         &mut self,
@@ -301,20 +241,17 @@ impl Intake {
             let quota = deployment.admission(party)?.quota(sheet.round)?;
             quota.borrows.then_some(quota)
         };
-        let Some(quota) = quota_of(sheet.party) else {
+        let Some(quota) = quota_of(sheet.party).filter(|_| !sheet.only_withdraws()) else {
             return true;
         };
         let pool = deployment.lendable(sheet.round);
-        let spare_sheets = ledger.spare_sheets(deployment, sheet.round);
         if self.loans.is_none() {
-            self.loans = self.count_book(pool, spare_sheets, quota_of);
+            self.loans = self.count_book(pool, quota_of);
         }
         let (Some(loans), Some(whole)) = (&mut self.loans, read()) else {
             return false;
         };
         loans.pool = pool;
-        loans.spare_sheets = spare_sheets;
-        loans.withdrawal_sheets = self.book.usage.withdrawal_sheets();
         if let Some(leases) = self.leases.take() {
             loans.renew(leases, quota_of);
         }
@@ -322,20 +259,15 @@ impl Intake {
     }
 
     /// Or each restart would lend the whole pool again.
-    fn count_book(
-        &self,
-        pool: Pool,
-        spare_sheets: u64,
-        quota_of: impl Fn(Party) -> Option<Quota>,
-    ) -> Option<Loans> {
+    fn count_book(&self, pool: Pool, quota_of: impl Fn(Party) -> Option<Quota>) -> Option<Loans> {
         let mut loans = Loans::new(pool);
-        loans.spare_sheets = spare_sheets;
         for &index in &self.book.indexes {
             let sheet = self.store.at(index);
-            if let Some(quota) = quota_of(sheet.party()) {
+            if let Some(quota) = quota_of(sheet.party())
+                && !sheet.summary().only_withdraws()
+            {
                 loans.count(sheet.summary(), &sheet.read().ok()?.header.bids, quota);
             }
-            loans.withdrawal_sheets += u64::from(sheet.summary().only_withdraws);
         }
         Some(loans)
     }

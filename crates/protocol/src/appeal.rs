@@ -55,7 +55,7 @@ impl Appeal {
             return None;
         }
         // No honest worker would answer, so the appeal would move the close.
-        if !self.wanted.fits(Scope::of(self.shard), ledger) {
+        if !self.wanted.fits(self.party, Scope::of(self.shard), ledger) {
             return None;
         }
         // Lower numbers are a former key's, and a thief may have taken the highest.

@@ -7,6 +7,9 @@
 //! [reservation](crate::versions::Reservation). A worker grants none that begins before the end of
 //! another process's. Two quorums share an honest worker, so no two draws overlap, and all that the
 //! processes sign fits under the end of the last.
+//!
+//! A thief may have drawn everything. So a party's [later keys](crate::later_key) draw from a stretch of their own.
+//! It is shorter by what the round's own key has drawn, unless they have [disowned](crate::series) that key.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +24,11 @@ pub struct Rows {
 }
 
 impl Rows {
+    pub const MAX: Self = Self {
+        bids: u64::MAX,
+        postings: u64::MAX,
+    };
+
     pub(crate) fn kinds(self) -> [u64; 2] {
         [self.bids, self.postings]
     }
@@ -54,6 +62,8 @@ pub struct Draw {
     pub stage: u8,
     pub from: Rows,
     pub until: Rows,
+    /// Only for a later key: how far the round's own key may have drawn. That is [`Rows::MAX`] once it is disowned.
+    pub beside: Option<Rows>,
 }
 
 impl Draw {
@@ -67,13 +77,28 @@ impl Draw {
 
     /// Whether it takes rows that do not all lie beyond the other's.
     pub(crate) fn clashes_with(&self, other: &Self) -> bool {
-        let shortfall = other.until.saturating_sub(self.from);
+        let passed = match (self.beside, other.beside) {
+            (Some(beside), None) => beside,
+            _ => self.from,
+        };
+        let shortfall = other.until.saturating_sub(passed);
         self.window() == other.window() && self.takes_any_kind_of(shortfall)
     }
 
     fn takes_any_kind_of(&self, rows: Rows) -> bool {
         self.rows().combine(rows, u64::min) != Rows::default()
     }
+}
+
+/// Which of its party's keys a process has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Drawer {
+    /// The round's own.
+    FirstKey,
+    /// The round's own key is known to have drawn so far.
+    LaterKey(Rows),
+    /// A later key that has disowned the first, in a sheet that is saved.
+    Disowner,
 }
 
 /// What a process wants to draw.
@@ -86,6 +111,7 @@ pub struct Need {
     pub rows: Rows,
     /// How many of those it could do without.
     pub margin: Rows,
+    pub drawer: Drawer,
     /// With more than this in the agreed set, the party has overdrawn.
     pub ceiling: Rows,
 }
@@ -97,13 +123,21 @@ impl Need {
             stage: self.stage,
             from: self.from,
             until: self.from.saturating_add(self.rows),
+            beside: match self.drawer {
+                Drawer::FirstKey => None,
+                Drawer::LaterKey(of_first_key) => Some(of_first_key),
+                Drawer::Disowner => Some(Rows::MAX),
+            },
         }
     }
 
     /// Moves beyond another process's draw. That process may be moving beyond ours, and each step loses
     /// all that was asked for. So the margin shrinks fast enough for the steps to add up to little.
     pub(crate) fn give_way_to(&mut self, taken: &Draw) {
-        self.from = self.from.max(taken.until);
+        match (&mut self.drawer, taken.beside) {
+            (Drawer::LaterKey(known), None) => *known = known.max(taken.until),
+            _ => self.from = self.from.max(taken.until),
+        }
         let needed = self.rows.saturating_sub(self.margin);
         self.margin.bids /= MARGIN_DIVISOR;
         self.margin.postings /= MARGIN_DIVISOR;
@@ -112,7 +146,12 @@ impl Need {
 
     pub(crate) fn is_over_ceiling(&self) -> bool {
         let draw = self.draw();
-        draw.takes_any_kind_of(draw.until.saturating_sub(self.ceiling))
+        let total = match self.drawer {
+            // Until it is disowned, the first key's rows count towards overdrawing too.
+            Drawer::LaterKey(of_first_key) => draw.until.saturating_add(of_first_key),
+            Drawer::FirstKey | Drawer::Disowner => draw.until,
+        };
+        draw.takes_any_kind_of(total.saturating_sub(self.ceiling))
     }
 }
 

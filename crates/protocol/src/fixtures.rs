@@ -266,6 +266,7 @@ pub fn header(shard: Shard, party: Party, version: u64) -> Header {
         postings: Vec::new(),
         terms: Vec::new(),
         carried: None,
+        series: None,
     }
 }
 

@@ -8,7 +8,8 @@
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five. An operator
 //!   gives one only on a [`sighting`] from three, which shows that the sheet came in time.
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
-//!   set. A [`party_seal`] does the same for one party's sheets, when it is revoked.
+//!   set. A [`party_seal`] does the same for one party's sheets, when it is revoked. A sheet with a
+//!   [`series`] replaces others of its party.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
 //! - Anyone may fetch the [`log`] and the [`record`] of it all.
 //!
@@ -54,6 +55,7 @@ pub mod result_view;
 pub mod results;
 pub mod roster;
 pub mod seal;
+pub mod series;
 pub mod shards;
 pub mod sheet;
 pub mod shuffle;

@@ -23,6 +23,10 @@ pub const QUOTAS_MAX: u64 = 2;
 /// bids, and takes as much room as any other sheet.
 pub const WITHDRAWAL_SHEETS_MAX: u64 = 32;
 
+/// Once no other room is left, each key has this many more sheets to withdraw in. A client merges all that waits into
+/// each, and spreads them over what is left of the window. The last is only for a sheet that replaces others.
+pub const LAST_RESORT_SHEETS: u64 = 32;
+
 /// What one party may send in one window.
 ///
 /// Sheets that only withdraw come on top, so that a party at its quota can still take back all that it
@@ -51,13 +55,18 @@ impl Quota {
         borrows: false,
     };
 
+    /// The sheets that come on top for withdrawals, and are nobody else's.
+    pub const fn withdrawal_sheets(&self) -> u64 {
+        if self.sheets < WITHDRAWAL_SHEETS_MAX {
+            self.sheets
+        } else {
+            WITHDRAWAL_SHEETS_MAX
+        }
+    }
+
     /// With those that only withdraw.
     pub const fn all_sheets(&self) -> u64 {
-        if self.sheets < WITHDRAWAL_SHEETS_MAX {
-            2 * self.sheets
-        } else {
-            self.sheets.saturating_add(WITHDRAWAL_SHEETS_MAX)
-        }
+        self.sheets.saturating_add(self.withdrawal_sheets())
     }
 
     /// The largest quota of sheets for which [`Self::all_sheets`] is within this room.

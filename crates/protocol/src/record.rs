@@ -43,6 +43,8 @@ pub const OPENING_BYTES_MAX: usize = 16 << 10;
 const LENGTH_BYTES_MAX: u64 = 10;
 /// The longest encoding of an index in a book.
 const INDEX_BYTES_MAX: u64 = 5;
+/// How many bytes a sheet may have gained since its record's size was certified, in an earlier format.
+const MIGRATED_SHEET_GROWTH_MAX: u64 = 4;
 /// The bidders' signatures in a record are checked in batches of this many.
 const SIGNATURES_AT_ONCE_MAX: usize = 1024;
 
@@ -55,7 +57,7 @@ pub struct Record {
     pub struck: BookPrefix,
     /// The book under each seal, as indexes into `sheets` followed by `struck_sheets`.
     pub books: Vec<Vec<u32>>,
-    /// The agreed set.
+    /// The agreed set. Some may be [replaced](crate::series::in_force).
     pub sheets: Vec<Sheet>,
     /// Those in the books that a [revocation](crate::party_seal) keeps out of it, by rising id.
     pub struck_sheets: Vec<Sheet>,
@@ -221,6 +223,7 @@ impl Piece {
         let bytes_max = OPENING_BYTES_MAX as u64
             + books_bytes_max(&seals)
             + cleared.record.sheets_bytes
+            + cleared.record.sheets * MIGRATED_SHEET_GROWTH_MAX
             + LENGTH_BYTES_MAX
             + cleared.record.results_bytes;
         u64::from(self.of) <= bytes_max.div_ceil(PIECE_BYTES as u64)

@@ -9,6 +9,7 @@ use crate::{
     ledger::{Ledger, WindowState},
     motion::Program,
     posting::Posting,
+    series::Series,
     terms::Terms,
 };
 use bulkhead_primitives::{
@@ -45,6 +46,8 @@ pub struct Header {
     pub terms: Vec<Terms>,
     /// `None` unless the sheet was signed in format 11, in a round that was open at the refounding.
     pub carried: Option<Box<Carried>>,
+    /// `None` for most sheets.
+    pub series: Option<Box<Series>>,
 }
 
 /// What a party signed in format 11 that its sheet's header no longer has.
@@ -60,6 +63,14 @@ pub struct Carried {
 
 impl Header {
     pub fn digest(&self, genesis: &Digest) -> Digest {
+        let of_rest = self.digest_without_series(genesis);
+        match &self.series {
+            Some(series) => Digest::of("sheet header with series", &(of_rest, series)),
+            None => of_rest,
+        }
+    }
+
+    fn digest_without_series(&self, genesis: &Digest) -> Digest {
         // Format 11 had no postings or terms, so a signature of that time must not cover any.
         let could_be_carried = self.postings.is_empty() && self.terms.is_empty();
         match &self.carried {
@@ -69,7 +80,15 @@ impl Header {
                 let content = (self.salt, &self.bids, &self.clear);
                 Digest::of("sheet header", &(carried.genesis, address, content))
             }
-            _ => Digest::of("sheet header 12", &(genesis, self)),
+            _ => {
+                let address = (self.program, self.epoch, self.shard, self.party);
+                let content = (self.salt, &self.bids, &self.clear);
+                let loads = (&self.postings, &self.terms);
+                Digest::of(
+                    "sheet header 12",
+                    &(genesis, address, content, loads, &self.carried),
+                )
+            }
         }
     }
 
@@ -125,13 +144,24 @@ impl Header {
             && self.postings.iter().all(|it| it.parameters.is_none())
     }
 
-    /// Of the rows that a later one may have to replace. A transfer is none, since it can win nothing.
+    pub fn has_rows(&self) -> bool {
+        !self.bids.is_empty() || self.has_loads()
+    }
+
+    pub fn has_loads(&self) -> bool {
+        !self.postings.is_empty() || !self.terms.is_empty()
+    }
+
+    /// Of all that a later sheet may have to outrank. A transfer is not among that, since it can win nothing.
     pub fn highest_version(&self) -> u64 {
         let bids = self.bids.iter().map(|it| it.version);
         let replaceable = self.postings.iter().filter(|it| !it.is_transfer());
         let postings = replaceable.map(|it| it.version);
         let terms = self.terms.iter().map(|it| it.posting.version);
-        bids.chain(postings).chain(terms).max().unwrap_or(0)
+        let Series { floor, plan, .. } = self.series();
+        let serial = plan.as_ref().map(|it| it.serial);
+        let versions = bids.chain(postings).chain(terms).chain(serial);
+        versions.fold(*floor, u64::max)
     }
 
     /// How many rows have a value or a withdrawal.
@@ -288,7 +318,8 @@ impl Sheet {
         let values_bytes = self.header.clear.len() + self.sealed.len();
         let postings_bytes: usize = self.header.postings.iter().map(Posting::weight_bytes).sum();
         let terms_bytes = size_of::<Terms>() * self.header.terms.len();
-        (FIXED_BYTES + bids_bytes + values_bytes + postings_bytes + terms_bytes) as u64
+        let rows_bytes = bids_bytes + values_bytes + postings_bytes + terms_bytes;
+        (FIXED_BYTES + rows_bytes + self.header.series().weight_bytes()) as u64
     }
 
     /// Checks everything but the signature, which is cheaper to check in company.
@@ -387,8 +418,11 @@ impl Sheet {
         }
         let slot_id = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
         let in_order = bids.is_sorted_by(|earlier, later| slot_id(earlier) < slot_id(later));
-        let is_empty = self.header.bids_and_terms() == 0 && self.header.postings.is_empty();
+        let is_empty = !self.header.has_rows() && self.header.series.is_none();
         if is_empty || !in_order || self.weight_bytes() > SHEET_BYTES_MAX {
+            return Err(Refusal::Malformed);
+        }
+        if !self.header.has_sound_series() {
             return Err(Refusal::Malformed);
         }
         self.header.check_postings(program)?;

@@ -1,4 +1,4 @@
-//! A party replaces its key while a window is open, under a strict quota of one bid: rules F4, Q4 and R8.
+//! A party replaces its key while a window is open, under a strict quota of one bid: rules RP4, Q4 and R8.
 //!
 //! The first key is a thief's or the owner's own. The owner's processes lose their disks at will, so each knows only
 //! the saved sheets. A hidden sheet counts if the cheaters like, unless party seals have struck it. One honest

@@ -1,4 +1,4 @@
-//! Two folders of one party place standing bids under one cap, and withdraw: rules F1 to F3.
+//! Two folders of one party place standing bids under one cap, and withdraw: rules RP1 to RP3.
 //!
 //! Quorums are left to the model of receipts. Here a sheet is saved, and then counts and is shown by every later
 //! reading, or it is hidden. Cheaters show a hidden sheet to whom they like, and choose at the close whether it counts.

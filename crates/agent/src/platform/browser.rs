@@ -76,11 +76,6 @@ pub fn identity(_: &Path) -> io::Result<String> {
     Err(ErrorKind::Unsupported.into())
 }
 
-/// Never, for the same reason.
-pub fn is_known_copy(_: &Path) -> io::Result<bool> {
-    Ok(false)
-}
-
 /// It keeps nothing, for the same reason.
 pub fn write_with_identity(
     _: &Path,

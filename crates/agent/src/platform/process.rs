@@ -57,13 +57,6 @@ pub fn identity(path: &Path) -> io::Result<String> {
     )
 }
 
-/// Whether a file was made after its last change, as by a copy that keeps the times of changes.
-pub fn is_known_copy(path: &Path) -> io::Result<bool> {
-    let metadata = fs::metadata(path)?;
-    let changed = metadata.modified()?;
-    Ok(metadata.created().is_ok_and(|made| made > changed))
-}
-
 /// Replaces a file, whose new content may depend on its new [`identity`]. The old one is emptied,
 /// since a hard link to it has its identity. It blocks.
 pub fn write_with_identity(

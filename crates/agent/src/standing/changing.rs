@@ -7,7 +7,7 @@ use super::{
     StandingBid,
     choosing::Room,
     market::{Lot, Market, Reach},
-    placing::Signed,
+    placing::{Empty, Signed},
 };
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
@@ -17,6 +17,7 @@ use crate::{
 };
 use axum::http::StatusCode;
 use bulkhead_client::Order;
+use rand::RngExt;
 use std::{collections::BTreeSet, sync::Arc};
 
 const UNSAVED: &str = "its open bids could not all be amended, though some may have been; look at them, and send this again";
@@ -30,6 +31,8 @@ pub(super) struct Change {
     pub market: Arc<Market>,
     pub before: Option<StandingBid>,
     pub after: StandingBid,
+    /// Whether it can be at odds with bids that this folder has not heard of.
+    pub is_narrower: bool,
 }
 
 fn refusal(reason: &str) -> Problem {
@@ -115,8 +118,7 @@ impl Change {
             .iter()
             .filter(|it| self.market.can_amend(it) && !self.limits_others(it))
         {
-            let is_stuck = !bid.is_on_its_way() && bid.leaves_another() && self.concerns(bid);
-            if is_stuck || due.contains(&(bid.auction, &bid.input)) {
+            if due.contains(&(bid.auction, &bid.input)) {
                 orders.extend(self.market.amendment(bid, None));
             }
         }
@@ -173,11 +175,19 @@ impl Bidder {
         is_dry_run: bool,
     ) -> Result<(), Problem> {
         let mut has_signed = false;
+        let mut has_stopped_copies = false;
         let amending = async {
             loop {
                 let Some((all, change)) = self.plan_change(&edit).await? else {
                     return Ok(());
                 };
+                // A folder that takes over after our amendments must find that its copy has ended.
+                if !is_dry_run && change.is_narrower && !has_stopped_copies {
+                    self.stop_copies_of(&change.after.name).await?;
+                    self.tombstones.until_saved().await;
+                    has_stopped_copies = true;
+                    continue;
+                }
                 if is_dry_run || self.amend(&all, &change, &mut has_signed).await? {
                     return Ok(());
                 }
@@ -189,6 +199,19 @@ impl Bidder {
             None if !has_signed => Err(Problem::unreachable()),
             _ => Err(refusal(UNSAVED)),
         }
+    }
+
+    /// Gives the standing bid a new edition, and the last one a tombstone.
+    pub(super) async fn stop_copies_of(&self, name: &str) -> Result<(), Problem> {
+        let all = self.standing.lock().await;
+        let mut next = all.clone();
+        let Some(standing) = next.iter_mut().find(|it| it.name == name) else {
+            return Ok(());
+        };
+        self.tombstones.add([standing.tombstone_name()]).await?;
+        standing.edition = Some(self.host.rng().random());
+        self.standing.replace(all, next).await?;
+        Ok(())
     }
 
     /// The standing bids as they are, and the change. `None` if it bears on no open bid.
@@ -226,7 +249,7 @@ impl Bidder {
             self.open_bids(window.round).await?;
         }
         let held = self.bids_in_folder(window.round).await?;
-        if !(held.iter()).any(|it| is_narrower || it.author == Author::StandingBid) {
+        if !is_narrower && !held.iter().any(|it| it.author == Author::StandingBid) {
             return Ok(None);
         }
         let live = self.live_in(window, &next);
@@ -234,6 +257,7 @@ impl Bidder {
             market: self.market_of(window, live, source).await?,
             before,
             after,
+            is_narrower,
         };
         let judging = move || {
             if is_narrower && let Some(obstacle) = change.obstacle(&held) {
@@ -259,6 +283,7 @@ impl Bidder {
         if !orders.is_empty() {
             self.check_signable(window).await?;
         }
+        let mut has_planned = false;
         // Withdrawals go in a sheet of their own, for which a party at its quota still has room.
         for withdraws in [false, true] {
             let change = change.clone();
@@ -275,16 +300,35 @@ impl Bidder {
                 Signed::Overtaken => return Ok(false),
                 Signed::Something => {
                     *has_signed = true;
+                    has_planned = true;
                     self.until_answered(window.round).await;
                 }
             }
         }
+        // No reading shows a sheet that is on its way, or with a minority. Only a plan of ours replaces those.
+        let needs_plan = change.is_narrower && change.market.takes(&change.after.terms.input);
+        if needs_plan && !has_planned {
+            let signed = self.sign_plan(window, all, |_| Vec::new(), Empty::Signed);
+            if signed.await? == Signed::Overtaken {
+                return Ok(false);
+            }
+            *has_signed = true;
+        }
         // An earlier attempt's amendments may still be on their way.
         self.until_answered(window.round).await;
+        // If our plan was contested, another folder's may be the one in force.
+        if needs_plan && !self.client.has_reserved(window) {
+            return Ok(false);
+        }
         let held = self.bids_in_folder(window.round).await?;
         let change = change.clone();
         let checking = move || {
             let is_in_doubt = |bid: &Bid| change.market.can_amend(bid) && bid.leaves_another();
+            if change.is_narrower
+                && let Some(obstacle) = change.obstacle(&held)
+            {
+                return Err(refusal(obstacle));
+            }
             if held.iter().any(is_in_doubt) || !change.amendments(&held).is_empty() {
                 return Err(refusal(UNSAVED));
             }

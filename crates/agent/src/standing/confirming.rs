@@ -39,7 +39,7 @@ fn value_for(
 /// One that has expired still answers for its last bids, and a younger one for those that it placed afterwards.
 fn live_together(all: &[StandingBid], round: u64, close: Time) -> Vec<Vec<StandingBid>> {
     let mut left = all.to_vec();
-    left.retain(|it| it.uncounted_round == round);
+    left.retain(|it| it.uncounted_round == round && !it.is_superseded);
     left.retain(|it| it.last_live_round == Some(round) || !it.is_expired(close));
     let mut sets = Vec::new();
     while let Some(first) = left.iter().min_by_key(|it| it.terms.expiry_micros()) {

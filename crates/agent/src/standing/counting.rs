@@ -61,7 +61,9 @@ impl StandingBid {
     /// Takes back what it has counted of rounds that run again. `first_void_rounds` has one for each
     /// refounding, the oldest first.
     pub(super) fn allow_for(&mut self, first_void_rounds: &[u64], open_round: u64) {
-        if self.refoundings.is_none() {
+        // Its edition is the same in every copy of the folder, so that one tombstone stops them all.
+        if self.edition.is_none() {
+            self.edition = Some(0);
             self.last_unmarked_round = Some(open_round);
         }
         let known = match self.refoundings.replace(first_void_rounds.len()) {

@@ -52,8 +52,8 @@ pub(super) enum Reach {
 /// Puts a round's auctions into an order that looks random, and is another for each party and round. In the
 /// listing's order, every carrier's few bids would go to the same few auctions.
 ///
-/// The cap rests on every folder finding the same order, so it follows from public facts alone. Only the first
-/// `listed_at_opening` are mixed: an auction that a folder may have missed must not get ahead of those that it saw.
+/// Every folder of the party finds the same order, so one that takes over seldom moves a bid. Auctions that were
+/// listed after the first `listed_at_opening` follow in their turn.
 pub(super) fn mix(auctions: &mut [Auction], party: Party, round: u64, listed_at_opening: u32) {
     auctions.sort_by_key(|it| it.auction);
     let opening = auctions.partition_point(|it| it.auction < listed_at_opening);

@@ -5,12 +5,11 @@
 //! 1. Nothing is placed in a round until the wins of all earlier rounds are counted (`counting`).
 //! 2. Every open auction within the limits that a bid of the party may win counts as won, whoever
 //!    placed that bid (`choosing`).
-//! 3. Every folder of the party takes a round's auctions in the same order (`market`). So two that
-//!    cannot see each other's sheets bid in the same slots, where one bid replaces the other.
+//! 3. Each sheet is a [plan](bulkhead_protocol::series::Plan), which replaces every standing bid of the party that its
+//!    signer has not counted (`placing`). So the bids of two folders never add up.
 //!
-//! Folders that hold other standing bids, or follow other auctions, may choose differently. One that
-//! then sees the other's bids withdraws those of its own that are beyond a cap (`placing`). A change to
-//! a standing bid is kept only once the open bids agree with it (`changing`).
+//! A change to a standing bid is kept only once the open bids agree with it (`changing`). If it narrows the standing
+//! bid, or removes it, a [tombstone](crate::tombstones) stops the copies in other folders.
 //!
 //! Only the party's own sheets record what was placed. Those are durable before they are sent, and come
 //! back from the operators after a lost disk.
@@ -58,6 +57,12 @@ struct StandingBid {
     /// The last round in which an earlier release may have placed it. Those bids look like bids by hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_unmarked_round: Option<u64>,
+    /// Tells it from the earlier ones of its name, and from itself before it was narrowed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    edition: Option<u32>,
+    /// Set if another folder has removed or narrowed it. It bids no more until it is put again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_superseded: bool,
     /// The last round in which bids were chosen before it had expired. It answers for that round's offers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_live_round: Option<u64>,
@@ -100,6 +105,24 @@ impl StandingBids {
         self.replace(self.lock().await, Vec::new()).await.map(drop)
     }
 
+    pub async fn is_empty(&self) -> bool {
+        self.lock().await.is_empty()
+    }
+
+    /// For those whose tombstones have been found.
+    pub async fn supersede_if(&self, has_ended: impl Fn(&str) -> bool) -> Result<()> {
+        let all = self.lock().await;
+        let mut next = all.clone();
+        for standing in &mut next {
+            standing.is_superseded |= has_ended(&standing.tombstone_name());
+        }
+        if next != *all {
+            self.replace(all, next).await?;
+            self.look_again();
+        }
+        Ok(())
+    }
+
     async fn lock(&self) -> Locked {
         self.all.clone().lock_owned().await
     }
@@ -111,6 +134,17 @@ impl StandingBids {
 }
 
 impl StandingBid {
+    fn tombstone_name(&self) -> String {
+        format!("standing bid {} {}", self.edition.unwrap_or(0), self.name)
+    }
+
+    /// Whether a copy of it could bid where or how these terms would not.
+    fn is_narrowed_by(&self, terms: &StandingTerms) -> bool {
+        !self.terms.bids_the_same_as(terms)
+            || terms.wins_max < self.terms.wins_max
+            || terms.expiry_micros() < self.terms.expiry_micros()
+    }
+
     fn is_expired(&self, at: Time) -> bool {
         self.terms.expiry_micros() < Some(at.unix_micros)
     }
@@ -121,7 +155,8 @@ impl StandingBid {
     }
 }
 
-/// Those that have not expired by then.
+/// Those that have not expired by then, and are not superseded.
 fn live_at(time: Time, all: &[StandingBid]) -> Vec<StandingBid> {
-    Vec::from_iter(all.iter().filter(|it| !it.is_expired(time)).cloned())
+    let is_live = |it: &&StandingBid| !it.is_expired(time) && !it.is_superseded;
+    Vec::from_iter(all.iter().filter(is_live).cloned())
 }

@@ -15,7 +15,7 @@ use crate::{
     problem::Problem,
 };
 use anyhow::Result;
-use bulkhead_client::{Error, Order, Progress};
+use bulkhead_client::{Counted, Error, Order, Progress};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{sheet::Refusal, timing};
 use rand::RngExt;
@@ -34,6 +34,14 @@ pub(super) enum Signed {
     Something,
     /// Another process of the party has taken over, or the standing bids have changed.
     Overtaken,
+}
+
+/// What becomes of a plan that changes no bid.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Empty {
+    Skipped,
+    /// It still replaces the standing bids that this folder has not seen.
+    Signed,
 }
 
 /// The last market, and how many auctions were listed and what was followed when it was made.
@@ -109,7 +117,9 @@ impl Bidder {
         kept: &mut KeptMarket,
         hindrances: &mut Hindrances,
     ) -> Result<Signed, Problem> {
-        if !all.iter().any(|it| it.uncounted_round == window.round) {
+        let is_due = all.iter().any(|it| it.uncounted_round == window.round);
+        // This folder may be a backup, whose standing bids have been removed since.
+        if !is_due || !self.tombstones.has_read_before(window.round) {
             return Ok(Signed::Nothing(None));
         }
         self.check_admitted()?;
@@ -261,28 +271,69 @@ impl Bidder {
         choose: impl Fn(&[Bid]) -> Vec<Order> + Clone + Send + Sync + 'static,
     ) -> Result<Signed, Problem> {
         // Taking stock takes over from any other process of the party, so it needs a reason.
-        self.open_bids(window.round).await?;
-        let (orders, over_quota) = self.choose_within_quota(window, choose.clone()).await?;
+        self.take_in_sheets(window.round).await?;
+        let counted = self
+            .client
+            .counted(window)
+            .await
+            .map_err(anyhow::Error::from)?;
+        let (orders, over_quota) = self
+            .choose_within_quota(window, &counted, choose.clone())
+            .await?;
         if orders.is_empty() {
             return Ok(Signed::Nothing(over_quota));
         }
+        self.sign_plan(window, expected, choose, Empty::Skipped)
+            .await
+    }
+
+    /// Takes back the other folders' sheets, and heeds the tombstones among them.
+    async fn take_in_sheets(&self, round: u64) -> Result<(), Problem> {
+        self.open_bids(round).await?;
+        let sheets = self
+            .client
+            .sheets(round)
+            .await
+            .map_err(anyhow::Error::from)?;
+        let series = sheets.iter().map(|it| it.sheet.sheet.header.series());
+        let found = BTreeSet::from_iter(series.flat_map(|it| &it.tombstones));
+        if !found.is_empty() {
+            let has_ended = |name: &str| found.contains(&self.client.tombstone_of(name));
+            self.standing.supersede_if(has_ended).await?;
+        }
+        Ok(())
+    }
+
+    /// As [`Self::sign_chosen`], but it takes over in any case.
+    pub(super) async fn sign_plan(
+        &self,
+        window: Window,
+        expected: &[StandingBid],
+        choose: impl Fn(&[Bid]) -> Vec<Order> + Send + 'static,
+        empty: Empty,
+    ) -> Result<Signed, Problem> {
         self.prepare_to_sign(window).await?;
         // From here on we outrank every other process, so the folder must have all that they have saved.
-        self.open_bids(window.round).await?;
+        self.take_in_sheets(window.round).await?;
 
         let all = self.standing.lock().await;
         let _alone = self.signing.write().await;
         // A sheet is reported only once it is durable.
         self.client.flush().await.map_err(anyhow::Error::from)?;
-        let (orders, over_quota) = self.choose_within_quota(window, choose).await?;
-        if orders.is_empty() {
+        let counted = self
+            .client
+            .counted(window)
+            .await
+            .map_err(anyhow::Error::from)?;
+        let (orders, over_quota) = self.choose_within_quota(window, &counted, choose).await?;
+        if orders.is_empty() && empty == Empty::Skipped {
             return Ok(Signed::Nothing(over_quota));
         }
         // If another process has taken over again, its bids are not in the folder.
         if *all != expected || !self.client.has_reserved(window) {
             return Ok(Signed::Overtaken);
         }
-        let signing = self.client.submit_standing(window, orders);
+        let signing = self.client.submit_standing(&counted, orders);
         match self.client.unless_unanswered(TIMEOUT, signing).await {
             Ok(_) => Ok(Signed::Something),
             Err(Error::Orders(mut wrong)) => Err(Problem::invalid(wrong.swap_remove(0).1)),
@@ -294,9 +345,14 @@ impl Bidder {
     async fn choose_within_quota(
         &self,
         window: Window,
+        counted: &Counted,
         choose: impl Fn(&[Bid]) -> Vec<Order> + Send + 'static,
     ) -> Result<(Vec<Order>, Option<Refusal>)> {
-        let held = self.bids_in_folder(window.round).await?;
+        // The party has withdrawn from every auction by hand.
+        if counted.has_floor() {
+            return Ok((Vec::new(), None));
+        }
+        let held = self.counted_bids(counted, window.round).await;
         let mut orders = self.host.compute(move || choose(&held)).await;
         // Withdrawals have a quota of their own.
         if orders.iter().all(|order| order.value.is_none()) {

@@ -1,7 +1,7 @@
 //! Bidding as far as the party's quota allows.
 //!
-//! A party is told a strict quota beforehand. Any other it learns when the operators object to a sheet. That sheet
-//! may still count, so only bids in its own slots are sent again, and they add nothing to what is at stake.
+//! A party is told a strict quota beforehand. Any other it learns when the operators object to a sheet. The next plan
+//! replaces that sheet.
 
 use bulkhead_client::{Order, Progress};
 use bulkhead_primitives::Window;

@@ -14,6 +14,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -22,6 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Each is compared with every auction of every round.
 const STANDING_BIDS_MAX: usize = 500;
 const NAME_BYTES_MAX: usize = 100;
+const SUPERSEDED: &str = "it has been removed or changed since this folder was copied; remove it here too, or save it again";
 
 type Shared = State<Arc<AgentContext>>;
 
@@ -73,6 +75,9 @@ async fn list_standing_bids(State(context): Shared) -> Result<Json<Vec<StandingR
         let mut hindrance = None;
         let state = if standing.is_expired(bidder.client.exchange_time()) {
             StandingState::Expired
+        } else if standing.is_superseded {
+            hindrance = Some(SUPERSEDED.into());
+            StandingState::Hindered
         } else if standing.won >= standing.terms.wins_max {
             StandingState::Full
         } else if standing.uncounted_round < open.round {
@@ -172,6 +177,8 @@ async fn put_standing_bid(
         won_by_round: Vec::new(),
         refoundings: Some(bidder.refoundings()),
         last_unmarked_round: None,
+        edition: Some(bidder.host.rng().random()),
+        is_superseded: false,
         last_live_round: None,
     };
     if standing.is_expired(bidder.client.exchange_time()) {
@@ -204,10 +211,21 @@ async fn put_standing_bid(
     arrival.turn(None).await?;
     bidder.standing.look_again();
     let _placing = bidder.standing.placing.lock().await;
+    let before = bidder.standing.lock().await.clone();
+    let before = before.into_iter().find(|it| it.name == standing.name);
     bidder.amend_open_bids(&edit, false).await?;
+    // If no open bid was at stake, its copies are yet to be stopped.
+    if let Some(before) = before.filter(|it| it.is_narrowed_by(&standing.terms)) {
+        let is_same = |it: &StandingBid| it.tombstone_name() == before.tombstone_name();
+        if bidder.standing.lock().await.iter().any(is_same) {
+            bidder.stop_copies_of(&before.name).await?;
+            bidder.tombstones.give_time_to_save(&bidder.host).await;
+        }
+    }
     let all = bidder.standing.lock().await;
     let (next, kept) = edit(&all)?;
     bidder.standing.replace(all, next).await?;
+    bidder.tombstones.note_addition();
     bidder.standing.look_again();
     Ok(Json(kept).into_response())
 }
@@ -238,6 +256,9 @@ fn with_standing_bid(
         return Err(Problem::new(StatusCode::CONFLICT, advice));
     }
     earlier.terms = standing.terms.clone();
+    if std::mem::take(&mut earlier.is_superseded) {
+        earlier.edition = standing.edition;
+    }
     let changed = earlier.clone();
     Ok((next, changed))
 }
@@ -257,8 +278,14 @@ async fn remove_standing_bid(
     let bidder = context.bidder().await?;
     arrival.turn(None).await?;
     let all = bidder.standing.lock().await;
-    let next = all.iter().filter(|it| it.name != name).cloned().collect();
-    let all = bidder.standing.replace(all, next).await?;
+    let (removed, next): (Vec<_>, Vec<_>) = all.iter().cloned().partition(|it| it.name == name);
+    let tombstones = &bidder.tombstones;
+    tombstones
+        .add(removed.iter().map(StandingBid::tombstone_name))
+        .await?;
+    bidder.standing.replace(all, next.clone()).await?;
     bidder.standing.look_again();
-    Ok(Json(all.clone()))
+    drop(arrival);
+    tombstones.give_time_to_save(&bidder.host).await;
+    Ok(Json(next))
 }

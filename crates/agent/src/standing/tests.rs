@@ -46,6 +46,8 @@ fn standing(changes: Value) -> StandingBid {
         won_by_round: Vec::new(),
         refoundings: Some(0),
         last_unmarked_round: None,
+        edition: Some(0),
+        is_superseded: false,
         last_live_round: None,
     }
 }
@@ -375,29 +377,6 @@ fn a_folder_that_has_missed_later_auctions_or_a_higher_cap_bids_in_the_same_slot
     }
     let of_all = BTreeSet::from_iter((0..40).flat_map(|party| drawn(&capped(1), party, 10)));
     assert_eq!(of_all, BTreeSet::from_iter(0..6));
-}
-
-#[test]
-#[should_panic(expected = "4 bids may count under a cap of 2")]
-fn folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet() {
-    let full = standing(json!({"wins_max": 0, "limits": {"origin": {"contains": "Norfolk"}}}));
-    let all = [standing(json!({"wins_max": 2})), full];
-    let both = &drawn(&all, 0, 10) | &drawn(&all[..1], 0, 10);
-    let count = both.len();
-    assert!(count <= 2, "{count} bids may count under a cap of 2");
-}
-
-#[test]
-#[should_panic(expected = "4 bids may count under a cap of 2")]
-fn folders_that_follow_other_auctions_keep_a_cap_beside_hidden_sheets() {
-    let all = [standing(json!({"wins_max": 2}))];
-    let mut both = BTreeSet::new();
-    for first_followed in [0, 5] {
-        let orders = orders_among(ten_loads().split_off(first_followed), &all, &[]);
-        both.extend(orders.iter().map(|it| it.auction));
-    }
-    let count = both.len();
-    assert!(count <= 2, "{count} bids may count under a cap of 2");
 }
 
 #[test]

@@ -18,26 +18,36 @@ use std::{
     collections::BTreeSet,
     io::{self, Write},
     os::unix::net::UnixStream,
+    path::PathBuf,
 };
 
 /// Starts an agent of the carrier that has one standing bid, and hears only what `hearing` leaves of each reply.
+/// `terms` may be a list, for several.
 async fn standing_on(
     exchange: &Exchange,
     machine: &Machine,
     home: &Path,
-    mut terms: Value,
+    terms: Value,
     hearing: fn(Reply) -> Option<Reply>,
 ) -> Arc<Bidder> {
     let boot = || start_hearing(exchange, machine, home, hearing);
-    terms["limits"] = json!({});
-    terms["expires"] = "2999-01-01T00:00:00Z".into();
-    let all =
-        json!([{"name": "all", "terms": terms, "won": 0, "uncounted_round": 0, "refoundings": 0}]);
-    let file = boot().await.archive.standing_bids_file();
-    let real_disk = tokio::runtime::Builder::new_current_thread().build();
-    let writing = files::write_checked(file, &all);
-    real_disk.unwrap().block_on(writing).unwrap();
+    let standing = |(name, mut terms): (u32, Value)| {
+        if terms["limits"].is_null() {
+            terms["limits"] = json!({});
+        }
+        terms["expires"] = "2999-01-01T00:00:00Z".into();
+        json!({"name": name.to_string(), "terms": terms, "won": 0, "uncounted_round": 0, "refoundings": 0, "edition": 0})
+    };
+    let all = terms.as_array().cloned().unwrap_or(vec![terms]);
+    let all = Value::from_iter((0..).zip(all).map(standing));
+    write(boot().await.archive.standing_bids_file(), &all);
     boot().await
+}
+
+fn write(file: PathBuf, content: &Value) {
+    let real_disk = tokio::runtime::Builder::new_current_thread().build();
+    let writing = files::write_checked(file, content);
+    real_disk.unwrap().block_on(writing).unwrap();
 }
 
 fn offers(wins_max: u32) -> Value {
@@ -51,34 +61,70 @@ async fn saved_auctions(agent: &Bidder) -> BTreeSet<u64> {
     saved.map(|it| it["auction"].as_u64().unwrap()).collect()
 }
 
-#[test]
-fn folders_that_see_none_of_each_others_sheets_bid_in_the_same_auctions() {
+/// How many auctions the party wins, if folders with these standing bids take turns and see none of each other's sheets.
+/// Each may follow only the auctions with some miles.
+fn wins_of_blind_folders(folders: Vec<(Value, Option<[u64; 2]>)>) -> usize {
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async {
+            let auctions = (0..60).map(|it| vec![SHIPPER.to_word(), it % 4]);
             let setup = Setup {
-                auctions: vec![vec![SHIPPER.to_word(), 100]; 60],
+                auctions: auctions.collect(),
                 ..Setup::default()
             };
             let exchange = Exchange::set_up(world, setup).await;
+            let reserves = (0..60).map(|it| terms(it, 500)).collect();
+            let shipper = exchange.client(SHIPPER).await;
+            shipper.submit(WINDOW, reserves).await.unwrap();
             let hide_sheets = |mut reply| {
                 if let Reply::MySheets { sheets, .. } = &mut reply {
                     sheets.clear();
                 }
                 Some(reply)
             };
-            let mut all = BTreeSet::new();
-            for name in ["first", "second", "third"] {
+            for (number, (terms, followed)) in folders.into_iter().enumerate() {
                 let home = tempfile::tempdir().unwrap();
-                let machine = exchange.world.machine(name);
-                let agent = standing_on(&exchange, &machine, home.path(), offers(2), hide_sheets);
+                let machine = exchange.world.machine(&format!("folder-{number}"));
+                if let Some(miles) = followed {
+                    let agent = start_hearing(&exchange, &machine, home.path(), Some).await;
+                    write(agent.archive.following_file(), &json!({"miles": miles}));
+                }
+                let agent = standing_on(&exchange, &machine, home.path(), terms, hide_sheets);
                 let agent = agent.await;
                 exchange.world.sleep(TIMEOUT).await;
-                all.extend(saved_auctions(&agent).await);
+                assert_eq!(saved_auctions(&agent).await.len(), 2);
                 machine.crash();
             }
-            assert_eq!(all.len(), 2);
-        });
+            let results = exchange.results(&shipper).await;
+            results
+                .iter()
+                .filter(|(_, it)| it[0]["winner"] == "carrier-0")
+                .count()
+        })
+}
+
+#[test]
+fn folders_that_see_none_of_each_others_sheets_win_a_cap_once() {
+    assert_eq!(wins_of_blind_folders(vec![(offers(2), None); 3]), 2);
+}
+
+/// Finding 1323. A standing bid that is full keeps the other off its auctions.
+#[test]
+fn folders_with_other_standing_bids_keep_a_cap_though_neither_ever_sees_the_others_sheet() {
+    let beside_full = |miles: [u64; 2]| {
+        let mut full = offers(0);
+        full["limits"] = json!({"miles": {"one_of": miles}});
+        (json!([offers(2), full]), None)
+    };
+    let count = wins_of_blind_folders(vec![beside_full([0, 1]), beside_full([2, 3])]);
+    assert_eq!(count, 2, "{count} bids count under a cap of 2");
+}
+
+#[test]
+fn folders_that_follow_other_auctions_keep_a_cap_beside_hidden_sheets() {
+    let folders = [[0, 1], [2, 3]].map(|miles| (offers(2), Some(miles)));
+    let count = wins_of_blind_folders(folders.into());
+    assert_eq!(count, 2, "{count} bids count under a cap of 2");
 }
 
 #[test]

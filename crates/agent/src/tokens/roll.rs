@@ -15,19 +15,17 @@ struct Roll {
     hashes: BTreeSet<String>,
 }
 
-/// The tokens' hashes, of which a copy has none. `None` if there is no such file.
-pub fn read_blocking(path: &Path) -> Result<Option<BTreeSet<String>>> {
+/// The tokens' hashes. A copy has none, and nor has a folder without the file, which may be an older backup.
+pub fn read_blocking(path: &Path) -> Result<BTreeSet<String>> {
     let roll: Roll = match files::read_checked_blocking(path) {
         Ok(Some(roll)) => roll,
-        Ok(None) => return Ok(None),
         Err(error) if error.is::<io::Error>() => return Err(error),
-        // The usual advice, to remove a damaged file, would put every token in force.
-        Err(_) => return Ok(Some(BTreeSet::new())),
+        Ok(None) | Err(_) => return Ok(BTreeSet::new()),
     };
     if roll.file != platform::identity(path)? {
-        return Ok(Some(BTreeSet::new()));
+        return Ok(BTreeSet::new());
     }
-    Ok(Some(roll.hashes))
+    Ok(roll.hashes)
 }
 
 pub fn write_blocking(path: &Path, hashes: BTreeSet<String>) -> Result<()> {

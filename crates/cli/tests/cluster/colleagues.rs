@@ -2,7 +2,7 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, PageKey, plaintext, without_a_cluster},
+    agent::{Agent, PageKey, close, plaintext, without_a_cluster},
     bulkhead, example, files_in,
 };
 use serde_json::{Value as Json, json};
@@ -209,13 +209,53 @@ fn no_backup_brings_a_revoked_token_back() {
     assert_eq!(statuses(), [200, 401]);
     let held = &agent.ask("GET /v1/tokens", "").1["held"];
     assert_eq!(*held, json!([{"name": "leaves", "read_only": false}]));
-
-    // This is how the previous release left a folder.
-    assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
     drop(running);
-    let roll = files.iter().find(|it| it.ends_with("tokens-in-force.json"));
-    fs::remove_file(roll.unwrap()).unwrap();
+}
+
+/// Finding 2111. A snapshot of the file system keeps each file's identity, so the folder cannot notice it.
+#[test]
+fn no_snapshot_brings_a_revoked_token_back() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let _operators = Running::up(bulkhead("up {} {}", &[&folder.path(), &example("lane")]));
+    let agent = Agent::at(folder.path().join("bidders/carrier-0"));
+    let running = share(&agent);
+    let both = ["stays", "leaves"].map(|name| Colleague::new(&agent, name, false));
+    let statuses = || both.each_ref().map(|it| it.ask("GET /v1/status", b"").0);
+    close(folder.path(), "lane");
+    agent.until("/v1/rounds/0/results", |it| it[0].is_object());
+    assert_eq!(statuses(), [200, 200]);
+    drop(running);
+
+    // The files are put aside and come back as they were, while copies serve in their place.
+    let party_folder = files_in(&agent.home)
+        .into_iter()
+        .find(|it| it.ends_with("tokens.json"));
+    let party_folder = party_folder.unwrap().parent().unwrap().to_owned();
+    let snapshot = folder.path().join("snapshot");
+    fs::rename(&party_folder, &snapshot).unwrap();
+    let mut copy = Command::new("cp");
+    copy.arg("-a").args([&snapshot, &party_folder]).succeeds();
+    let running = share(&agent);
+    assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
+    let tombstones = party_folder.join("tombstones.json");
+    agent.until("/v1/status", |_| {
+        !fs::read_to_string(&tombstones).unwrap().contains("token ")
+    });
+    drop(running);
+    for _ in 0..5 {
+        close(folder.path(), "lane");
+    }
+    fs::remove_dir_all(&party_folder).unwrap();
+    fs::rename(&snapshot, &party_folder).unwrap();
+
+    // The first that the agent hears may be from the colleague who has left.
     let _running = share(&agent);
+    assert_eq!(
+        both[1].ask("GET /v1/status", b"").0,
+        401,
+        "the revoked token works"
+    );
     assert_eq!(statuses(), [200, 401]);
 }
 
@@ -263,7 +303,6 @@ fn a_backup_of_the_previous_release_that_keeps_times_brings_no_revoked_token_bac
 }
 
 #[test]
-#[should_panic(expected = "the revoked token works")]
 fn a_backup_of_the_previous_release_that_keeps_no_times_brings_no_revoked_token_back() {
     assert_stays_revoked("-f", true);
 }

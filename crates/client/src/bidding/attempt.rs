@@ -104,6 +104,7 @@ impl Attempt {
         for grant in &answer.drawn {
             if let Some(draw) = grant.draw()
                 && (draw.round, draw.stage) == (round, stage)
+                && draw.beside.is_some() == me.is_later_key(round)
                 && grant.mark() != mark
                 && self.drawn_by_others.max(draw.until) != self.drawn_by_others
             {

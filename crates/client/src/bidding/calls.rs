@@ -1,7 +1,7 @@
 //! The calls that have not returned yet. Each has a list of *needs*, which are met in order.
 
 use super::{
-    context::{CallId, Context, Effect, Outcome, Rejection},
+    context::{CallId, Context, Effect, Identity, Outcome, Rejection},
     outgoing::Outgoing,
     ranges::Ranges,
     recovery::{Awaited, Recovery},
@@ -102,6 +102,10 @@ impl Calls {
         let needs = [Need::Call(call)].into();
         let unread = BTreeSet::new();
         self.0.insert(id, Waiting { needs, unread });
+    }
+
+    pub fn has(&self, id: CallId) -> bool {
+        self.0.contains_key(&id)
     }
 
     pub fn cancel(&mut self, id: CallId) {
@@ -235,7 +239,7 @@ impl Waiting {
                 reserve_unless(ranges.drawn(window).covers(&expense), window, Some(expense))
             }
             Need::Call(Call::Stock(window, quota)) => {
-                Step::Becomes(vec![stock(window, quota, parts)])
+                Step::Becomes(vec![stock(window, quota, parts, &context.me)])
             }
             Need::Call(Call::Recover(window, patience)) => {
                 if recovery.has_all_sheets(window, ranges, &context.me) {
@@ -275,8 +279,8 @@ fn await_reading(window: Window, mut awaited: Awaited, patience: Patience) -> St
 }
 
 /// Rows are drawn ahead once for each window.
-fn stock(window: Window, quota: Quota, parts: &mut Parts) -> Need {
-    let expense = Expense::nothing(quota, parts.register.of(window).spent);
+fn stock(window: Window, quota: Quota, parts: &mut Parts, me: &Identity) -> Need {
+    let expense = Expense::nothing(quota, window, parts.register, me);
     let drawn = parts.ranges.drawn(window);
     let was_stocked = mem::replace(&mut drawn.is_stocked, true);
     let need = drawn.need(window, &expense, Margin::Affordable, Rows::default());
@@ -302,6 +306,7 @@ fn plan(submission: &Arc<Submission>) -> Vec<Need> {
     let limits_bids = |quota: Option<Quota>| quota.is_some_and(|it| it.bids != u64::MAX);
     let is_limited = match submission.content {
         Content::Bids(..) => limits_bids(strict_quota),
+        Content::Notice(..) => false,
         _ => strict_quota.is_some_and(|it| it.postings != u64::MAX),
     };
     if submission.naming.is_some() {

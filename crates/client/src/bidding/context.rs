@@ -5,7 +5,10 @@ use super::{
     records::JournalRecord,
 };
 use crate::{
-    known_shards::KnownShards, later_key::FormerPadKeys, observer::Event, sheet::SheetWithValues,
+    known_shards::KnownShards,
+    later_key::{FormerPadKeys, is_of_present_key},
+    observer::Event,
+    sheet::SheetWithValues,
 };
 use bulkhead_host::Rng;
 use bulkhead_primitives::{
@@ -17,7 +20,7 @@ use bulkhead_protocol::{
     incarnation::{NewIncarnation, Scope},
     ledger::FormerKey,
     motion::Program,
-    sheet::SheetId,
+    sheet::{Header, SheetId},
     timing,
     versions::VersionRange,
 };
@@ -43,6 +46,16 @@ impl Identity {
     /// The ledger's height when the key replaced another, or 0.
     pub fn first_height(&self) -> u64 {
         self.former_keys.last().map_or(0, |it| it.until_height)
+    }
+
+    /// Whether our key has signed this sheet of the party's.
+    pub fn has_signed(&self, header: &Header) -> bool {
+        is_of_present_key(header, &self.former_keys, self.key.public())
+    }
+
+    /// Whether the party had another key when the round opened.
+    pub fn is_later_key(&self, round: u64) -> bool {
+        FormerKey::signing(&self.former_keys, round).is_some()
     }
 
     /// The party's intake shard.
@@ -108,6 +121,9 @@ pub(crate) enum Durable {
 /// Later calls have higher ones.
 pub(crate) type CallId = u64;
 
+/// The call that the machine makes of itself. It is below all others, so it makes no request's range fresh.
+pub(crate) const OWN_CALL: CallId = 0;
+
 /// How a call has ended. One that signs nothing has the default.
 #[derive(Default)]
 pub(crate) struct Outcome {
@@ -125,6 +141,10 @@ pub(crate) enum Rejection {
 }
 
 impl Rejection {
+    pub(super) fn out_of_versions() -> Self {
+        Self::of([0], "this process has run out of versions for the window")
+    }
+
     pub(super) fn of(orders: impl IntoIterator<Item = usize>, reason: &str) -> Self {
         Self::Orders(
             orders

@@ -71,6 +71,10 @@ struct Pending {
 pub(super) enum Milestone {
     /// t + 1 operators have refused it, for whatever reason.
     TurnedAway,
+    /// An operator says that it has no room for a withdrawal. `is_sure` once t + 1 do.
+    LacksRoom {
+        is_sure: bool,
+    },
     /// It lacks only its prospect.
     Receipted,
     /// Party seals have struck it, and it is to be signed under the next key.
@@ -418,6 +422,18 @@ impl Fates {
             pending.objected = Some(objection);
             context.append(window.round, JournalRecord::Objection(*id, objection));
         }
+        let lacks_room = |it| {
+            matches!(
+                it,
+                Refusal::OverSheetQuota(_) | Refusal::OverWithdrawalQuota(_)
+            )
+        };
+        if lacks_room(reason) && pending.sheet.sheet.header.only_withdraws() {
+            let objectors = pending.refusals.values().filter(|it| lacks_room(**it));
+            let is_sure = objectors.count() >= one_honest;
+            self.milestones
+                .push((Milestone::LacksRoom { is_sure }, *id, window));
+        }
         // Fewer than t + 1 could all be cheaters, who would then talk us out of a good bid.
         match pending.objection(one_honest, Refusal::is_final) {
             Some(Refusal::Forgotten) => self.settle(id, Fate::Forgotten, context),
@@ -509,6 +525,18 @@ impl Fates {
         }
     }
 
+    pub fn outlook(&self, id: &SheetId) -> Outlook {
+        let Some(known) = self.known.get(id) else {
+            return Outlook::Open;
+        };
+        match known.verdict.map(|it| it.fate) {
+            Some(Fate::Saved | Fate::Contested) => Outlook::Counts,
+            Some(Fate::Refused(_) | Fate::Forgotten) => Outlook::Fails,
+            None if self.pending[&known.position].objected.is_some() => Outlook::Fails,
+            None => Outlook::Open,
+        }
+    }
+
     pub fn has_pending(&self) -> bool {
         !self.pending.is_empty()
     }
@@ -540,10 +568,20 @@ impl Fates {
                 receipts,
                 objection: pending.and_then(objection),
                 fate,
+                is_replaced: false,
             }
         };
         of_round.map(progress).collect()
     }
+}
+
+/// What a sheet is likely to come to, from the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Outlook {
+    Counts,
+    Open,
+    /// It is refused, or the operators object to it.
+    Fails,
 }
 
 /// How far a sheet is known to have come.

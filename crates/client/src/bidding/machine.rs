@@ -1,9 +1,10 @@
 //! The machine itself, which hands each input to its part, and each part's findings to the next.
 
 use super::{
-    calls::{Call, Calls, Parts},
-    context::{CallId, Context, Durable, Effect, Job, JobId},
-    fates::{Fates, Milestone, Status},
+    calls::{Call, Calls, Parts, Patience},
+    context::{CallId, Context, Durable, Effect, Job, JobId, OWN_CALL},
+    fates::{Fates, Milestone, Outlook, Status},
+    merging::{Merging, is_mergeable},
     names::{NamedRequest, Names, SentTerms},
     outgoing::Outgoing,
     ranges::Ranges,
@@ -23,7 +24,7 @@ use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{Committee, Instant, OperatorId, SeedEpoch, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
-    sheet::{Refusal, SheetId},
+    sheet::{Header, Refusal, SheetId},
     timing,
     versions::Mark,
 };
@@ -77,6 +78,7 @@ pub(crate) struct Bidding {
     rivals: Rivals,
     fates: Fates,
     rekeying: Rekeying,
+    merging: Merging,
     successors: Successors,
     /// These have become durable since the last step, and share a frame.
     durable: Vec<Arc<SheetWithValues>>,
@@ -150,14 +152,15 @@ impl Bidding {
     /// Does all that the inputs so far and the time call for. It signs no call but this one.
     pub fn advance(&mut self, signing: Option<CallId>, context: &mut Context) {
         self.send_durable(context);
-        self.pass_on_milestones();
+        self.pass_on_milestones(context);
         for (id, prospect) in self.rivals.advance(self.open, &mut self.ranges, context) {
             self.fates.set_prospect(&id, prospect, context);
         }
-        self.pass_on_milestones();
+        self.pass_on_milestones(context);
         self.sign_under_next_key(context);
         self.reservations
             .hold_back(self.rivals.holds_back_reserving(), context);
+        self.merge_withdrawals(context);
         let mut parts = Parts {
             register: &mut self.register,
             ranges: &mut self.ranges,
@@ -184,6 +187,41 @@ impl Bidding {
             self.fates
                 .settle(&struck.id, Fate::Refused(Refusal::Revoked), context);
         }
+    }
+
+    fn merge_withdrawals(&mut self, context: &mut Context) {
+        let calendar = self.calendar.as_ref();
+        let due = (self.merging).due(calendar, &self.register, &self.fates, context);
+        let Some(merger) = due else {
+            return self.calls.cancel(OWN_CALL);
+        };
+        let window = merger.window();
+        let me = &context.me;
+        let mut need = None;
+        if merger.needs_range() && !self.ranges.has_range(window, me) {
+            need = Some(Call::Range(window));
+        } else if merger.needs_range()
+            && !self.recovery.has_all_sheets(window, &mut self.ranges, me)
+        {
+            // Another folder may have bid again since, and that must stand.
+            need = Some(Call::Recover(window, Patience::Endless));
+        }
+        if let Some(call) = need {
+            if !self.calls.has(OWN_CALL) {
+                self.calls.add(OWN_CALL, call);
+            }
+            return;
+        }
+        let range = self.ranges.ours(me.shard(window));
+        let merged = merger.sign(range, &self.register, context);
+        tracing::info!(
+            path = "withdrawals-merged",
+            sheets = merger.sheets.len(),
+            "the operators have no other room"
+        );
+        self.merging.note_signed(&merger, &merged, context.now);
+        let followed = Vec::from_iter(merger.sheets.iter().map(|it| it.id));
+        self.send_successor(merged, None, &followed, context);
     }
 
     /// Sends a sheet that stands in for these.
@@ -329,16 +367,48 @@ impl Bidding {
         context.effects.push(Effect::Submit { sheets, questions });
     }
 
-    fn pass_on_milestones(&mut self) {
+    fn pass_on_milestones(&mut self, context: &Context) {
         for (milestone, id, window) in self.fates.take_milestones() {
-            self.outgoing.note_answered(&id, window);
+            if !matches!(milestone, Milestone::LacksRoom { .. }) {
+                self.outgoing.note_answered(&id, window);
+            }
             match milestone {
+                Milestone::LacksRoom { is_sure } => self.note_no_room(&id, is_sure, context),
                 Milestone::TurnedAway => {}
                 Milestone::Receipted => self.rivals.press(&id),
                 Milestone::KeyReplaced => self.rekeying.add(self.fates.sheet(&id).cloned()),
-                Milestone::Settled => self.rivals.forget(&id, window),
+                Milestone::Settled => {
+                    self.rivals.forget(&id, window);
+                    if self.has_disowned(&id, context) {
+                        self.register.note_disowned(window);
+                    }
+                }
             }
         }
+    }
+
+    fn note_no_room(&mut self, id: &SheetId, is_sure: bool, context: &Context) {
+        let Some(sheet) = self.fates.sheet(id) else {
+            return;
+        };
+        // With operators away, one objection can keep a sheet from being saved. But it may be a cheater's.
+        let doubt = context.timeout(timing::HEARTBEAT);
+        let due = if is_sure {
+            context.now
+        } else {
+            context.now + doubt
+        };
+        if is_mergeable(sheet, context) && !self.successors.has(id) {
+            self.merging.add(sheet.clone(), due);
+        }
+    }
+
+    /// Whether the sheet is saved, and has our key disown all earlier ones.
+    fn has_disowned(&self, id: &SheetId, context: &Context) -> bool {
+        let header = self.fates.sheet(id).map(|it| &it.sheet.header);
+        let disowns = |it: &Header| it.series().disowns && it.series().earlier_signers == 0;
+        header.is_some_and(|it| disowns(it) && context.me.has_signed(it))
+            && self.fates.outlook(id) == Outlook::Counts
     }
 
     fn take_reading(
@@ -459,6 +529,7 @@ impl Bidding {
             self.reservations.next_due(),
             self.outgoing.next_due(),
             self.rivals.next_due(),
+            self.merging.next_due(),
         ];
         dues.into_iter()
             .flatten()
@@ -513,6 +584,6 @@ impl Bidding {
 
     /// How many bids count against the window's strict quota.
     pub fn spent_bids(&self, window: Window) -> u64 {
-        self.register.of(window).spent.bids
+        self.register.of(window).spent().bids
     }
 }

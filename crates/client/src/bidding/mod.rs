@@ -15,13 +15,14 @@
 //! | `outgoing` | when a sheet is journaled, and first sent |
 //! | `rivals`, `precedence` | whether another process of the party may outrank it |
 //! | `fates`, `resends`, `receipt_room` | what the operators' answers come to, and when to ask again |
-//! | `rekeying`, `successors` | which sheet stands in for one that cannot be saved |
+//! | `rekeying`, `merging`, `successors` | which sheet stands in for one that cannot be saved |
 
 mod attempt;
 mod calls;
 mod context;
 mod fates;
 mod machine;
+mod merging;
 mod names;
 mod outgoing;
 mod precedence;
@@ -42,7 +43,9 @@ mod submission;
 mod successors;
 
 pub(crate) use calls::{Call, Patience};
-pub(crate) use context::{CallId, Context, Effect, Identity, Job, JobId, Outcome, Rejection, Work};
+pub(crate) use context::{
+    CallId, Context, Effect, Identity, Job, JobId, OWN_CALL, Outcome, Rejection, Work,
+};
 pub(crate) use fates::Status;
 pub(crate) use machine::{Bidding, Input};
 pub use names::RequestName;
@@ -54,5 +57,6 @@ pub(crate) use signing::{
     bids::BidDraft,
     postings::PostDraft,
     signer::{Value, WindowKeys},
+    withdrawals::Notice,
 };
 pub(crate) use submission::{Content, LIGHT_ORDERS, Submission};

@@ -64,11 +64,6 @@ impl NameMark {
         Self(Digest::of("mark of a name", &(key.expose_seed(), naming)))
     }
 
-    /// That of all the sheets which the party's standing bids have signed, on any folder.
-    pub fn of_standing_bids(key: &SecretKey) -> Self {
-        Self(Digest::of("mark of standing bids", &key.expose_seed()))
-    }
-
     pub fn put_on(self, mut salt: [u8; 16]) -> [u8; 16] {
         let (random, tag) = salt.split_at_mut(8);
         tag.copy_from_slice(&Digest::of("marked salt", &(self.0, &*random)).0[..8]);

@@ -158,7 +158,9 @@ pub(super) fn passed_floor(sheets: &[Arc<SheetWithValues>], ranges: &Ranges) -> 
             // This is the round whose range would have given the version.
             let round = match subject {
                 Subject::Terms(_) => sheet.window().round.saturating_sub(1),
-                Subject::Slot(..) | Subject::Posting(_) => sheet.window().round,
+                Subject::Slot(..) | Subject::Posting(_) | Subject::Floor | Subject::Plan => {
+                    sheet.window().round
+                }
             };
             let floor = ranges.floor(round);
             if version.saturating_sub(floor) > versions::RANGE {

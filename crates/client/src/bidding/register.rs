@@ -4,7 +4,7 @@ use super::{
     names::{Names, Versioned},
     records::JournalRecord,
 };
-use crate::sheet::{Origin, SheetWithValues};
+use crate::sheet::{Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
     draws::Rows,
@@ -18,7 +18,7 @@ use std::{
 };
 
 /// An auction, an input, and one of the party's slots for that input.
-type SlotId = (AuctionId, u8, u8);
+pub(super) type SlotId = (AuctionId, u8, u8);
 /// A sheet, and an index among its bids or among its terms.
 type InSheet = (Arc<SheetWithValues>, usize);
 
@@ -36,8 +36,17 @@ pub(super) struct Signed {
     pub sheets: BTreeSet<SheetId>,
     /// Those of other folders.
     pub taken_back: Vec<Arc<SheetWithValues>>,
-    /// What counts against a strict quota.
-    pub spent: Rows,
+    /// What counts against a strict quota, of the round's own key and of later ones.
+    spent_by_key: [Rows; 2],
+    /// Whether our key has disowned the earlier ones, in a sheet that is saved.
+    pub is_disowned: bool,
+    /// The highest.
+    pub floor: u64,
+    /// Of the plans.
+    pub highest_serial: u64,
+    /// Of the bids and the floors.
+    pub highest_bid_version: u64,
+    pub last_resorts: Vec<Arc<SheetWithValues>>,
     bids: BTreeMap<SlotId, Vec<InSheet>>,
     /// By reference.
     postings: BTreeMap<u64, Vec<(Posting, SheetId)>>,
@@ -86,7 +95,23 @@ impl Register {
             signed.taken_back.push(sheet.clone());
         }
         let header = &sheet.sheet.header;
-        signed.spent = signed.spent.saturating_add(signed.rows_of(header));
+        let rows = signed.rows_of(header);
+        let spent = signed.spent_like(header);
+        *spent = spent.saturating_add(rows);
+        let series = header.series();
+        signed.floor = series.floor.max(signed.floor);
+        if let Some(plan) = &series.plan {
+            signed.highest_serial = plan.serial.max(signed.highest_serial);
+        }
+        let versions = header
+            .bids
+            .iter()
+            .map(|it| it.version)
+            .chain([series.floor]);
+        signed.highest_bid_version = versions.fold(signed.highest_bid_version, u64::max);
+        if series.is_last_resort {
+            signed.last_resorts.push(sheet.clone());
+        }
         for (index, bid) in header.bids.iter().enumerate() {
             let slot = signed.bids.entry((bid.auction, bid.input, bid.slot));
             let versions = slot.or_insert_with(|| Vec::with_capacity(1));
@@ -107,7 +132,14 @@ impl Register {
     pub fn note_followed(&mut self, sheet: &SheetWithValues) {
         if let Some(signed) = self.windows.get_mut(&sheet.window()) {
             let rows = signed.rows_of(&sheet.sheet.header);
-            signed.spent = signed.spent.saturating_sub(rows);
+            let spent = signed.spent_like(&sheet.sheet.header);
+            *spent = spent.saturating_sub(rows);
+        }
+    }
+
+    pub fn note_disowned(&mut self, window: Window) {
+        if let Some(signed) = self.windows.get_mut(&window) {
+            signed.is_disowned = true;
         }
     }
 
@@ -141,6 +173,41 @@ impl Register {
 }
 
 impl Signed {
+    /// What counts against a strict quota.
+    pub fn spent(&self) -> Rows {
+        let [of_first_key, of_later_keys] = self.spent_by_key;
+        if self.is_disowned {
+            return of_later_keys;
+        }
+        of_first_key.saturating_add(of_later_keys)
+    }
+
+    fn spent_like(&mut self, header: &Header) -> &mut Rows {
+        &mut self.spent_by_key[usize::from(header.later_key().is_some())]
+    }
+
+    /// Those that have had a row.
+    pub fn slots(&self) -> impl Iterator<Item = SlotId> {
+        self.bids.keys().copied()
+    }
+
+    /// The sheets that have a higher version of a slot or a posting.
+    pub fn above(&self, subject: Subject, version: u64) -> Vec<SheetId> {
+        match subject {
+            Subject::Slot(auction, input, slot) => {
+                let rows = self.bids((auction, input, slot)).iter();
+                let higher = rows.filter(|(it, row)| it.sheet.header.bids[*row].version > version);
+                higher.map(|(it, _)| it.id).collect()
+            }
+            Subject::Posting(reference) => {
+                let rows = self.postings(reference).iter();
+                let higher = rows.filter(|(it, _)| it.version > version);
+                higher.map(|(_, id)| *id).collect()
+            }
+            Subject::Terms(_) | Subject::Floor | Subject::Plan => Vec::new(),
+        }
+    }
+
     /// Each version in one slot.
     pub fn bids(&self, slot: SlotId) -> &[InSheet] {
         self.bids.get(&slot).map_or(&[], Vec::as_slice)

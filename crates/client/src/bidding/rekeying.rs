@@ -91,6 +91,10 @@ impl Rekeying {
         let genesis = me.roster.genesis_of(header.shard.window);
         let mut renamed = header.clone();
         renamed.name_later_key(&next.public().to_bytes());
+        let mut series = header.series().clone();
+        // Its rows were drawn by the former key, so they go if that is disowned.
+        series.earlier_signers = series.earlier_signers.saturating_add(1);
+        renamed.set_series(series);
         let mut secret = sealed.to_vec();
         if !secret.is_empty() {
             // A pad comes off as it goes on.

@@ -245,7 +245,11 @@ impl Rivals {
             let highest = highest.entry(subject).or_default();
             *highest = version.max(*highest);
         }
-        let is_outranked = |(subject, version)| highest.get(&subject) >= Some(&version);
+        let is_outranked = |(subject, version)| {
+            let floor = highest.get(&Subject::Floor);
+            let is_withdrawn = matches!(subject, Subject::Slot(..)) && floor > Some(&version);
+            is_withdrawn || highest.get(&subject) >= Some(&version)
+        };
         for (id, sheet) in sheets {
             if sheet.versions().any(is_outranked) {
                 self.contest(&sheet, ranges);

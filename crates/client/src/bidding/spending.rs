@@ -8,9 +8,10 @@
 //! not signed is lost when it ends. It draws ahead only half of what its party can still afford to lose,
 //! so no number of restarts takes anything from the quota itself.
 
+use super::{context::Identity, register::Register};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
-    draws::{Draw, Need, Rows},
+    draws::{Draw, Drawer, Need, Rows},
     limits::{QUOTAS_MAX, Quota},
     sheet::Refusal,
 };
@@ -23,13 +24,31 @@ pub(crate) struct Expense {
     spent: Rows,
     /// Only of the kinds that the quota limits.
     rows: Rows,
+    drawer: Drawer,
 }
 
 impl Expense {
     /// What it takes to sign nothing yet.
-    pub fn nothing(quota: Quota, spent: Rows) -> Self {
-        let rows = Rows::default();
-        Self { quota, spent, rows }
+    pub(super) fn nothing(
+        quota: Quota,
+        window: Window,
+        register: &Register,
+        me: &Identity,
+    ) -> Self {
+        let signed = register.of(window);
+        let drawer = if signed.is_disowned {
+            Drawer::Disowner
+        } else if me.is_later_key(window.round) {
+            Drawer::LaterKey(Rows::default())
+        } else {
+            Drawer::FirstKey
+        };
+        Self {
+            quota,
+            spent: signed.spent(),
+            rows: Rows::default(),
+            drawer,
+        }
     }
 
     /// Fails if one more sheet with these rows does not fit. It must then never leave this process.
@@ -120,6 +139,7 @@ impl Drawn {
             from,
             rows,
             margin: rows.saturating_sub(expense.rows.saturating_sub(self.unsigned)),
+            drawer: expense.drawer,
             ceiling: Rows {
                 bids: bids.saturating_mul(QUOTAS_MAX),
                 postings: postings.saturating_mul(QUOTAS_MAX),

@@ -13,6 +13,7 @@ use super::{
         postings::{self, PostDraft},
         signer::{Signer, Signing, WindowKeys},
         terms,
+        withdrawals::{self, Notice},
     },
     spending::Expense,
 };
@@ -34,6 +35,8 @@ pub(crate) struct Submission {
     pub mark: Option<NameMark>,
     /// This call and all later ones were made after the request had begun.
     pub first_call: Option<CallId>,
+    /// Only for standing bids: the earlier sheets of theirs that stay.
+    pub kept_serials: Option<Vec<u64>>,
     pub content: Content,
 }
 
@@ -49,6 +52,7 @@ pub(crate) enum Content {
     },
     /// Postings whose terms are saved.
     AfterTerms(SeedEpoch, Arc<SentTerms>),
+    Notice(SeedEpoch, Notice),
 }
 
 /// Why nothing has been sent.
@@ -68,6 +72,8 @@ impl Submission {
     /// Whether we choose some version, or the caller has given one that could lie above a range.
     pub(super) fn needs_range(&self) -> bool {
         match &self.content {
+            Content::Bids(..) if self.kept_serials.is_some() => true,
+            Content::Notice(_, notice) => matches!(notice, Notice::Floor),
             Content::Bids(_, drafts) => drafts
                 .iter()
                 .any(|it| it.needs_version || it.bid.version > versions::RANGE),
@@ -148,7 +154,7 @@ impl Submission {
                 sheets,
                 posts.iter().map(|it| Subject::Posting(it.reference)),
             ),
-            Content::AfterTerms(..) => None,
+            Content::AfterTerms(..) | Content::Notice(..) => None,
         }
     }
 
@@ -170,7 +176,8 @@ impl Submission {
             _ => (self.window, self.strict_quota),
         };
         if let Some(quota) = strict_quota {
-            let expense = expense_of(&signing, quota, register.of(window))?;
+            let nothing = Expense::nothing(quota, window, register, &context.me);
+            let expense = expense_of(&signing, nothing, register.of(window))?;
             // Sheets that are hidden from us may have used the rest, and the party would overdraw.
             if !ranges.drawn(window).take(&expense) {
                 let orders = signing.orders_by_sheet.into_values().flatten();
@@ -230,18 +237,15 @@ impl Submission {
                 Origin::Chosen(range)
             }
         };
-        let mut signer = Signer {
-            me: &context.me,
-            register,
-            random: &mut context.random,
-            floor: range.floor,
-            mark: self.mark,
-            signing: Signing::default(),
-        };
+        let mut signer = Signer::new(register, range, self.mark, context);
         let mut awaiting_terms = None;
         match &self.content {
             Content::Bids(keys, drafts) => {
-                bids::sign(&mut signer, keys, drafts, chosen_in(window))?
+                let kept = self.kept_serials.as_deref();
+                bids::sign(&mut signer, keys, drafts, kept, chosen_in(window))?
+            }
+            Content::Notice(epoch, notice) => {
+                withdrawals::sign_notice(&mut signer, window, *epoch, notice, chosen_in(window))?
             }
             Content::Postings(epoch, posts) => {
                 let versioned =
@@ -290,8 +294,11 @@ impl Submission {
 }
 
 /// Fails if the fresh sheets do not fit the quota.
-fn expense_of(signing: &Signing, quota: Quota, signed: &Signed) -> Result<Expense, Rejection> {
-    let mut expense = Expense::nothing(quota, signed.spent);
+fn expense_of(
+    signing: &Signing,
+    mut expense: Expense,
+    signed: &Signed,
+) -> Result<Expense, Rejection> {
     for fresh in &signing.fresh {
         if let Err(refusal) = expense.add(signed.rows_of(&fresh.sheet.header)) {
             let orders = signing.orders_by_sheet.get(&fresh.id).into_iter().flatten();

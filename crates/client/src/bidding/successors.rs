@@ -1,4 +1,4 @@
-//! Sheets that others stand in for: rule R8 of `docs/protocol/inputs.md`.
+//! Sheets that others stand in for: rules R8 and Q10 of `docs/protocol/inputs.md`.
 //!
 //! A caller is told what became of its request, and not of the sheet that first carried it. So a ticket follows
 //! its sheet's *successor*, and the lists leave out a sheet that has one.
@@ -19,6 +19,10 @@ impl Successors {
     /// False if the sheet had one already.
     pub fn add(&mut self, sheet: SheetId, successor: SheetId) -> bool {
         self.0.insert(sheet, successor).is_none()
+    }
+
+    pub fn has(&self, sheet: &SheetId) -> bool {
+        self.0.contains_key(sheet)
     }
 
     /// The sheet whose fate is that of this one's request.

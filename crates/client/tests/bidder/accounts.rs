@@ -43,12 +43,21 @@ async fn open_account(exchange: &Exchange) -> (RecoveryCode, AccountRecord) {
 }
 
 async fn open_account_with(exchange: &Exchange, quota: Quota) -> (RecoveryCode, AccountRecord) {
+    open_account_as(exchange, "carrier", ACME.role, quota).await
+}
+
+async fn open_account_as(
+    exchange: &Exchange,
+    name: &str,
+    role: u8,
+    quota: Quota,
+) -> (RecoveryCode, AccountRecord) {
     let mandate = Mandate {
         key: key_of("registrar").public().clone(),
         first_number: ACME.number,
         budget: vec![RoleBudget {
-            name: "carrier".into(),
-            role: ACME.role,
+            name: name.into(),
+            role,
             parties: 1,
             quota,
         }],
@@ -69,7 +78,7 @@ async fn open_account_with(exchange: &Exchange, quota: Quota) -> (RecoveryCode, 
             company: "Acme".into(),
             ..Profile::default()
         }),
-        new_roles: vec!["carrier".into()],
+        new_roles: vec![name.into()],
         apply_to: Some("lane".into()),
         ..adding("phone")
     };
@@ -77,7 +86,7 @@ async fn open_account_with(exchange: &Exchange, quota: Quota) -> (RecoveryCode, 
     let registrar = registry(exchange, key_of("registrar"));
     let view = registrar.registrar("lane").await.unwrap();
     let mut accepted = registrar.accept(&view, vec![application]).await.unwrap();
-    assert_eq!(accepted[0].memberships[0].party, ACME);
+    assert_eq!(accepted[0].memberships[0].party, Party { role, ..ACME });
     (code, accepted.remove(0).record)
 }
 
@@ -107,7 +116,7 @@ async fn start(
     Ok((Client::start(host, config).await?, pads))
 }
 
-async fn private_outputs(client: &Client, window: Window) -> Vec<(u32, Json)> {
+pub async fn private_outputs(client: &Client, window: Window) -> Vec<(u32, Json)> {
     let published = client.results(window, &Focus::OWN).await.unwrap();
     let show = |ending: &Ending| match ending {
         Ending::Result { private, .. } => json!(private),

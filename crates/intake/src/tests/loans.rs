@@ -174,35 +174,3 @@ fn it_takes_hundreds_of_flooders_to_deny_a_modest_loan_and_thousands_for_a_small
     }
     assert_eq!(borrow(1, 256), 9);
 }
-
-#[test]
-fn withdrawals_one_by_one_borrow_no_bids_or_postings() {
-    let quota = Quota {
-        bids: 40,
-        postings: 40,
-        sheets: 50,
-        ..BASIC
-    };
-    let any = Summary::of(&Bench::new(0).sheet(0, 1), 1);
-    let mut loans = Loans::new(Pool::NONE);
-    let mut lend = |only_withdraws, bids, postings| {
-        let summary = Summary {
-            later_key: None,
-            version_height: 0,
-            only_withdraws,
-            bids: [(0, bids)].into(),
-            postings,
-            ..any.clone()
-        };
-        loans.lend(&summary, &[], quota)
-    };
-    assert!(lend(false, 40, 40));
-    for row in 0..40 {
-        assert!(lend(true, 1, 0), "bid {row} cannot be withdrawn");
-        assert!(lend(true, 0, 1), "posting {row} cannot be withdrawn");
-    }
-    assert!(!lend(true, 1, 0) && !lend(true, 0, 1));
-    // They took the 32 sheets that come on top, and 48 of the quota's own.
-    assert!(lend(false, 0, 0));
-    assert!(!lend(false, 0, 0) && !lend(true, 0, 0));
-}

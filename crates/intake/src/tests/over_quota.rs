@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     limits::Quota,
     motion::Change,
     posting::Posting,
+    series::Series,
     sheet::Bid,
     terms::{PostingId, Terms},
 };
@@ -192,16 +193,16 @@ fn a_party_has_its_quota_of_bids_in_each_clearing_shard_and_no_more_in_any() {
 fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
     let bench = Bench::new(0);
     let mut usage = Usage::default();
-    let mut send = |only_withdraws, bids: u64, postings: u64| {
+    let kinds = [bench.sheet(0, 0), withdrawal(&bench, 0, 0)];
+    let mut send = |only_withdraws: bool, bids: u64, postings: u64| {
         let summary = Summary {
             later_key: None,
             version_height: 0,
-            only_withdraws,
             bids: [(0, bids as u16)].into(),
             postings: postings as u32,
-            ..Summary::of(&bench.sheet(0, 0), 1)
+            ..Summary::of(&kinds[usize::from(only_withdraws)], 1)
         };
-        let room = usage.check_room(&summary, Allowance::RECEIPTS, &bench.ledger);
+        let room = usage.check_receipt(&summary, &bench.ledger);
         room.map(|()| usage.add(&summary))
     };
     assert_eq!(send(false, QUOTA.bids, QUOTA.postings), Ok(()));
@@ -224,15 +225,10 @@ fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
         send(true, 0, 2),
         Err(Refusal::OverWithdrawalQuota(QUOTA.postings))
     );
-    // One party may have half of the spare sheets, which are a quarter of the capacity.
-    let spare = fixtures::CAPACITY.sheets / 8;
-    for _ in 1..QUOTA.sheets + spare {
-        assert_eq!(send(true, 0, 0), Ok(()));
+    for _ in 1..QUOTA.withdrawal_sheets() + fixtures::CAPACITY.sheets / 8 {
+        assert_eq!(send(true, 1, 0), Ok(()));
     }
-    assert_eq!(
-        send(true, 0, 0),
-        Err(Refusal::OverSheetQuota(2 * QUOTA.sheets + spare))
-    );
+    assert_eq!(send(true, 1, 0), Err(Refusal::OverSheetQuota(QUOTA.sheets)));
 }
 
 #[test]
@@ -355,21 +351,40 @@ fn spare_sheets_are_bounded_and_take_nothing_from_a_quota() {
         };
         (0..).take_while(is_saved).count() as u64
     };
-    let own = QUOTA.all_sheets();
-    assert_eq!([0, 1].map(&mut flood), [fixtures::CAPACITY.sheets / 4, own]);
+    let own = QUOTA.withdrawal_sheets();
+    assert_eq!(
+        [0, 1].map(&mut flood),
+        [own + fixtures::CAPACITY.sheets / 8, own]
+    );
+    for version in 0..QUOTA.sheets {
+        let sheet = bench.sheet(0, version);
+        bench.submit(&sheet, 0..7);
+        assert!(bench.is_saved(&sheet));
+    }
 }
 
 #[test]
-#[should_panic(expected = "a saved bid cannot be withdrawn")]
 fn each_saved_bid_can_be_withdrawn_alone_after_a_flood_of_withdrawals() {
     let mut bench = Bench::new(0);
     for version in 0..fixtures::CAPACITY.sheets / 4 {
-        bench.submit(&withdrawal(&bench, 1, version), 0..7);
+        for flooder in [1, 2] {
+            bench.submit(&withdrawal(&bench, flooder, version), 0..7);
+        }
     }
     bench.submit(&bench.sheet(0, 0), 0..7);
     for version in 1..=QUOTA.bids {
-        let sheet = withdrawal(&bench, 0, version);
+        let mut sheet = withdrawal(&bench, 0, version);
         bench.submit(&sheet, 0..7);
+        // As a client does.
+        if bench.refusals.contains_key(&bench.id(&sheet)) {
+            sheet.header.set_series(Series {
+                is_last_resort: true,
+                ..Series::default()
+            });
+            let genesis = bench.ledger.roster().genesis();
+            sheet = Sheet::sign(sheet.header, sheet.sealed, genesis, &bidder_key(party(0)));
+            bench.submit(&sheet, 0..7);
+        }
         assert!(bench.is_saved(&sheet), "a saved bid cannot be withdrawn");
     }
 }

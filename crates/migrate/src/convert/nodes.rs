@@ -6,6 +6,7 @@ use bulkhead_control::{message::Published, migration::VaultContents};
 use bulkhead_intake::JournalRecord;
 use bulkhead_primitives::Signed;
 use bulkhead_protocol::{
+    draws::Draw,
     genesis::SignedGenesis,
     record::{Carry, Record},
     results::{AuctionResult, Publication},
@@ -67,7 +68,14 @@ pub fn intake_record(old: journals::IntakeRecord) -> JournalRecord<'static> {
 
 /// A grant of versions, which its party has signed.
 pub fn reservation(old: old::versions::Reservation) -> Reservation {
-    same(&(old.number, old.nonce, old.draw, old.signature))
+    let draw = old.draw.map(|it| Draw {
+        round: it.round,
+        stage: it.stage,
+        from: same(&it.from),
+        until: same(&it.until),
+        beside: None,
+    });
+    same(&(old.number, old.nonce, draw, old.signature))
 }
 
 /// Its publication still names the old record's size.

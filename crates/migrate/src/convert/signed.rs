@@ -53,6 +53,7 @@ fn header(old: old::sheet::Header) -> Header {
         postings: same(&old.postings),
         terms: same(&old.terms),
         carried: same(&old.carried),
+        series: None,
     }
 }
 

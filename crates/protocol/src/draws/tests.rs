@@ -76,6 +76,7 @@ impl Committee {
             from: Rows::default(),
             rows,
             margin: Rows::default(),
+            drawer: Drawer::FirstKey,
             ceiling: CEILING,
         };
         let scope = Scope::of(shard());
@@ -212,6 +213,7 @@ fn a_cheater_cannot_make_up_a_draw() {
         from: Rows::default(),
         rows: CEILING,
         margin: Rows::default(),
+        drawer: Drawer::FirstKey,
         ceiling: CEILING,
     };
     let other_key = bidder_key(party(1));

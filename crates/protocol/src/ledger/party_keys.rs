@@ -54,6 +54,18 @@ impl FormerKey {
         }
     }
 
+    /// How many of the party's keys come before a sheet's signer, among those that may sign in this round.
+    pub fn place(
+        former_keys: &[Self],
+        present: &PublicKey,
+        round: u64,
+        later_key: Option<&KeyBytes>,
+    ) -> usize {
+        let mut later = Self::later(former_keys, present, round);
+        let place = later_key.and_then(|named| later.position(|it| it.to_bytes() == *named));
+        place.map_or(0, |it| it + 1)
+    }
+
     /// The one among a party's that opens its outputs in a window. `None` if that is its present key.
     pub fn reading(former_keys: &[Self], window: Window) -> Option<&PublicKey> {
         let former = former_keys.iter().find(|it| window < it.until_window)?;

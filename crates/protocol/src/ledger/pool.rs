@@ -36,13 +36,6 @@ impl Ledger {
         let capacity = deployment.former_capacity(round);
         capacity.unwrap_or(deployment.capacity).sheets / 4
     }
-
-    /// The most sheets of one party for which an operator gives receipts.
-    pub fn sheets_max(&self, deployment: &Deployment, ceiling: Quota, round: u64) -> u64 {
-        let own = ceiling.all_sheets();
-        let with_spare = own.saturating_add(self.spare_sheets(deployment, round) / 2);
-        own.max(with_spare.min(PARTY_SEAL_SHEETS_MAX))
-    }
 }
 
 impl Deployment {

@@ -3,7 +3,7 @@
 use super::{Mark, Reservation, Reserved, VersionRange};
 use crate::{
     appeal::{Answer, Appeal, Grant},
-    draws::Rows,
+    draws::{Draw, Rows},
     incarnation::{Incarnation, Scope},
     ledger::{Deployment, Ledger, OPEN_ROUNDS},
 };
@@ -16,7 +16,8 @@ use std::{
 };
 
 /// For each party, the highest grant, and the highest to any process but that one's. The same goes for
-/// the furthest draw of each kind of row, in each window that may be open.
+/// the furthest draw of each kind of row, in each window that may be open, for the round's own key
+/// and for later ones.
 ///
 /// That is enough to show each process its highest rival, whatever it has reserved itself since.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -42,15 +43,16 @@ fn worth_keeping(grants: &[&Reservation]) -> BTreeSet<usize> {
     keep_highest(&|grant| Some(grant.number));
 
     let draws = grants.iter().filter_map(|grant| grant.draw);
-    let windows: BTreeSet<_> = draws.map(|draw| draw.window()).collect();
-    let latest_round = windows.last().map_or(0, |(round, _)| *round);
-    for window in windows {
-        if latest_round - window.0 >= OPEN_ROUNDS {
+    let stretch_of = |draw: &Draw| (draw.window(), draw.beside.is_some());
+    let stretches: BTreeSet<_> = draws.map(|draw| stretch_of(&draw)).collect();
+    let latest_round = stretches.last().map_or(0, |((round, _), _)| *round);
+    for stretch @ ((round, _), _) in stretches {
+        if latest_round - round >= OPEN_ROUNDS {
             continue;
         }
         for kind in 0..Rows::default().kinds().len() {
             keep_highest(&|grant| {
-                let draw = grant.draw.filter(|draw| draw.window() == window)?;
+                let draw = grant.draw.filter(|draw| stretch_of(draw) == stretch)?;
                 Some(draw.until.kinds()[kind])
             });
         }
@@ -136,7 +138,7 @@ impl GrantPage {
         let deployment = ledger.deployment(deployment);
         self.grants.retain(|(party, grant)| {
             let admission = deployment.and_then(|it| it.admission(*party));
-            grant.fits(scope, ledger)
+            grant.fits(*party, scope, ledger)
                 && admission.is_some_and(|it| {
                     grant.is_of_party(ledger.roster(), scope, &it.key, &it.former_keys)
                 })
@@ -293,7 +295,7 @@ impl Grants {
         if let Some(wanted) = wanted
             && (since..=ledger.height()).contains(&wanted.height())
             && Some(wanted.number) > last
-            && wanted.fits(self.scope, ledger)
+            && wanted.fits(party, self.scope, ledger)
         {
             self.granted.add(party, &wanted);
         }

@@ -29,7 +29,7 @@ use crate::{
     incarnation::{Incarnation, NewIncarnation, Scope},
     ledger::{FormerKey, Ledger},
 };
-use bulkhead_primitives::{Digest, PublicKey, Roster, Signature, Signed};
+use bulkhead_primitives::{Digest, Party, PublicKey, Roster, Signature, Signed};
 use serde::{Deserialize, Serialize};
 
 /// A version has 32 bits for a height, these for a count at that height, and [`RANGE_BITS`].
@@ -101,15 +101,26 @@ impl Reservation {
     }
 
     /// Otherwise a party could have a worker keep the draws of any number of stages, and a thief
-    /// could draw the rows of rounds that come after its time.
-    pub(crate) fn fits(&self, scope: Scope, ledger: &Ledger) -> bool {
+    /// could draw the rows of rounds that come after its time, or those of a later key.
+    pub(crate) fn fits(&self, party: Party, scope: Scope, ledger: &Ledger) -> bool {
         let (Some(draw), Scope::Shard { deployment, .. }) = (self.draw, scope) else {
             return true;
         };
         let deployment = ledger.deployment(deployment);
         deployment.is_some_and(|it| {
-            draw.stage < it.program.form.stages && draw.round < it.first_future_round()
+            let former_keys = it.admission(party).map_or(&[][..], |it| &it.former_keys);
+            draw.stage < it.program.form.stages
+                && draw.round < it.first_future_round()
+                && self.draws_as_its_key_may(former_keys)
         })
+    }
+
+    fn draws_as_its_key_may(&self, former_keys: &[FormerKey]) -> bool {
+        let Some(draw) = self.draw.filter(|it| it.beside.is_some()) else {
+            return true;
+        };
+        let first = former_keys.iter().find(|it| draw.round < it.until_round);
+        first.is_some_and(|it| self.height() >= it.until_height)
     }
 
     /// Whether the party with this key has asked for it, and no operator has made it up.
@@ -134,7 +145,8 @@ impl Reservation {
             .iter()
             .find(|it| self.height() < it.until_height);
         let former = former.filter(|it| self.draw.is_some_and(|draw| draw.round < it.until_round));
-        self.verify(roster, scope, former.map_or(key, |it| &it.key))
+        self.draws_as_its_key_may(former_keys)
+            && self.verify(roster, scope, former.map_or(key, |it| &it.key))
     }
 
     /// That of the process which has asked for it.
@@ -160,10 +172,15 @@ pub(crate) fn reservation_digest(
     nonce: [u8; 16],
     draw: Option<Draw>,
 ) -> Digest {
-    Digest::of(
+    let stretch = draw.map(|it| (it.round, it.stage, it.from, it.until));
+    let digest = Digest::of(
         "reservation of versions",
-        &(genesis, scope, number, nonce, draw),
-    )
+        &(genesis, scope, number, nonce, stretch),
+    );
+    match draw.and_then(|it| it.beside) {
+        Some(beside) => Digest::of("reservation of a later key", &(digest, beside)),
+        None => digest,
+    }
 }
 
 /// A worker's answer to a party that asks for a reservation.

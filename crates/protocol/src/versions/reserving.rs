@@ -75,7 +75,7 @@ impl Reserving {
     }
 
     /// Asks for no height below that at which the party has got our key. Its former keys' reservations are all
-    /// lower, but we draw beyond theirs.
+    /// lower, but their draws count.
     pub fn after(mut self, former_keys: &[FormerKey]) -> Self {
         let height = former_keys.last().map_or(0, |it| it.until_height);
         self.former_keys = former_keys.to_vec();

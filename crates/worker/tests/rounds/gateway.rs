@@ -162,6 +162,7 @@ impl<'a> Caller<'a> {
             postings: Vec::new(),
             terms: Vec::new(),
             carried: None,
+            series: None,
         };
         Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))
     }

@@ -82,6 +82,54 @@ fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() 
 }
 
 #[test]
+fn an_owner_disowns_a_thief_and_withdraws_everything() {
+    let market = Market::with_rule("lane");
+    let run = |words: &str| market.run(words).succeeds();
+    let desk = run(&format!("bidder desk init {NEW}"));
+    let appoint = format!("registrar lane {} carrier=1", desk.trim());
+    market.admin(&appoint).succeeds();
+    let code = run(&format!(
+        "account phone apply {NEW} --role carrier --company Ortiz"
+    ));
+    run("registrar desk accept phone/application.txt");
+    let listed = market.folder.path().join("listed.csv");
+    std::fs::write(&listed, "shipper,miles\nshipper-0,100\nshipper-0,200\n").unwrap();
+    market
+        .admin(&format!("list lane {} --round 0", listed.display()))
+        .succeeds();
+    let bid = |home, auction| {
+        let offer = r#"{"linehaul":400,"fuel":0,"transit":1}"#;
+        run(&format!(
+            "bidder {home} bid offers {auction} {offer} --round 0"
+        ))
+    };
+    bid("phone", 0);
+    assert!(
+        market
+            .run("bidder phone disown")
+            .fails()
+            .contains("no removed device")
+    );
+    let recovery = format!("account laptop recover laptop {NEW}");
+    market.with_code(&code, &recovery).succeeds();
+    bid("laptop", 1);
+    let replaced = || {
+        run("bidder laptop sheets --round 0")
+            .matches(r#""replaced":true"#)
+            .count()
+    };
+    assert_eq!(replaced(), 0);
+    assert_eq!(run("bidder laptop disown").matches("saved").count(), 2);
+    assert_eq!(replaced(), 1);
+    run("bidder laptop withdraw-all --round 0");
+    assert_eq!(replaced(), 2);
+
+    close(&market.folder.path().join("cluster"), "lane");
+    assert!(!run("bidder laptop results --round 0").contains(r#""auction":"#));
+    run("bidder laptop audit");
+}
+
+#[test]
 fn a_replaced_recovery_code_opens_nothing_and_the_devices_go_on() {
     let market = Market::open();
     market.admin(&market.appointment("carrier=1")).succeeds();

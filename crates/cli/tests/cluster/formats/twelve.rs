@@ -4,7 +4,6 @@ use crate::{
     Expect, Turn,
     agent::Agent,
     disaster::forget_witnesses,
-    files_in,
     processes::until,
     refounding::{Site, killed_and_repeated},
 };
@@ -37,13 +36,6 @@ fn unpack() -> (TcpListener, Site) {
         .args(["-xf", ARCHIVE])
         .current_dir(&folder)
         .succeeds();
-    // The folders stand for ones that are upgraded in place. With the archive's time, this file
-    // would show them to be a restored backup, whose tokens are held.
-    for file in files_in(folder.path()) {
-        if file.ends_with("tokens.json") {
-            Command::new("touch").arg(file).succeeds();
-        }
-    }
     (receiver.into_inner().unwrap(), Site(folder))
 }
 
@@ -139,6 +131,8 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let _running = agents.each_ref().map(Agent::start);
     let [shipper, away, reader, ..] = &agents;
     assert_the_webhook_goes_on(&site, shipper, &receiver);
+    // Nothing tells that release's folder from a backup, so its tokens are held.
+    assert_eq!(shipper.ask("POST /v1/tokens/dispatch/resume", "").0, 200);
     assert_answers_as_before(&site, "stored");
 
     let refusal = site

@@ -1,5 +1,6 @@
 //! A standing bid's cap through second folders, changes, quotas and groups.
 
+mod backups;
 mod by_hand;
 
 use crate::{

@@ -312,6 +312,7 @@ fn post(first_call: Option<CallId>) -> Call {
         terms: BTreeMap::new(),
     };
     Call::Submit(Arc::new(Submission {
+        kept_serials: None,
         mark: None,
         window: WINDOW,
         strict_quota: None,

@@ -1,10 +1,19 @@
 //! Giving bids their versions, and putting them into as few sheets as can be.
 
 use super::signer::{Signer, Value, WindowKeys};
-use crate::{bidding::context::Rejection, sheet::Origin};
+use crate::{
+    bidding::context::Rejection,
+    sheet::{Origin, SheetWithValues},
+};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::sheet::Bid;
-use std::collections::BTreeMap;
+use bulkhead_protocol::{
+    series::{Plan, Series},
+    sheet::Bid,
+};
+use std::{collections::BTreeMap, iter, sync::Arc};
+
+const WITHDRAWN_ABOVE: &str =
+    "this slot was withdrawn under a version above all that can be given; give none";
 
 /// An order as the sender's program has left it. Its version may be still to choose.
 pub(crate) struct BidDraft {
@@ -21,11 +30,12 @@ struct Row<'a> {
     orders: Vec<usize>,
 }
 
-/// `chosen` is the origin of a sheet in which we choose a version.
+/// `chosen` is the origin of a sheet in which we choose a version. Standing bids have `kept_serials`.
 pub(in crate::bidding) fn sign(
     signer: &mut Signer,
     keys: &WindowKeys,
     drafts: &[BidDraft],
+    kept_serials: Option<&[u64]>,
     chosen: Origin,
 ) -> Result<(), Rejection> {
     let slot_of =
@@ -57,10 +67,26 @@ pub(in crate::bidding) fn sign(
     }
 
     let rows_max = signer.rows_max::<Bid>();
-    for rows in piles.values().flat_map(|pile| pile.chunks(rows_max)) {
+    let mut sheets = Vec::from_iter(piles.values().flat_map(|pile| pile.chunks(rows_max)));
+    let mut kept = kept_serials.map(<[_]>::to_vec);
+    if kept.is_some() && sheets.is_empty() {
+        sheets.push(&[]);
+    }
+    let mut serial = signer.register.of(keys.window).highest_serial;
+    for rows in sheets {
         let mut header = signer.header(keys.window, keys.epoch);
         header.bids = rows.iter().map(|row| row.bid).collect();
-        let has_chosen = rows.iter().any(|row| row.draft.needs_version);
+        // Any of a plan's sheets may be the highest that counts, so each names all before it.
+        if let Some(kept) = &mut kept {
+            let next = signer.version_after(serial, iter::empty());
+            serial = next.ok_or_else(Rejection::out_of_versions)?;
+            header.set_series(Series {
+                plan: Some(Plan::new(serial, kept.iter().copied())),
+                ..header.series().clone()
+            });
+            kept.push(serial);
+        }
+        let has_chosen = kept.is_some() || rows.iter().any(|row| row.draft.needs_version);
         let origin = if has_chosen { chosen } else { Origin::Given };
         let values = rows.iter().map(|row| row.draft.value.as_ref());
         let sheet = signer.encrypt_and_sign(header, values, &keys.pad_keys, origin);
@@ -78,20 +104,13 @@ fn add_row<'a>(
     neighbours: &mut Vec<Row<'a>>,
 ) -> Result<(), Rejection> {
     let mut bid = draft.bid;
-    let earlier = signer
-        .register
-        .of(window)
-        .bids((bid.auction, bid.input, bid.slot));
+    let slot = (bid.auction, bid.input, bid.slot);
+    let known = signer.register.of(window);
+    let earlier = known.bids(slot);
     if draft.needs_version {
         // A value that has not changed gets a new version too, or everybody would see that.
-        let signed = earlier
-            .iter()
-            .map(|(it, index)| it.sheet.header.bids[*index].version);
-        let mut highest = signed.clone().max().unwrap_or(0);
-        for other in neighbours.iter() {
-            highest = highest.max(other.bid.version);
-        }
-        let Some(version) = signer.version_after(highest, signed) else {
+        let unsigned = neighbours.iter().map(|it| it.bid.version).max();
+        let Some(version) = signer.next_in_slot(window, slot, unsigned.unwrap_or(0)) else {
             return Err(Rejection::of([order], "this slot has run out of versions"));
         };
         bid.version = version;
@@ -113,6 +132,12 @@ fn add_row<'a>(
             other.orders.push(order);
             return Ok(());
         }
+    }
+    // The caller cannot know of these, and its bid would be saved and never count.
+    let is_merged =
+        |(it, _): &(Arc<SheetWithValues>, usize)| it.sheet.header.series().is_last_resort;
+    if !draft.needs_version && (bid.version < known.floor || earlier.iter().any(is_merged)) {
+        return Err(Rejection::of([order], WITHDRAWN_ABOVE));
     }
     let orders = vec![order];
     neighbours.push(Row { draft, bid, orders });

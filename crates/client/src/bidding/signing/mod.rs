@@ -4,3 +4,4 @@ pub(crate) mod bids;
 pub(crate) mod postings;
 pub(crate) mod signer;
 pub(crate) mod terms;
+pub(super) mod withdrawals;

@@ -85,7 +85,7 @@ pub(in crate::bidding) fn sign(signer: &mut Signer, epoch: SeedEpoch, versioned:
         header.postings = rows.iter().map(|row| row.posting.clone()).collect();
         signer.name_key_if_later(&mut header);
         let sheet = signer.sign(header, Bytes::new(), Vec::new(), versioned.origin);
-        signer.carries(sheet, rows.into_iter().flat_map(|row| row.posts));
+        signer.carries(sheet.id, rows.into_iter().flat_map(|row| row.posts));
     }
 }
 

@@ -2,10 +2,10 @@
 
 use crate::{
     bidding::{
-        context::Identity,
+        context::{Context, Identity},
         names::{NameMark, OrdersBySheet},
         precedence,
-        register::Register,
+        register::{Register, SlotId},
     },
     sheet::{Origin, SheetWithValues},
 };
@@ -14,9 +14,9 @@ use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{
-    ledger::FormerKey,
+    series::Series,
     sheet::{Header, SHEET_BYTES_MAX, Sheet, SheetId},
-    versions,
+    versions::{self, VersionRange},
 };
 use bytes::Bytes;
 use rand::RngExt;
@@ -57,7 +57,39 @@ pub(in crate::bidding) struct Signer<'a> {
     pub signing: Signing,
 }
 
-impl Signer<'_> {
+impl<'a> Signer<'a> {
+    /// `range` is ours in the window.
+    pub fn new(
+        register: &'a Register,
+        range: VersionRange,
+        mark: Option<NameMark>,
+        context: &'a mut Context,
+    ) -> Self {
+        Self {
+            me: &context.me,
+            register,
+            random: &mut context.random,
+            floor: range.floor,
+            mark,
+            signing: Signing::default(),
+        }
+    }
+
+    /// The next version of a slot, above `unsigned` too.
+    pub(super) fn next_in_slot(
+        &mut self,
+        window: Window,
+        slot: SlotId,
+        unsigned: u64,
+    ) -> Option<u64> {
+        let known = self.register.of(window);
+        let earlier = known.bids(slot).iter();
+        let signed = earlier.map(|(it, index)| it.sheet.header.bids[*index].version);
+        // A bid below a floor would be saved, and never count.
+        let highest = signed.clone().fold(unsigned.max(known.floor), u64::max);
+        self.version_after(highest, signed)
+    }
+
     /// The next version of a slot or a posting that has had this one. The highest version counts, and a
     /// second row under a used one would be equivocation. `signed` are the versions in known sheets.
     pub(super) fn version_after(
@@ -95,8 +127,8 @@ impl Signer<'_> {
     }
 
     /// One without rows.
-    pub(super) fn header(&mut self, window: Window, epoch: SeedEpoch) -> Header {
-        Header {
+    pub fn header(&mut self, window: Window, epoch: SeedEpoch) -> Header {
+        let mut header = Header {
             program: self.me.program.hash,
             epoch,
             shard: self.me.shard(window),
@@ -107,7 +139,14 @@ impl Signer<'_> {
             postings: Vec::new(),
             terms: Vec::new(),
             carried: None,
-        }
+            series: None,
+        };
+        // Operators give the second quota only to sheets that say so themselves.
+        header.set_series(Series {
+            disowns: self.register.of(window).is_disowned,
+            ..Series::default()
+        });
+        header
     }
 
     /// Signs a sheet that has one of these values for each row. A withdrawal has none.
@@ -133,13 +172,13 @@ impl Signer<'_> {
         let genesis = self.me.roster.genesis_of(header.shard.window);
         // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
         pad_keys.encrypt(&header.digest(genesis), &mut secret);
-        self.sign(header, secret.into(), json, origin)
+        self.sign(header, secret.into(), json, origin).id
     }
 
     /// The header must have all its plaintext.
     pub(super) fn name_key_if_later(&self, header: &mut Header) {
         // Operators would otherwise take a former key's pad off.
-        if FormerKey::signing(&self.me.former_keys, header.shard.window.round).is_some() {
+        if self.me.is_later_key(header.shard.window.round) {
             header.name_later_key(&self.me.key.public().to_bytes());
         }
     }
@@ -150,18 +189,18 @@ impl Signer<'_> {
         sealed: Bytes,
         values: Vec<Option<String>>,
         origin: Origin,
-    ) -> SheetId {
+    ) -> Arc<SheetWithValues> {
         let genesis = self.me.roster.genesis_of(header.shard.window);
         let sheet = Sheet::sign(header, sealed, genesis, &self.me.key);
         let id = sheet.id(genesis);
-        let sheet = SheetWithValues {
+        let sheet = Arc::new(SheetWithValues {
             id,
             sheet,
             values,
             origin,
-        };
-        self.signing.fresh.push(Arc::new(sheet));
-        id
+        });
+        self.signing.fresh.push(sheet.clone());
+        sheet
     }
 
     /// Notes that a sheet, whether fresh or earlier, carries these orders.

@@ -1,7 +1,8 @@
 //! What an owner can do in the rounds that were open when it shut a device out.
 
 use super::*;
-use bulkhead_client::RequestName;
+use crate::groups::{BY_DAY, trucks};
+use bulkhead_client::{Post, RequestName};
 use bulkhead_host::{Limits, LinkKind};
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
 use bulkhead_primitives::Digest;
@@ -23,6 +24,15 @@ async fn recover(
     let owner = registry(exchange, code.key());
     *record = owner.amend(code, record, amendment).await.unwrap().record;
     start(exchange, new, record).await.unwrap().0
+}
+
+/// In both rounds that are open.
+async fn disown(client: &Client) {
+    let tickets = client.disown().await.unwrap();
+    assert_eq!(tickets.len(), 2);
+    for ticket in tickets {
+        assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+    }
 }
 
 fn withdrawal(auction: u32) -> Order {
@@ -209,7 +219,6 @@ fn an_earlier_release_gets_no_list_of_an_open_window_that_it_would_misread() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's equivocation voids the owner's bid")]
 fn a_thief_that_has_equivocated_keeps_the_owner_from_no_auction() {
     test(|exchange| async move {
         let (code, mut record) = open_account(&exchange).await;
@@ -223,9 +232,9 @@ fn a_thief_that_has_equivocated_keeps_the_owner_from_no_auction() {
             assert_eq!(send(&thief, order).await, Fate::Saved);
         }
         let laptop = recover(&exchange, &code, &mut record, "laptop").await;
-        for auction in [0, 1] {
-            assert_eq!(send(&laptop, offer(auction, 400)).await, Fate::Saved);
-        }
+        assert_eq!(send(&laptop, offer(0, 400)).await, Fate::Saved);
+        disown(&laptop).await;
+        assert_eq!(send(&laptop, offer(1, 400)).await, Fate::Saved);
         exchange.admin.close(WINDOW).await;
         let outputs = private_outputs(&laptop, WINDOW).await;
         let wins = |auction| outputs.contains(&(auction, json!({"price": 500, "transit": 1})));
@@ -331,7 +340,6 @@ fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_withdrawal() {
 }
 
 #[test]
-#[should_panic(expected = "the thief has used up the owner's bids")]
 fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid() {
     test(|exchange| async move {
         let quota = Quota {
@@ -342,6 +350,7 @@ fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid() {
         let (thief, _) = start(&exchange, "phone", &record).await.unwrap();
         assert_eq!(send(&thief, offer(0, 1)).await, Fate::Saved);
         let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        disown(&laptop).await;
         let fate = exchange
             .world
             .host()
@@ -351,6 +360,135 @@ fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid() {
             fate,
             Some(Fate::Saved),
             "the thief has used up the owner's bids"
+        );
+    });
+}
+
+/// Its floor goes with its bids.
+#[test]
+fn disowning_leaves_nothing_of_a_thief() {
+    test_with_four_shards_too(Setup::default(), async |exchange| {
+        let (code, mut record) = open_account(&exchange).await;
+        set_reserves(&exchange, 500).await;
+        let (thief, _) = start(&exchange, "phone", &record).await.unwrap();
+        let floor = thief.withdraw_all(0).await.unwrap().remove(0);
+        assert_eq!(floor.verdict().await.unwrap().fate, Fate::Saved);
+        assert_eq!(send(&thief, offer(0, 1)).await, Fate::Saved);
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        disown(&laptop).await;
+        assert_eq!(send(&laptop, offer(1, 400)).await, Fate::Saved);
+        exchange.world.sleep(A_WHILE).await;
+        assert!(!laptop.counted(WINDOW).await.unwrap().has_floor());
+        exchange.admin.close(WINDOW).await;
+        let paid = (1, json!({"price": 500, "transit": 1}));
+        assert_eq!(private_outputs(&laptop, WINDOW).await, [paid]);
+    });
+}
+
+#[test]
+fn disowning_lists_none_of_a_thiefs_postings() {
+    test(async |exchange| {
+        let (code, mut record) =
+            open_account_as(&exchange, "shipper", SHIPPER.role, Quota::UNLIMITED).await;
+        let client_of = async |device: &str, record: &AccountRecord| {
+            let keys = AccountKeys::open(record, &key_of(device)).unwrap();
+            let config = Config {
+                key: keys.working_key("shipper"),
+                former_keys: keys.former_keys("shipper"),
+                ..exchange.config(SHIPPER)
+            };
+            let host = exchange.world.machine(device).boot();
+            Client::start(host, config).await.unwrap()
+        };
+        let load_of = |client: &Client, reference| Post {
+            parameters: Some(vec![client.party().to_word(), 100]),
+            ..load(reference, 100, None)
+        };
+        let thief = client_of("phone", &record).await;
+        assert_eq!(post(&thief, load_of(&thief, 1)).await, Fate::Saved);
+        let amendment =
+            Amendment::enrolling(&record, "laptop".into(), key_of("laptop").public(), true);
+        let owner = registry(&exchange, code.key());
+        record = owner.amend(&code, &record, amendment).await.unwrap().record;
+        let laptop = client_of("laptop", &record).await;
+        disown(&laptop).await;
+        assert_eq!(post(&laptop, load_of(&laptop, 2)).await, Fate::Saved);
+        exchange.admin.close(WINDOW).await;
+        let listed = laptop.postings(1).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.reference)), [2]);
+    });
+}
+
+/// Two lost disks of the thief's have drawn all of a strict quota, and its bids fill the operators' books.
+#[test]
+fn a_thief_that_has_drawn_everything_keeps_the_owner_from_no_bid() {
+    let setup = Setup {
+        source: BY_DAY,
+        quota: Quota {
+            bids: 4,
+            postings: 0,
+            ..Quota::UNLIMITED
+        },
+        ..Setup::default()
+    };
+    let quota = setup.quota;
+    crate::test_with(setup, async move |exchange| {
+        let (code, mut record) = open_account_with(&exchange, quota).await;
+        let machine = exchange.world.machine("phone");
+        for is_sent in [false, true] {
+            let (thief, _) = start(&exchange, "phone", &record).await.unwrap();
+            let none = Order {
+                value: Some(json!({"trucks": 0})),
+                ..trucks(0)
+            };
+            let ticket = thief.submit(WINDOW, vec![none; 4]).await.unwrap().remove(0);
+            if is_sent {
+                assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+            }
+            machine.wipe();
+        }
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        assert!(laptop.submit(WINDOW, vec![trucks(0)]).await.is_err());
+        disown(&laptop).await;
+        for _ in 0..4 {
+            assert_eq!(send(&laptop, trucks(0)).await, Fate::Saved);
+        }
+        assert!(laptop.submit(WINDOW, vec![trucks(0)]).await.is_err());
+        assert_eq!(
+            exchange.results(&laptop).await[0].1[0],
+            json!({"has_trucks": true})
+        );
+    });
+}
+
+/// No operator shows the first key's sheets here, so only its draws hold the later key back.
+#[test]
+fn a_later_key_that_has_not_disowned_shares_the_first_keys_draws() {
+    let setup = Setup {
+        source: BY_DAY,
+        quota: Quota {
+            bids: 4,
+            postings: 0,
+            ..Quota::UNLIMITED
+        },
+        ..Setup::default()
+    };
+    let quota = setup.quota;
+    crate::test_with(setup, async move |exchange| {
+        let (code, mut record) = open_account_with(&exchange, quota).await;
+        let signs_a_quota = async |client: Client, name| {
+            let outcome = client.submit(WINDOW, vec![trucks(0); 4]).await;
+            exchange.world.machine(name).wipe();
+            outcome.is_ok()
+        };
+        let (phone, _) = start(&exchange, "phone", &record).await.unwrap();
+        assert!(signs_a_quota(phone, "phone").await);
+        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
+        assert!(signs_a_quota(laptop, "laptop").await);
+        let (laptop, _) = start(&exchange, "laptop", &record).await.unwrap();
+        assert!(
+            !signs_a_quota(laptop, "laptop").await,
+            "the party could overdraw"
         );
     });
 }
@@ -391,7 +529,6 @@ fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
             verdict.is_some_and(|it| it.unwrap().fate == Fate::Saved)
         };
         assert!(is_saved(&thief, withdrawal(1)).await);
-        // This one stays, so the owner's withdrawal is no sweep.
         assert!(is_saved(&thief, offer(2, 1)).await);
         let mut price = 1;
         while is_saved(&thief, offer(0, price)).await {

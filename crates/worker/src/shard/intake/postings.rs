@@ -77,7 +77,7 @@ pub async fn submit_all(server: Arc<ShardServer>) -> Result<(), Error> {
 
 async fn submit(server: &ShardServer, shard: Shard) -> Result<Infallible, DiskError> {
     let worker = &server.worker;
-    let mut sheets = server.agreed_sheets(shard.window).await;
+    let mut sheets = server.agreed_sheets(shard.window).await?;
     sheets.retain(|sheet| sheet.summary().postings > 0);
     let mut pages = Vec::new();
     if !sheets.is_empty() {

@@ -10,7 +10,7 @@ use crate::{
     wire::{Greeting, Manifest, StreamId, Streamed},
 };
 use bulkhead_host::{DiskError, Host, Latest, Link, Sender, Spool, Spooled, Tasks};
-use bulkhead_intake::{AgreedSet, KeptSheet};
+use bulkhead_intake::{AgreedSet, KeptSheet, replaced_among};
 use bulkhead_primitives::{Party, Window, codec};
 use bulkhead_protocol::{
     ledger::Deployment, shards::Routing, shuffle::Fragment, terms::ListedPostings,
@@ -300,7 +300,8 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
         for sheet in sheets {
             splitter.add(&sheet, &routing)?;
         }
-        let left_out = agreed.map(|agreed| left_out(&agreed, splitter.sheets));
+        let left_out = agreed.map(|agreed| left_out(&agreed, splitter.sheets, &deployment));
+        let left_out = left_out.transpose()?;
         if let Some(left_out) = &left_out {
             splitter.add_overdrawn(left_out, &deployment, live.window.round);
         }
@@ -333,13 +334,18 @@ pub async fn routing_of(server: &ShardServer, window: Window) -> (Deployment, Ro
 }
 
 /// The numbers of the sheets that we hold and that do not count, rising: those in no sealed book, and
-/// those that are struck.
-fn left_out(agreed: &AgreedSet, held: u32) -> Arc<[u32]> {
+/// those that are struck or replaced.
+fn left_out(
+    agreed: &AgreedSet,
+    held: u32,
+    deployment: &Deployment,
+) -> Result<Arc<[u32]>, DiskError> {
+    let replaced = replaced_among(agreed.sheets.iter().map(|(_, it)| it), deployment)?;
     let mut counts = vec![false; held as usize];
-    for (number, _) in &agreed.sheets {
-        counts[*number as usize] = true;
+    for (number, sheet) in &agreed.sheets {
+        counts[*number as usize] = !replaced.contains(&sheet.id());
     }
-    (0..held)
+    Ok((0..held)
         .filter(|number| !counts[*number as usize])
-        .collect()
+        .collect())
 }

@@ -262,7 +262,7 @@ pub async fn cut_when_asked(server: Arc<ShardServer>) {
 
 async fn cut(server: Arc<ShardServer>, window: Window) -> Result<(), Error> {
     let listed = server.listed_postings(window).await;
-    let sheets = server.agreed_sheets(window).await;
+    let sheets = server.agreed_sheets(window).await?;
     let (deployment, routing) = routing_of(&server, window).await;
     let spool = server.worker.spool();
     let cut = move || AgreedPages::of(sheets, window, &deployment, &routing, listed, spool);

@@ -1,13 +1,14 @@
 //! A party has used up its sheets, and wants to take its bids back.
 
 use super::*;
-use crate::{Summary, quota::Usage, sweeps::KEPT_SEAL_PLACES};
+use crate::{Summary, quota::Usage};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     fixtures::{self, bidder_key, header, motion},
-    limits::{Capacity, Pool, Quota},
+    limits::{Capacity, LAST_RESORT_SHEETS, Pool, Quota},
     motion::{Bidder, Change},
     party_seal::PARTY_SEAL_SHEETS_MAX,
+    series::Series,
     sheet::Bid,
 };
 use std::ops::Range;
@@ -18,7 +19,7 @@ const SPARE_SHEETS: u64 = 100;
 struct Trading {
     bench: Bench,
     version: u64,
-    input: u8,
+    series: Series,
     saved: BTreeSet<SheetId>,
 }
 
@@ -62,7 +63,7 @@ impl Trading {
         Self {
             bench: Bench::on(ledger, 0),
             version: 0,
-            input: 0,
+            series: Series::default(),
             saved: BTreeSet::new(),
         }
     }
@@ -73,12 +74,12 @@ impl Trading {
         let mut header = header(SHARD, party(number), self.version);
         let bid = |place: u32| Bid {
             auction: place / 150,
-            input: self.input,
             slot: (place % 150) as u8,
             withdrawn,
             ..header.bids[0]
         };
         header.bids = places.map(bid).collect();
+        header.set_series(self.series.clone());
         let bids = if withdrawn { 0 } else { header.bids.len() };
         let genesis = self.bench.ledger.roster().genesis();
         let key = bidder_key(party(number));
@@ -147,89 +148,158 @@ fn spare_sheets_take_nothing_from_a_loan() {
 }
 
 #[test]
-fn after_a_flood_a_party_without_sheets_can_withdraw_all_that_stands() {
+fn after_a_flood_a_party_without_sheets_has_its_last_resort() {
     for borrows in [false, true] {
         let mut trading = Trading::new(borrows, SPARE_SHEETS);
         for flooder in [TRADER + 1, TRADER + 2] {
             while trading.send(flooder, 0..1, true) {}
         }
         assert!(trading.bid(0..600));
-        let first = trading.withdraw_singly(TRADER);
-        assert!(first < 20 && !trading.withdraw(first..first + 255));
+        assert_eq!(trading.withdraw_singly(TRADER), 1);
+        trading.series.is_last_resort = true;
         assert!(trading.withdraw(0..500), "the bids cannot be taken back");
         trading.lose_every_disk();
-        assert!(!trading.withdraw(500..599));
-        assert!(!trading.withdraw(0..600), "it has too many idle rows");
-        assert!(trading.withdraw(490..600));
-        assert!(!trading.withdraw(490..600) && !trading.bid(0..1));
+        assert!(!trading.withdraw(0..101), "its rows are bounded");
+        assert!(trading.withdraw(500..600));
+        let merged = 2 + u64::from(trading.withdraw_singly(TRADER));
+        assert_eq!(merged, LAST_RESORT_SHEETS - 1);
+        trading.series.floor = 1_000;
+        assert!(trading.withdraw(0..0), "no sheet is kept for a floor");
+        trading.series.floor += 1;
+        assert!(!trading.withdraw(0..0));
         trading.lose_every_disk();
         trading.assert_just_the_saved_count();
     }
 }
 
-/// Finding 1985. A request carries one input.
+/// Half a million parties have such a quota, and the capacity pays for none of these sheets.
 #[test]
-fn each_input_is_swept_by_itself() {
-    let mut trading = Trading::new(false, SPARE_SHEETS);
-    assert!(trading.send(0, 0..3, false));
-    trading.input = 1;
-    assert!(trading.send(0, 0..1, false));
-    trading.input = 0;
-    while trading.send(0, 0..1, true) {}
-
-    assert!(!trading.send(0, 1..2, true), "that leaves an offer");
-    assert!(
-        trading.send(0, 1..3, true),
-        "no sweep beside a second input"
-    );
-    assert!(!trading.send(0, 1..3, true), "that takes nothing back");
-    trading.input = 1;
-    assert!(trading.send(0, 0..1, true));
-    trading.lose_every_disk();
-    trading.assert_just_the_saved_count();
+fn a_party_has_no_more_sheets_of_last_resort_than_it_can_have_rows() {
+    let mut bench = Trading::new(true, SPARE_SHEETS).bench;
+    let quota = Quota {
+        bids: 4,
+        sheets: 1,
+        slots: 1,
+        postings: 1,
+        borrows: true,
+    };
+    let newcomer = party(TRADER + 3);
+    let key = bidder_key(newcomer).public().clone();
+    let admit = Change::Admit {
+        deployment: 0,
+        bidders: vec![Bidder {
+            party: newcomer,
+            key,
+            quota,
+        }],
+    };
+    bench.ledger.apply(&motion(&bench.ledger, admit)).unwrap();
+    let last_resort = Series {
+        is_last_resort: true,
+        ..Series::default()
+    };
+    let sheet = summary(&bench, newcomer.number, None, true, last_resort);
+    assert_eq!(fill(&mut Usage::default(), &sheet, &bench), 5);
 }
 
-#[test]
-fn sweeps_have_one_more_quota_of_rows_and_no_more() {
-    let mut trading = Trading::new(false, SPARE_SHEETS);
-    let rows = fixtures::QUOTA.bids as u32;
-    let mut bid_and_withdraw = || trading.send(0, 0..1, false) && trading.send(0, 0..rows, true);
-    assert_eq!([(); 3].map(|()| bid_and_withdraw()), [true, true, false]);
-    trading.lose_every_disk();
-    trading.assert_just_the_saved_count();
-}
-
-#[test]
-fn a_withdrawal_under_an_older_version_is_no_sweep() {
-    let mut trading = Trading::new(false, SPARE_SHEETS);
-    trading.version = 1_000;
-    assert!(trading.bid(599..600));
-    trading.version = 0;
-    trading.withdraw_singly(TRADER);
-    assert!(!trading.withdraw(599..600));
-    trading.version = 2_000;
-    assert!(trading.withdraw(599..600));
-}
-
-#[test]
-fn a_party_seal_can_list_all_sheets_of_any_key_and_its_sweeps() {
-    let bench = Trading::new(true, 4 * PARTY_SEAL_SHEETS_MAX).bench;
-    let intake = &bench.nodes[0].intake;
-    let key = bidder_key(party(TRADER)).public().to_bytes();
-    for later_key in [Some(Box::new(key)), None] {
-        let mut usage = Usage::default();
-        let mut taken = 0;
-        for only_withdraws in [false, true] {
-            let sheet = Summary {
-                later_key: later_key.clone(),
-                only_withdraws,
-                ..Summary::of(&bench.sheet(TRADER, 0), 1)
-            };
-            while intake.objection(&sheet, &usage, &bench.ledger).is_none() {
-                usage.add(&sheet);
-                taken += 1;
-            }
-        }
-        assert_eq!(taken + KEPT_SEAL_PLACES, PARTY_SEAL_SHEETS_MAX);
+fn summary(
+    bench: &Bench,
+    number: u32,
+    later_key: Option<u8>,
+    withdraws: bool,
+    series: Series,
+) -> Summary {
+    let mut sheet = bench.sheet(number, 0);
+    sheet.header.bids[0].withdrawn = withdraws;
+    sheet.header.set_series(series);
+    Summary {
+        later_key: later_key.map(|it| Box::new([it; 32])),
+        ..Summary::of(&sheet, 1)
     }
+}
+
+/// How many more such sheets get receipts.
+fn fill(usage: &mut Usage, sheet: &Summary, bench: &Bench) -> u64 {
+    let mut taken = 0;
+    while usage.check_receipt(sheet, &bench.ledger).is_ok() {
+        usage.add(sheet);
+        taken += 1;
+    }
+    taken
+}
+
+fn floor_of_last_resort() -> Series {
+    Series {
+        is_last_resort: true,
+        floor: 1,
+        ..Series::default()
+    }
+}
+
+#[test]
+fn a_party_seal_can_list_all_sheets_of_any_key() {
+    let bench = Trading::new(true, 4 * PARTY_SEAL_SHEETS_MAX).bench;
+    let mut usage = Usage::default();
+    for later_key in [None, Some(1)] {
+        let mut taken = 0;
+        let kinds = [
+            (false, Series::default()),
+            (true, Series::default()),
+            (true, floor_of_last_resort()),
+        ];
+        for (withdraws, mut series) in kinds {
+            series.disowns = later_key.is_some();
+            let sheet = summary(&bench, TRADER, later_key, withdraws, series);
+            taken += fill(&mut usage, &sheet, &bench);
+        }
+        assert_eq!(taken, PARTY_SEAL_SHEETS_MAX);
+    }
+}
+
+#[test]
+fn each_key_has_a_last_resort_whatever_the_others_have_sent() {
+    let bench = Trading::new(false, SPARE_SHEETS).bench;
+    let mut usage = Usage::default();
+    for later_key in [None, Some(1), Some(2)] {
+        let sheet = summary(&bench, 0, later_key, true, floor_of_last_resort());
+        assert_eq!(fill(&mut usage, &sheet, &bench), LAST_RESORT_SHEETS);
+    }
+}
+
+#[test]
+fn however_its_keys_disown_one_quota_of_a_partys_bids_counts() {
+    let bench = Bench::new(0);
+    let bid = |later_key, disowns, earlier_signers| {
+        let series = Series {
+            disowns,
+            earlier_signers,
+            ..Series::default()
+        };
+        summary(&bench, 0, later_key, false, series)
+    };
+    let taken = |sheets: &[Summary]| {
+        let mut usage = Usage::default();
+        Vec::from_iter(sheets.iter().map(|it| fill(&mut usage, it, &bench)))
+    };
+    let quota = fixtures::QUOTA.sheets;
+    let after_a_thief = [
+        bid(None, false, 0),
+        bid(Some(1), false, 0),
+        bid(Some(1), true, 1),
+        bid(Some(1), true, 0),
+        bid(Some(2), true, 0),
+    ];
+    assert_eq!(taken(&after_a_thief), [quota, 0, 0, quota, 0]);
+    let disowning_first = [bid(Some(1), true, 0), bid(Some(1), false, 0)];
+    assert_eq!(
+        taken(&disowning_first),
+        [quota, 0],
+        "a later key has two quotas"
+    );
+    let without_one = [bid(Some(1), false, 0), bid(Some(1), true, 0)];
+    assert_eq!(
+        taken(&without_one),
+        [quota, 0],
+        "a later key has two quotas"
+    );
 }

@@ -1,0 +1,225 @@
+//! Withdrawals for which the operators have no room: rule Q10 of `docs/protocol/inputs.md`.
+//!
+//! No book can take any number of separate requests. So all that waits is merged into one of the key's few sheets of
+//! *last resort*. The first of those go at once, and the others at halving distances from the close. A withdrawal
+//! therefore waits half of what is left of its window at most, however many came before it.
+
+use super::{
+    context::Context,
+    fates::{Fates, Outlook},
+    register::Register,
+    signing::{signer::Signer, withdrawals},
+};
+use crate::{
+    orders::is_made_up,
+    sheet::{Origin, SheetWithValues, Subject},
+};
+use bulkhead_primitives::{Instant, Time, Window};
+use bulkhead_protocol::{
+    bidder::Calendar,
+    limits::LAST_RESORT_SHEETS,
+    series::Series,
+    sheet::{Bid, SHEET_BYTES_MAX, SheetId},
+    timing,
+    versions::VersionRange,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+/// So many sheets of last resort do not wait for their time.
+const UNPACED: u64 = LAST_RESORT_SHEETS / 2;
+/// Where administrators close by hand, the pause after each further one begins with this, and doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// They fill half of the largest sheet.
+const ROWS_MAX: usize = SHEET_BYTES_MAX as usize / 2 / size_of::<Bid>();
+
+#[derive(Default, Clone)]
+pub(super) struct Merging {
+    windows: BTreeMap<Window, Backlog>,
+    next_look: Option<Instant>,
+}
+
+#[derive(Default, Clone)]
+struct Backlog {
+    /// Each with the time from which it may be merged.
+    waiting: BTreeMap<SheetId, (Arc<SheetWithValues>, Instant)>,
+    /// The last that this process has signed, and when.
+    last: Option<(SheetId, Instant)>,
+}
+
+/// What one sheet of last resort is to say.
+#[derive(Default)]
+pub(super) struct Merger {
+    /// Those that it stands in for.
+    pub sheets: Vec<Arc<SheetWithValues>>,
+    subjects: BTreeSet<Subject>,
+    series: Series,
+}
+
+/// Whether the sheet is merged if it finds no room.
+pub(super) fn is_mergeable(sheet: &SheetWithValues, context: &Context) -> bool {
+    let header = &sheet.sheet.header;
+    // A workload's rows must count with their own versions, or not at all.
+    let is_played =
+        sheet.origin == Origin::Given && header.has_rows() && is_made_up(&context.me.key);
+    header.only_withdraws()
+        && !header.series().is_last_resort
+        && sheet.origin != Origin::TakenBack
+        && context.me.has_signed(header)
+        && !is_played
+}
+
+/// It spares every later withdrawal, so it never waits.
+fn is_urgent(sheet: &SheetWithValues) -> bool {
+    let series = sheet.sheet.header.series();
+    series.floor > 0 || series.disowns
+}
+
+impl Merging {
+    /// The sheet must be [mergeable](is_mergeable).
+    pub fn add(&mut self, sheet: Arc<SheetWithValues>, due: Instant) {
+        let backlog = self.windows.entry(sheet.window()).or_default();
+        let (_, earliest) = backlog.waiting.entry(sheet.id).or_insert((sheet, due));
+        *earliest = due.min(*earliest);
+    }
+
+    /// What is to be signed now, once we have a range and the party's sheets.
+    pub fn due(
+        &mut self,
+        calendar: Option<&Calendar>,
+        register: &Register,
+        fates: &Fates,
+        context: &Context,
+    ) -> Option<Merger> {
+        self.next_look = None;
+        let calendar = calendar?;
+        self.windows = self.windows.split_off(&calendar.open);
+        for (window, backlog) in &mut self.windows {
+            let waiting = &mut backlog.waiting;
+            waiting.retain(|id, _| fates.outlook(id) != Outlook::Counts);
+            if waiting.is_empty() {
+                continue;
+            }
+            self.next_look = Some(context.now + timing::BACKOFF_MIN);
+            // What comes meanwhile shares the next sheet.
+            if (backlog.last).is_some_and(|(id, _)| fates.outlook(&id) == Outlook::Open) {
+                continue;
+            }
+            let resorts = register.of(*window).last_resorts.iter();
+            let used = resorts.filter(|it| context.me.has_signed(&it.sheet.header));
+            let is_time = backlog.is_time(used.count() as u64, *window, calendar, context);
+            let mut merger = Merger::default();
+            let mut superseded = Vec::new();
+            for (sheet, due) in backlog.waiting.values() {
+                if *due <= context.now && (is_time || is_urgent(sheet)) {
+                    superseded.extend(merger.take(sheet, register, fates));
+                }
+            }
+            for id in superseded {
+                backlog.waiting.remove(&id);
+            }
+            if !merger.sheets.is_empty() {
+                return Some(merger);
+            }
+        }
+        None
+    }
+
+    pub fn note_signed(&mut self, merger: &Merger, merged: &SheetWithValues, now: Instant) {
+        let backlog = self.windows.entry(merged.window()).or_default();
+        backlog.last = Some((merged.id, now));
+        for sheet in &merger.sheets {
+            backlog.waiting.remove(&sheet.id);
+        }
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.next_look
+    }
+}
+
+impl Backlog {
+    /// Whether the next sheet of last resort may go, after so many.
+    fn is_time(&self, used: u64, window: Window, calendar: &Calendar, context: &Context) -> bool {
+        // Operators keep the last for a sheet that withdraws everything.
+        if used + 1 >= LAST_RESORT_SHEETS {
+            return false;
+        }
+        let Some(paced) = used.checked_sub(UNPACED) else {
+            return true;
+        };
+        let close = calendar.close_of(window, &context.me.program);
+        if close == Time::NEVER {
+            let pause = FIRST_PAUSE * (1 << paced);
+            return self.last.is_none_or(|(_, at)| at + pause <= context.now);
+        }
+        close.since(context.wall_clock) <= calendar.schedule.period / (2 << paced)
+    }
+}
+
+impl Merger {
+    pub fn window(&self) -> Window {
+        self.sheets[0].window()
+    }
+
+    pub fn needs_range(&self) -> bool {
+        !self.subjects.is_empty()
+    }
+
+    /// Adds the sheet if it can. Gives its id if later decisions have left nothing of it.
+    fn take(
+        &mut self,
+        sheet: &Arc<SheetWithValues>,
+        register: &Register,
+        fates: &Fates,
+    ) -> Option<SheetId> {
+        let series = sheet.sheet.header.series();
+        let mut subjects = Vec::new();
+        for (subject, version) in sheet.row_versions() {
+            // A merged row gets a new version, which must not undo what the party has said since.
+            let later = register.of(sheet.window()).above(subject, version);
+            match later.iter().map(|id| fates.outlook(id)).min() {
+                Some(Outlook::Counts) => {}
+                Some(Outlook::Open) => return None,
+                Some(Outlook::Fails) | None => subjects.push(subject),
+            }
+        }
+        if subjects.is_empty() && series.tombstones.is_empty() && !is_urgent(sheet) {
+            return Some(sheet.id);
+        }
+        let has_tombstones = !series.tombstones.is_empty() || !self.series.tombstones.is_empty();
+        let is_full = has_tombstones || self.subjects.len() + subjects.len() > ROWS_MAX;
+        if self.sheets.is_empty() || !is_full {
+            self.sheets.push(sheet.clone());
+            self.subjects.extend(subjects);
+            self.series.floor = series.floor.max(self.series.floor);
+            self.series.disowns |= series.disowns;
+            self.series.tombstones.extend(&series.tombstones);
+        }
+        None
+    }
+
+    /// `range` is ours in its window.
+    pub fn sign(
+        &self,
+        range: VersionRange,
+        register: &Register,
+        context: &mut Context,
+    ) -> Arc<SheetWithValues> {
+        let mut signer = Signer::new(register, range, None, context);
+        let epoch = self.sheets[0].sheet.header.seed_epoch();
+        let mut header = signer.header(self.window(), epoch);
+        header.set_series(Series {
+            is_last_resort: true,
+            ..self.series.clone()
+        });
+        let origin = match self.needs_range() {
+            true => Origin::Chosen(range),
+            false => Origin::Given,
+        };
+        withdrawals::sign(&mut signer, header, &self.subjects, origin)
+    }
+}
