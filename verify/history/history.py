@@ -23,6 +23,7 @@ from functools import cached_property
 from pathlib import Path
 
 import budget
+import series
 import signatures
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "oracle"))
@@ -180,10 +181,14 @@ class Run:
 
     @cached_property
     def saved_bids(self):
-        """For each saved bid, the sheets that it is on."""
+        """For each saved bid, the sheets that it is on. A floor or a plan withdraws whole sheets."""
+        lines = {
+            line["sheet"][:NAME_DIGITS]: line for shard in self.shards for line in read_lines(shard / "sheets.jsonl")
+        }
+        replaced = series.replaced((sent, lines[sent["sheet"]]) for sent in self.events["sent"] if sent["sheet"] in lines)
         saved = defaultdict(set)
         for name, bids in self.bids.items():
-            for bid in bids if self.sheets[name].saved else ():
+            for bid in bids if self.sheets[name].saved and name not in replaced else ():
                 saved[bid].add(name)
         return dict(saved)
 

@@ -245,6 +245,7 @@ impl Fill {
             postings: Vec::new(),
             terms: Vec::new(),
             carried: None,
+            series: None,
         };
         Ok(Sheet::sign(
             header,

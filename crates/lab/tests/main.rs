@@ -33,6 +33,7 @@ mod resharding;
 mod rosters;
 mod seats;
 mod secrecy;
+mod series;
 mod shuffle;
 mod simulation;
 mod spares;

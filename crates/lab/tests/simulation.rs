@@ -61,6 +61,11 @@ fn seeds_whose_parties_borrow_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_floors_and_plans_keep_every_promise() {
+    passes(230_000_000..230_000_012);
+}
+
+#[test]
 fn seeds_keep_every_promise_however_many_are_killed_or_rebooted() {
     for seed in (0..8).chain(3_500_000..3_500_004) {
         if let Err(error) = simulate_default_policy(seed, Size::Small) {

@@ -6,6 +6,7 @@ use super::{
     history::History,
     postings::draw_posts,
     scenario::{Scenario, pick, some_millis},
+    series,
 };
 use bulkhead_client::{Client, Config, Error, Focus, Order, Post, Published, Ticket};
 use bulkhead_host::{Host, Rng};
@@ -20,6 +21,8 @@ pub struct Bidder {
     pub party: Party,
     /// It leaves versions to the client, as one that may lose its disk must.
     pub forgetful: bool,
+    /// It sends floors and plans too.
+    has_series: bool,
     focus: Focus,
     /// What it sends at each moment, by its own clock.
     agenda: BTreeMap<Window, BTreeMap<Time, Vec<Order>>>,
@@ -52,6 +55,7 @@ impl Bidder {
                     exchange: exchange.clone(),
                     party,
                     forgetful,
+                    has_series: forgetful && scenario.has_series,
                     focus,
                     agenda: BTreeMap::new(),
                     posts: BTreeMap::new(),
@@ -202,7 +206,11 @@ impl Bidder {
     ) -> Result<Published, Error> {
         let send = async |(moment, orders): (&Time, &Vec<Order>)| {
             host.sleep_until_wall_clock(*moment).await;
-            submit(&client, window, orders.clone()).await
+            let submitted = match self.has_series {
+                true => series::submit(&client, window, orders.clone(), *moment).await,
+                false => client.submit(window, orders.clone()).await,
+            };
+            await_fates(&client, window, submitted).await
         };
         let post = async |(moment, posts): (&Time, &Vec<Post>)| {
             host.sleep_until_wall_clock(*moment).await;
@@ -258,13 +266,17 @@ impl Bidder {
                 order.version = None;
             }
         }
-        submit(client, window, orders).await
+        await_fates(client, window, client.submit(window, orders).await).await
     }
 }
 
 /// Ends once every sheet has a fate.
-async fn submit(client: &Client, window: Window, orders: Vec<Order>) -> Result<(), Error> {
-    let tickets = match client.submit(window, orders).await {
+async fn await_fates(
+    client: &Client,
+    window: Window,
+    submitted: Result<Vec<Ticket>, Error>,
+) -> Result<(), Error> {
+    let tickets = match submitted {
         // The operators no longer list a round that is long over.
         Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
         Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),

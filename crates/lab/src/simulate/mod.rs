@@ -21,6 +21,7 @@ mod resharding;
 mod retuning;
 mod rogue;
 mod scenario;
+mod series;
 mod staged;
 mod wiretap;
 

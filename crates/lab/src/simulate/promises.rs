@@ -2,7 +2,7 @@
 //!
 //! Those that can be seen to break at once are in `wiretap` and `history`.
 
-use super::{exchange::Exchange, history::Facts, postings};
+use super::{exchange::Exchange, history::Facts, postings, series};
 use crate::cheaters::bidders::Trick;
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_client::{Ending, Fate, Opened, SheetWithValues};
@@ -109,13 +109,17 @@ impl Aftermath<'_> {
     fn workload_of(&self, agreed: &BTreeSet<SheetId>) -> Result<Workload> {
         let mut workload = self.exchange.workload.keeping(|_| false);
         let listings = postings::check_listings(self.exchange, self.facts, agreed, self.ledger)?;
+        let sheets = agreed.iter().filter_map(|id| self.facts.sheets.get(id));
+        let with_series = Vec::from_iter(sheets.filter(|it| it.sheet.header.series.is_some()));
         for id in agreed {
             let filled = self
                 .facts
                 .sheets
                 .get(id)
                 .with_context(|| format!("nobody sent sheet {id}"))?;
-            workload.rows.extend(self.rows_of(filled, &listings)?);
+            if !series::is_replaced(&filled.sheet.header, &with_series) {
+                workload.rows.extend(self.rows_of(filled, &listings)?);
+            }
         }
         workload.auctions = listings.auctions;
         Ok(workload)

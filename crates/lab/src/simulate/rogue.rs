@@ -102,6 +102,7 @@ impl Player {
                     postings: Vec::new(),
                     terms: Vec::new(),
                     carried: None,
+                    series: None,
                 },
                 random: self.host.rng(),
             };

@@ -27,6 +27,8 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 const CHARGING_FIRST_SEED: u64 = 3_000_000;
 /// From this seed on, an operator with several workers keeps one as a spare.
 const SPARES_FIRST_SEED: u64 = 9_700_000;
+/// No lower seed has floors or plans.
+const SERIES_FIRST_SEED: u64 = 230_000_000;
 /// These have no spares and no change of the shards, so that tests which name them keep their runs.
 const FIXED_SHARDS_SEEDS: std::ops::Range<u64> = 30_000_000..46_000_000;
 
@@ -51,6 +53,8 @@ pub struct Scenario {
     pub punctual: bool,
     /// Whether every bidder, even a punctual one, leaves versions to its client, which must reserve them.
     pub all_reserve: bool,
+    /// Whether the bidders that leave versions to their clients also send floors and plans.
+    pub has_series: bool,
     /// Whether a script sets clocks wrong, so that the checks must not go by them.
     pub sets_clocks: bool,
     /// Each makes one more meddler for every process, for a test that wants to listen or to
@@ -129,6 +133,7 @@ impl Scenario {
             rogues: BTreeMap::new(),
             punctual: false,
             all_reserve: false,
+            has_series: seed >= SERIES_FIRST_SEED,
             sets_clocks: false,
             charges_for_work: false,
             meddlers: Vec::new(),
@@ -148,6 +153,12 @@ impl Scenario {
                     let rogue = (exchange.id, *party);
                     scenario.rogues.insert(rogue, Trick::Overdraw);
                 }
+            }
+        }
+        for exchange in scenario.exchanges.iter().filter(|_| scenario.has_series) {
+            for party in exchange.keys.keys().sample(random, 2) {
+                let rogue = scenario.rogues.entry((exchange.id, *party));
+                rogue.or_insert(Trick::ReplaceUnevenly);
             }
         }
         scenario.charges_for_work = seed >= CHARGING_FIRST_SEED && seed % 2 == 1;

@@ -32,6 +32,7 @@ impl Scenario {
             rogues: Default::default(),
             punctual: true,
             all_reserve: false,
+            has_series: false,
             sets_clocks: false,
             meddlers: Vec::new(),
             may_stop: None,

@@ -8,6 +8,7 @@ mod flood;
 mod four_receipts;
 pub mod overdraw;
 pub mod own_words;
+mod replace_unevenly;
 
 use bulkhead_client::{Origin, SheetWithValues};
 use bulkhead_engine::PreparedBid;
@@ -25,6 +26,8 @@ pub enum Trick {
     FourReceipts,
     /// It needs small quotas, so seeds draw it apart from the others, for rules with groups.
     Overdraw,
+    /// Only the seeds whose bidders have floors and plans draw it.
+    ReplaceUnevenly,
     /// Sends these in place of the first values of each bid. They are chosen for one program, so no
     /// seed draws it.
     OwnWords(&'static [u64]),
@@ -52,6 +55,7 @@ impl Trick {
             Self::Flood => flood::play(rogue, lines),
             Self::FourReceipts => four_receipts::play(rogue, lines),
             Self::Overdraw => overdraw::play(rogue, lines),
+            Self::ReplaceUnevenly => replace_unevenly::play(rogue, lines),
             // Its lines are forged already, and the sheet is an ordinary one.
             Self::OwnWords(_) => vec![(rogue.sheet(&lines), rogue.everyone())],
         }
