@@ -367,7 +367,7 @@ fn sign(
         Ok(outcome) => Step::Returns(Ok(outcome)),
         Err(Obstacle::Rejected(rejection)) => Step::Returns(Err(rejection)),
         Err(Obstacle::Undrawn(window, expense, orders)) => {
-            after(Need::Rows(window, expense, orders))
+            after(Need::Rows(window, *expense, orders))
         }
     }
 }

@@ -59,7 +59,7 @@ pub(crate) enum Content {
 pub(super) enum Obstacle {
     Rejected(Rejection),
     /// These orders take rows that we have not drawn. They can be signed once we have.
-    Undrawn(Window, Expense, Vec<usize>),
+    Undrawn(Window, Box<Expense>, Vec<usize>),
 }
 
 impl From<Rejection> for Obstacle {
@@ -181,7 +181,7 @@ impl Submission {
             // Sheets that are hidden from us may have used the rest, and the party would overdraw.
             if !ranges.drawn(window).take(&expense) {
                 let orders = signing.orders_by_sheet.into_values().flatten();
-                return Err(Obstacle::Undrawn(window, expense, orders.collect()));
+                return Err(Obstacle::Undrawn(window, expense.into(), orders.collect()));
             }
         }
 
