@@ -203,7 +203,7 @@ fn any_number_of_withdrawals_is_saved_with_no_room_left() {
         let fates = fates_of(tickets).await;
         assert_eq!(fates, [Fate::Saved; 240], "a saved bid cannot be withdrawn");
         let merged = exchange.world.paths()["withdrawals-merged"];
-        assert!((LAST_RESORT_SHEETS / 2..LAST_RESORT_SHEETS).contains(&(merged as u64)));
+        assert!((LAST_RESORT_SHEETS / 2..LAST_RESORT_SHEETS).contains(&merged));
         assert_eq!(wins_of(exchange, &carrier).await, (0..10).collect());
     });
 }
