@@ -25,6 +25,7 @@ use bulkhead_protocol::{
     record::Record,
     resting::{LoadRecord, RESTING_VERSION},
     results::AuctionResult,
+    series,
     sheet::{Sheet, SheetId},
     shuffle::ParticipationBuilder,
     standing::{BidEntry, Stands, resolve_in},
@@ -416,7 +417,7 @@ fn check_shuffle<'a>(
     Ok(())
 }
 
-/// The bids and terms of all shards' agreed sheets, so none that is struck. Each line holds its
+/// The bids and terms of all shards' agreed sheets, so none that is struck or replaced. Each line holds its
 /// bid's clear part. The sheets have been inspected, so their lengths add up.
 fn lines_by_auction<'a>(
     window: &'a [Record],
@@ -424,7 +425,10 @@ fn lines_by_auction<'a>(
     carried: &CarriedTerms,
 ) -> BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>> {
     let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for sheet in window.iter().flat_map(|record| &record.sheets) {
+    for sheet in window
+        .iter()
+        .flat_map(|it| series::in_force(&it.sheets, deployment))
+    {
         let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];

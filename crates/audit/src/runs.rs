@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     record::Record,
     resting::{Changes, Keeper, KeptTerms, LoadRecord, RestingLoad, RestingRow, RowPad},
     results::AuctionResult,
+    series,
     shards::Routing,
     sheet::CheckedSheet,
     shuffle::Fragment,
@@ -104,7 +105,8 @@ impl Runs<'_> {
         let mut changes = Changes::new(self.overdrawn.clone());
         let may_rest = self.engine.resting_inputs();
         let schema = routing.form();
-        let sheets = self.window.iter().flat_map(|record| &record.sheets);
+        let records = self.window.iter();
+        let sheets = records.flat_map(|it| series::in_force(&it.sheets, self.deployment));
         for sheet in sheets.filter(|it| schema.may_post(it.header.party)) {
             let genesis = self.ledger.roster().genesis_of(sheet.header.shard.window);
             // Its record has been verified.

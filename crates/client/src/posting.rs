@@ -378,7 +378,8 @@ impl Client {
         let last = open.max(self.last_signed_round()).unwrap_or(seen);
         let mut pending = Vec::new();
         for round in seen.max(last.saturating_sub(NEWS_ROUNDS))..=last {
-            for progress in self.sheets(round).await? {
+            let sheets = self.sheets(round).await?;
+            for progress in sheets.into_iter().filter(|it| !it.is_replaced) {
                 let header = &progress.sheet.sheet.header;
                 let mut values = progress.sheet.values.iter().skip(header.bids.len());
                 for row in header.load_rows().iter() {

@@ -9,6 +9,7 @@ use bulkhead_host::{DiskError, Extent, Spool};
 use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
     account::KeyBytes,
+    series::{Contents, Outline},
     shards::ClearingShard,
     sheet::{Bid, CheckedSheet, Header, SHEET_BYTES_MAX, Sheet, SheetId},
     versions,
@@ -44,7 +45,7 @@ pub struct Summary {
     /// Its rows that post loads.
     pub postings: u32,
     pub cancellations: u32,
-    pub only_withdraws: bool,
+    pub outline: Outline,
     pub weight_bytes: u32,
     /// What it takes in a record.
     pub encoded_bytes: u32,
@@ -67,10 +68,16 @@ impl Summary {
             bids: bids_by_shard(&sheet.header, shards),
             postings: postings as u32,
             cancellations: (rows.len() - postings) as u32,
-            only_withdraws: sheet.header.only_withdraws(),
+            outline: Outline::of(&sheet.header),
             weight_bytes: sheet.weight_bytes() as u32,
             encoded_bytes: bulkhead_primitives::codec::encoded_bytes(sheet) as u32,
         }
+    }
+
+    /// See [`Header::only_withdraws`].
+    pub fn only_withdraws(&self) -> bool {
+        let contents = self.outline.contents;
+        matches!(contents, Contents::Nothing | Contents::Withdrawals)
     }
 }
 
@@ -100,7 +107,7 @@ impl KeptSheet {
     /// About what a sheet takes even when it is on disk: this, where its sightings are, and its
     /// index in a book and in the lists of sheets. At most, in a deployment with so many shards.
     pub fn index_bytes(shards: u16) -> u64 {
-        330 + u64::from(shards) * size_of::<(u16, u16)>() as u64
+        360 + u64::from(shards) * size_of::<(u16, u16)>() as u64
     }
 
     pub fn new(sheet: CheckedSheet, shards: u16, spool: &Spool) -> Self {

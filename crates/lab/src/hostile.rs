@@ -245,6 +245,7 @@ impl Fill {
             loads: Vec::new(),
             carried_rows: None,
             carried: None,
+            series: None,
         };
         Ok(Sheet::sign(
             header,

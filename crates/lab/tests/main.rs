@@ -34,6 +34,7 @@ mod resting;
 mod rosters;
 mod seats;
 mod secrecy;
+mod series;
 mod shuffle;
 mod simulation;
 mod spares;

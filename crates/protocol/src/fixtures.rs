@@ -266,6 +266,7 @@ pub fn header(shard: Shard, party: Party, version: u64) -> Header {
         loads: Vec::new(),
         carried_rows: None,
         carried: None,
+        series: None,
     }
 }
 

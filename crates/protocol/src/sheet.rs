@@ -9,6 +9,7 @@ use crate::{
     later_key::{self, LATER_KEYS_SINCE},
     ledger::{Deployment, Ledger, WindowState},
     load::{CarriedRows, LoadRow, Terms},
+    series::Series,
 };
 use bulkhead_primitives::{
     AuctionId, Digest, Party, PublicKey, Roster, SecretKey, SeedEpoch, Shard, Signature,
@@ -43,6 +44,8 @@ pub struct Header {
     pub carried_rows: Option<Box<CarriedRows>>,
     /// `None` unless the sheet was signed in format 11, in a round that was open at the refounding.
     pub carried: Option<Box<Carried>>,
+    /// `None` for most sheets.
+    pub series: Option<Box<Series>>,
 }
 
 /// What a party signed in format 11 that its sheet's header no longer has.
@@ -58,6 +61,14 @@ pub struct Carried {
 
 impl Header {
     pub fn digest(&self, genesis: &Digest) -> Digest {
+        let of_rest = self.digest_without_series(genesis);
+        match &self.series {
+            Some(series) => Digest::of("sheet header with series", &(of_rest, series)),
+            None => of_rest,
+        }
+    }
+
+    fn digest_without_series(&self, genesis: &Digest) -> Digest {
         // Format 11 had no postings or terms, so a signature of that time must not cover any.
         let could_be_carried = self.loads.is_empty() && self.carried_rows.is_none();
         match &self.carried {
@@ -142,13 +153,23 @@ impl Header {
             && self.load_rows().iter().all(|row| row.offer.is_none())
     }
 
-    /// Of the rows that a later one may have to replace.
+    pub fn has_rows(&self) -> bool {
+        !self.bids.is_empty() || self.has_loads()
+    }
+
+    pub fn has_loads(&self) -> bool {
+        !self.loads.is_empty() || self.carried_rows.is_some()
+    }
+
+    /// Of all that a later sheet may have to outrank.
     pub fn highest_version(&self) -> u64 {
         let bids = self.bids.iter().map(|it| it.version);
         let rows = self.load_rows();
         // Format 12 had a withdrawal that no row could replace.
         let loads = rows.iter().map(|it| it.version).filter(|it| *it < u64::MAX);
-        bids.chain(loads).max().unwrap_or(0)
+        let Series { floor, plan, .. } = self.series();
+        let serial = plan.as_ref().map(|it| it.serial);
+        bids.chain(loads).chain(serial).fold(*floor, u64::max)
     }
 
     /// How many rows have a value or a withdrawal.
@@ -306,7 +327,8 @@ impl Sheet {
         let values_bytes = self.header.clear.len() + self.sealed.len();
         let loads_bytes: usize = self.header.loads.iter().map(LoadRow::weight_bytes).sum();
         let carried_bytes = (self.header.carried_rows.as_ref()).map_or(0, |it| it.weight_bytes());
-        (FIXED_BYTES + bids_bytes + values_bytes + loads_bytes + carried_bytes) as u64
+        let rows_bytes = bids_bytes + values_bytes + loads_bytes + carried_bytes;
+        (FIXED_BYTES + rows_bytes + self.header.series().weight_bytes()) as u64
     }
 
     /// Checks everything but the signature, which is cheaper to check in company.
@@ -405,8 +427,11 @@ impl Sheet {
         }
         let slot_id = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
         let in_order = bids.is_sorted_by(|earlier, later| slot_id(earlier) < slot_id(later));
-        let is_empty = self.header.bids_and_terms() == 0 && self.header.load_rows().is_empty();
+        let is_empty = !self.header.has_rows() && self.header.series.is_none();
         if is_empty || !in_order || self.weight_bytes() > SHEET_BYTES_MAX {
+            return Err(Refusal::Malformed);
+        }
+        if !self.header.has_sound_series() {
             return Err(Refusal::Malformed);
         }
         // Such a row would be saved, and never applied.

@@ -22,6 +22,7 @@ mod results;
 pub mod serve;
 mod standing;
 mod successor;
+mod taking_back;
 mod tokens;
 
 pub use caller::Caller;
@@ -91,6 +92,7 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
         .routes(routes!(status))
         .routes(routes!(program))
         .merge(bids::routes())
+        .merge(taking_back::routes())
         .merge(loads::routes())
         .merge(results::routes())
         .merge(standing::routes())

@@ -3,7 +3,10 @@
 use bulkhead_client::{Fate, Progress, SheetWithValues};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::AuctionId;
-use bulkhead_protocol::sheet::{Refusal, SheetId};
+use bulkhead_protocol::{
+    series::Outline,
+    sheet::{Header, Refusal, SheetId},
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -78,6 +81,28 @@ struct Content {
     withdrawn: bool,
     /// Null for a withdrawal, and for a bid that was taken back from the operators after a lost disk.
     value: Value,
+}
+
+impl Content {
+    fn withdrawal_by(floor: &Progress) -> Self {
+        Self {
+            version: floor_of(floor),
+            withdrawn: true,
+            value: Value::Null,
+        }
+    }
+}
+
+fn floor_of(sheet: &Progress) -> u64 {
+    sheet.sheet.sheet.header.series().floor
+}
+
+/// Those of these floors that withdraw the sheet if they count.
+fn floors_above<'a>(header: &Header, floors: &[&'a Progress]) -> Vec<&'a Progress> {
+    let withdraws = |it: &&Progress| {
+        it.sheet.sheet.header.shard == header.shard && Outline::of(header).is_below(floor_of(it))
+    };
+    floors.iter().copied().filter(withdraws).collect()
 }
 
 /// A bid in the form that its input's schema gives. The folder keeps it as it was typed, which may
@@ -211,10 +236,18 @@ pub fn latest_bids(
     author_of: impl Fn(&SheetWithValues) -> Author,
     reference_of: impl Fn(AuctionId) -> Option<String>,
 ) -> Vec<Bid> {
-    let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let is_floor = |it: &&Progress| floor_of(it) > 0 && !it.is_replaced;
+    let floors = Vec::from_iter(sheets.iter().filter(is_floor));
+    let mut slots: BTreeMap<_, Vec<(Content, &Progress)>> = BTreeMap::new();
     for progress in sheets {
         let filled = &progress.sheet;
-        for (bid, value) in filled.sheet.header.bids.iter().zip(&filled.values) {
+        let header = &filled.sheet.header;
+        let above = floors_above(header, &floors);
+        // What a floor has withdrawn is listed as withdrawn, and what else is replaced is not listed.
+        if progress.is_replaced && above.is_empty() {
+            continue;
+        }
+        for (bid, value) in header.bids.iter().zip(&filled.values) {
             let value = value
                 .as_deref()
                 .and_then(|text| canonical(interface, bid.input, text));
@@ -223,10 +256,15 @@ pub fn latest_bids(
                 withdrawn: bid.withdrawn,
                 value: value.unwrap_or_default(),
             };
-            slots
-                .entry((bid.auction, bid.input, bid.slot))
-                .or_default()
-                .push((content, progress));
+            let versions = slots.entry((bid.auction, bid.input, bid.slot)).or_default();
+            if !progress.is_replaced {
+                versions.push((content, progress));
+            }
+            for floor in &above {
+                if !versions.iter().any(|(_, it)| it.sheet.id == floor.sheet.id) {
+                    versions.push((Content::withdrawal_by(floor), floor));
+                }
+            }
         }
     }
 
@@ -312,9 +350,10 @@ impl Sent {
             .reason
             .as_deref()
             .unwrap_or("only the public record can tell whether the rest counted");
-        let sent = match self.postings {
-            Some(postings) => format!("{postings} loads"),
-            None => format!("{} bids", self.bids.unwrap_or(0)),
+        let sent = match (self.postings, self.bids) {
+            (Some(postings), _) => format!("{postings} loads"),
+            (None, Some(bids)) => format!("{bids} bids"),
+            (None, None) => return format!("it was not saved: {reason}"),
         };
         let advice = if self.repeat {
             " (to send it anew, give it another Idempotency-Key)"

@@ -27,4 +27,5 @@ pub mod successor;
 #[cfg(test)]
 mod tests;
 pub mod tokens;
+pub mod tombstones;
 pub mod webhook;

@@ -4,7 +4,8 @@
 //! while the agent was down would be sent a token that still works.
 //!
 //! A token that a restored or copied folder brings is *held*: it may have been revoked since, so it
-//! counts again only on the owner's word.
+//! counts again only on the owner's word. A snapshot of the file system passes for the folder itself, so a
+//! revocation also leaves a [tombstone](super::tombstones).
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -25,4 +26,8 @@ pub type Tokens = BTreeMap<String, Colleague>;
 /// A lookup by this leaks, by its timing, nothing that helps to find a token.
 pub fn hash(token: &[u8]) -> String {
     blake3::hash(token).to_string()
+}
+
+pub fn tombstone_name(hash: &str) -> String {
+    format!("token {hash}")
 }

@@ -102,6 +102,7 @@ impl Player {
                     loads: Vec::new(),
                     carried_rows: None,
                     carried: None,
+                    series: None,
                 },
                 random: self.host.rng(),
             };

@@ -22,6 +22,8 @@ use std::ops::Deref;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use utoipa::ToSchema;
 
+const SUPERSEDED: &str = "it has been removed or changed since this folder was copied; remove it here too, or save it again";
+
 /// Those of one version of the rule.
 pub struct StandingBids {
     store: Store,
@@ -88,6 +90,20 @@ impl StandingBids {
         self.changed.notify_one();
     }
 
+    /// For those whose tombstones have been found.
+    pub async fn supersede_if(&self, has_ended: impl Fn(&str) -> bool) -> Result<()> {
+        let all = self.lock().await;
+        let mut next = all.clone();
+        for standing in &mut next {
+            standing.is_superseded |= has_ended(&standing.tombstone_name());
+        }
+        if next != *all {
+            self.replace(all, next).await?;
+            self.look_again();
+        }
+        Ok(())
+    }
+
     async fn lock(&self) -> Locked<'_> {
         let _guard = self.list.lock().await;
         // A change whose caller has hung up may still be on its way to the disk.
@@ -106,6 +122,17 @@ impl StandingBids {
     async fn replace(&self, _all: Locked<'_>, next: Vec<StandingBid>) -> Result<()> {
         self.store.make(Change::Standing(self.version, next)).await
     }
+
+    /// The same, and in the same write it has tombstones sent for the `ended` names.
+    async fn replace_ending(
+        &self,
+        _all: Locked<'_>,
+        next: Vec<StandingBid>,
+        ended: Vec<String>,
+    ) -> Result<()> {
+        let changes = vec![Change::Ended(ended), Change::Standing(self.version, next)];
+        self.store.change(|_| Ok(changes)).await
+    }
 }
 
 impl Bidder {
@@ -117,6 +144,9 @@ impl Bidder {
             let mut hindrance = None;
             let state = if standing.is_expired(self.client.exchange_time()) {
                 StandingState::Expired
+            } else if standing.is_superseded {
+                hindrance = Some(SUPERSEDED.into());
+                StandingState::Hindered
             } else if standing.wins_left() == 0 {
                 StandingState::Full
             } else if standing.uncounted_round < open.round {
@@ -177,7 +207,17 @@ impl Bidder {
         arrival.turn(None).await?;
         self.standing.look_again();
         let _placing = self.standing.placing.lock().await;
+        let before = self.standing.lock().await.clone();
+        let before = before.into_iter().find(|it| it.name == standing.name);
         self.amend_open_bids(&edit, false).await?;
+        // If no open bid was at stake, its copies are yet to be stopped.
+        if let Some(before) = before.filter(|it| it.is_narrowed_by(&standing.terms)) {
+            let is_same = |it: &StandingBid| it.tombstone_name() == before.tombstone_name();
+            if self.standing.lock().await.iter().any(is_same) {
+                self.stop_copies_of(&before.name).await?;
+                self.tombstones.give_time_to_save().await;
+            }
+        }
         let all = self.standing.lock().await;
         let (next, kept) = edit(&all)?;
         self.standing.replace(all, next).await?;
@@ -186,11 +226,21 @@ impl Bidder {
     }
 
     /// Gives those that remain.
-    pub async fn remove_standing_bid(&self, name: &str) -> Result<Vec<StandingBid>> {
+    pub async fn remove_standing_bid(
+        &self,
+        arrival: Arrival,
+        name: &str,
+    ) -> Result<Vec<StandingBid>, Problem> {
+        arrival.turn(None).await?;
         let all = self.standing.lock().await;
-        let next = Vec::from_iter(all.iter().filter(|it| it.name != name).cloned());
-        self.standing.replace(all, next.clone()).await?;
+        let (removed, next): (Vec<_>, Vec<_>) = all.iter().cloned().partition(|it| it.name == name);
+        let ended = removed.iter().map(StandingBid::tombstone_name).collect();
+        self.standing
+            .replace_ending(all, next.clone(), ended)
+            .await?;
         self.standing.look_again();
+        drop(arrival);
+        self.tombstones.give_time_to_save().await;
         Ok(next)
     }
 

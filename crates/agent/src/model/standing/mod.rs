@@ -5,12 +5,11 @@
 //! 1. Nothing is placed in a round until the wins of all earlier rounds are counted (`counting`).
 //! 2. Every open auction within the limits that a bid of the party may win counts as won, whoever
 //!    placed that bid (`choosing`).
-//! 3. Every folder of the party takes a round's auctions in the same order (`market`). So two that
-//!    cannot see each other's sheets bid in the same slots, where one bid replaces the other.
+//! 3. Each sheet is a [plan](bulkhead_protocol::series::Plan), which replaces every standing bid of the party that its
+//!    signer has not counted (`placing`). So the bids of two folders never add up.
 //!
-//! Folders that hold other standing bids, or follow other auctions, may choose differently. One that
-//! then sees the other's bids withdraws those of its own that are beyond a cap (`placing`). A change to
-//! a standing bid is kept only once the open bids agree with it (`changing`).
+//! A change to a standing bid is kept only once the open bids agree with it (`changing`). If it narrows the standing
+//! bid, or removes it, a [tombstone](super::tombstones) stops the copies in other folders.
 //!
 //! Only the party's own sheets record what was placed. Those are durable before they are sent, and come
 //! back from the operators after a lost disk.
@@ -49,6 +48,12 @@ pub struct StandingBid {
     /// The last round in which an earlier release may have placed it. Those bids look like bids by hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_unmarked_round: Option<u64>,
+    /// Tells it from the earlier ones of its name, and from itself before it was narrowed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edition: Option<u32>,
+    /// Set if another folder has removed or narrowed it. It bids no more until it is put again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_superseded: bool,
     /// The last round in which bids were chosen before it had expired. It answers for that round's offers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_live_round: Option<u64>,
@@ -59,7 +64,7 @@ pub type Hindrances = BTreeMap<String, String>;
 
 impl StandingBid {
     /// It counts wins from this round on.
-    pub fn new(name: String, terms: StandingTerms, round: u64) -> Self {
+    pub fn new(name: String, terms: StandingTerms, round: u64, edition: u32) -> Self {
         Self {
             name,
             terms,
@@ -67,8 +72,21 @@ impl StandingBid {
             secretly_lost: 0,
             uncounted_round: round,
             last_unmarked_round: None,
+            edition: Some(edition),
+            is_superseded: false,
             last_live_round: None,
         }
+    }
+
+    pub fn tombstone_name(&self) -> String {
+        format!("standing bid {} {}", self.edition.unwrap_or(0), self.name)
+    }
+
+    /// Whether a copy of it could bid where or how these terms would not.
+    pub fn is_narrowed_by(&self, terms: &StandingTerms) -> bool {
+        !self.terms.bids_the_same_as(terms)
+            || terms.wins_max < self.terms.wins_max
+            || terms.expiry_micros() < self.terms.expiry_micros()
     }
 
     pub fn is_expired(&self, at: Time) -> bool {
@@ -83,9 +101,10 @@ impl StandingBid {
     }
 }
 
-/// Those that have not expired by then.
+/// Those that have not expired by then, and are not superseded.
 pub fn live_at(time: Time, all: &[StandingBid]) -> Vec<StandingBid> {
-    Vec::from_iter(all.iter().filter(|it| !it.is_expired(time)).cloned())
+    let is_live = |it: &&StandingBid| !it.is_expired(time) && !it.is_superseded;
+    Vec::from_iter(all.iter().filter(is_live).cloned())
 }
 
 /// Each is compared with every auction of every round.
@@ -117,6 +136,9 @@ pub fn with_standing_bid(
         return Err(Problem::new(Kind::Conflict, advice));
     }
     earlier.terms = standing.terms.clone();
+    if std::mem::take(&mut earlier.is_superseded) {
+        earlier.edition = standing.edition;
+    }
     let changed = earlier.clone();
     Ok((next, changed))
 }

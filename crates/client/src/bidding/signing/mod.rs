@@ -3,3 +3,4 @@
 pub(crate) mod bids;
 pub(crate) mod loads;
 pub(crate) mod signer;
+pub(super) mod withdrawals;
