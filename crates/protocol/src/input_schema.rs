@@ -219,6 +219,15 @@ impl SenderRole {
 }
 
 impl InputSpec {
+    /// Whether no auction can have two bids for it.
+    pub(crate) fn is_once_an_auction(&self) -> bool {
+        let has_one_sender = matches!(
+            self.senders[..],
+            [SenderRole::Parameter(_) | SenderRole::Only(_)]
+        );
+        has_one_sender && self.slots == 1
+    }
+
     /// Whether a party may give it in every auction that it posts. It is then the only party among
     /// the parameters.
     pub fn may_come_from_poster(&self, party: Party) -> bool {

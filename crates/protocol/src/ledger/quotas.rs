@@ -235,8 +235,11 @@ impl Deployment {
             }
             slots.push((kind.role, quota.slots, count));
         }
+        // Terms take no quota of bids. Where only the poster gives an input, once, it has no more than the auctions.
+        let shares_input = form.terms().any(|input| !input.is_once_an_auction());
+        let with_terms = bids.saturating_add(if shares_input { auctions } else { 0 });
         let largest_auction = match form.group_key {
-            Some(_) => bids.max(auctions).saturating_mul(QUOTAS_MAX),
+            Some(_) => with_terms.max(auctions).saturating_mul(QUOTAS_MAX),
             None => form
                 .largest_auction_among(&slots)
                 .saturating_add(pool.slots),

@@ -135,6 +135,9 @@ fn with_groups_one_of_four_shards_clears_all_that_may_be_posted() {
     let with_groups = |it: &mut Program| {
         it.form.group_key = Some(Vec::new());
         it.max_auction_bids = Some(QUOTAS_MAX * ALL_POSTINGS);
+        it.form.inputs[0].senders = vec![SenderRole::Role(1)];
+        it.form.inputs[1].senders = vec![SenderRole::Parameter(0)];
+        it.form.inputs[1].slots = 1;
     };
     let mut ledger = postable_with(4, None, quota, with_groups);
     let together = deployment(&ledger).load(1, &[]);
@@ -145,6 +148,16 @@ fn with_groups_one_of_four_shards_clears_all_that_may_be_posted() {
 
     let apart = postable_with(4, None, quota, |_| {});
     assert_eq!(deployment(&apart).load(1, &[]).auctions, ALL_POSTINGS / 4);
+}
+
+#[test]
+fn with_groups_terms_add_to_the_bids_of_an_input_that_others_give_too() {
+    let ledger = postable_with(1, None, QUOTA, |it| it.form.group_key = Some(Vec::new()));
+    let most = deployment(&ledger).load(1, &[]);
+    assert_eq!(
+        most.largest_auction,
+        QUOTAS_MAX * (most.bids + ALL_POSTINGS)
+    );
 }
 
 #[test]
