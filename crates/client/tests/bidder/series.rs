@@ -89,7 +89,7 @@ fn a_floor_spares_a_load_and_revives_none_of_its_terms() {
         assert_saved(shipper.withdraw_all(0).await).await;
         exchange.admin.close(WINDOW).await;
         let listed = shipper.auctions(1, Interest::All).await;
-        let mut auctions = listed.iter().map(|it| it.0);
+        let mut auctions = listed.iter().map(|it| *it.0);
         let auction = auctions.find(|it| shipper.load_of(1, *it).is_some());
         let auction = auction.expect("the floor has withdrawn a load");
         assert_saved(shipper.submit(NEXT, vec![terms(auction, 300)]).await).await;
