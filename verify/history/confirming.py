@@ -161,12 +161,12 @@ def note_the_end(site: Site) -> None:
     for folder in FOLDERS:
         look(site, folder)
         feed: Events = []
-        while page := site.until(folder, f"events?after={len(feed)}"):
+        while page := site.until(folder, f"events?after={feed[-1]['id'] if feed else 0}"):
             feed += page
         site.note("feed", folder=folder, feed=feed, awards=site.until(folder, "awards"))
 
-        def is_delivered(webhook: Json, count: int = len(feed)) -> bool:
-            return bool(webhook["delivered"] >= count)
+        def is_delivered(webhook: Json, last: int = feed[-1]["id"] if feed else 0) -> bool:
+            return bool(webhook["delivered"] >= last)
 
         site.until(folder, "webhook", is_delivered)
 
