@@ -10,6 +10,7 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
     load::{LoadsVote, RoundReport},
     record::Record,
+    series,
     sheet::CheckedSheet,
 };
 use std::collections::BTreeMap;
@@ -82,11 +83,8 @@ fn report_of<'a>(
     let mut sheets = BTreeMap::<Party, Vec<CheckedSheet>>::new();
     for record in records {
         report.run_ends.clone_from(&record.loads.run_ends);
-        for sheet in record
-            .sheets
-            .iter()
-            .filter(|it| !it.header.load_rows().is_empty())
-        {
+        let in_force = series::in_force(&record.sheets, deployment).into_iter();
+        for sheet in in_force.filter(|it| it.header.has_loads()) {
             let own = sheets.entry(sheet.header.party).or_default();
             // Its record has been verified.
             own.push(CheckedSheet::from_own_disk(sheet.clone(), genesis));

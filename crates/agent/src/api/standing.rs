@@ -18,6 +18,7 @@ use axum::{
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
+use rand::RngExt;
 use serde::Deserialize;
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -119,7 +120,8 @@ async fn put_standing_bid(
     let arrival = arrive(&context, position, &name)?;
     let bidder = context.bidder().await?;
     let terms = read_terms(&bidder, &body)?;
-    let standing = StandingBid::new(name, terms, bidder.calendar().open.round);
+    let edition = bidder.host.rng().random();
+    let standing = StandingBid::new(name, terms, bidder.calendar().open.round, edition);
     if standing.is_expired(bidder.client.exchange_time()) {
         return Err(Problem::invalid("its expiry has passed"));
     }
@@ -148,6 +150,5 @@ async fn remove_standing_bid(
 ) -> Result<Json<Vec<StandingBid>>, Problem> {
     let arrival = arrive(&context, position, &name)?;
     let bidder = context.bidder().await?;
-    arrival.turn(None).await?;
-    Ok(Json(bidder.remove_standing_bid(&name).await?))
+    Ok(Json(bidder.remove_standing_bid(arrival, &name).await?))
 }

@@ -87,7 +87,7 @@ impl Bidder {
     }
 
     fn author_of(&self, sheet: &SheetWithValues) -> Author {
-        match (sheet.origin, self.client.is_standing(&sheet.sheet)) {
+        match (sheet.origin, sheet.sheet.header.series().plan.is_some()) {
             (Origin::TakenBack, true) => Author::OtherStandingBid,
             (Origin::TakenBack, false) => Author::OtherHand,
             (_, true) => Author::StandingBid,

@@ -19,6 +19,7 @@ pub mod sending;
 pub mod standing;
 pub mod status;
 mod tokens;
+mod tombstones;
 pub mod versions;
 
 use crate::{
@@ -29,7 +30,7 @@ use crate::{
         problem::{Kind, Problem},
         program::Description,
         results::Results,
-        state::Change,
+        state::{Change, State},
     },
     store::{Roll, Store},
 };
@@ -57,6 +58,7 @@ use std::{
 };
 use tokens::TokenKeeper;
 use tokio::sync::{RwLock, watch};
+use tombstones::TombstoneKeeper;
 use versions::Upgrade;
 
 /// How long a request waits for the operators before it says that too few answer.
@@ -90,6 +92,7 @@ pub struct AgentContext {
     pub config: Config,
     pub arrivals: Arrivals,
     pub tokens: TokenKeeper,
+    pub tombstones: TombstoneKeeper,
     pub account: Option<OwnAccount>,
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,
     /// Tells whether the disk has room for all that a start writes. It blocks.
@@ -131,6 +134,7 @@ pub struct Membership {
     pub host: Host,
     pub store: Store,
     pub upgrade: Upgrade,
+    tombstones: TombstoneKeeper,
     /// Those that have been needed so far, by their first rounds.
     versions: Mutex<BTreeMap<u64, Version>>,
     /// The first window whose results the agent is still waiting for. Those of earlier ones are in
@@ -189,6 +193,7 @@ impl AgentContext {
         let roll = home.map(|it| Roll::in_folder(it, config.first_key()));
         Ok(Self {
             tokens: TokenKeeper::open(host.clone(), store.clone(), roll.unwrap_or_default())?,
+            tombstones: TombstoneKeeper::new(host.clone(), store.clone()),
             store,
             account: OwnAccount::of(&host, &config),
             started: host.now(),
@@ -330,6 +335,7 @@ impl AgentContext {
                 biased;
                 round = bidder.await_next_version() => round,
                 Err(error) = bidder.offer_successors() => return Err(error),
+                Err(error) = self.keep_tombstones(&bidder) => return Err(error),
                 Err(error) = bidder.place_standing_bids(), if duty == Duty::Standing => return Err(error),
             };
             bidder = bidder.under(round).await?;
@@ -349,6 +355,8 @@ impl AgentContext {
             position: Page::listing(joined.round).start(),
         };
         self.store.make(entering).await?;
+        let editions = |state: &State| anyhow::Ok(state.market.give_editions(joined.round));
+        self.store.change(editions).await?;
         let (round, stage) = self.store.state().market.history.next_stage();
         let unread = Window {
             round,
@@ -359,6 +367,7 @@ impl AgentContext {
             host: self.host.clone(),
             store: self.store.clone(),
             upgrade: Upgrade::default(),
+            tombstones: self.tombstones.clone(),
             versions: Mutex::default(),
             awaited: watch::Sender::new(reading::resume_at(unread, joined)),
             market,

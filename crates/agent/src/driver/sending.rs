@@ -304,6 +304,42 @@ impl Bidder {
         prepared.ok_or_else(Problem::unreachable)
     }
 
+    /// Withdraws all the party's bids in a round, from every device.
+    pub async fn withdraw_all(
+        &self,
+        arrival: Arrival,
+        round: u64,
+        wait: Duration,
+    ) -> Result<Sent, Problem> {
+        self.check_admitted()?;
+        let last = self.window(round, self.stages() - 1);
+        self.check_signable(last).await?;
+        for window in self.client.open_windows(round).await {
+            self.prepare_to_sign(window).await?;
+        }
+        arrival.turn(None).await?;
+        let signing = self.signing.write().await;
+        let tickets = self.client.withdraw_all(round).await;
+        drop((signing, arrival));
+        self.await_saved(last, tickets, "bid", &[0], wait).await
+    }
+
+    /// Has nothing count that the party's former keys have signed in the open rounds.
+    pub async fn disown(&self, wait: Duration) -> Result<Sent, Problem> {
+        self.check_admitted()?;
+        let tickets = self.patiently(self.client.disown()).await?;
+        if tickets.is_empty() {
+            let reason = "nothing was sent, because no removed device has had a part in a round that is open";
+            return Err(Problem::new(Kind::Conflict, reason));
+        }
+        let window = self.calendar().open;
+        let sent = self
+            .await_saved(window, Ok(tickets), "bid", &[0], wait)
+            .await?;
+        self.standing.look_again();
+        Ok(sent)
+    }
+
     /// Waits so long for what was submitted to be saved. `numbers` has each order's row.
     pub async fn await_saved(
         &self,

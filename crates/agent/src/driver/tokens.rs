@@ -4,7 +4,7 @@ use crate::{
     model::{
         problem::Problem,
         state::Change,
-        tokens::{Colleague, Tokens, hash},
+        tokens::{Colleague, Tokens, hash, tombstone_name},
     },
     store::{Roll, Store},
 };
@@ -62,8 +62,22 @@ impl TokenKeeper {
         async move { drop(in_force.wait_for(|it| !it.contains(&hash)).await) }
     }
 
+    /// For those that another folder has revoked.
+    pub async fn revoke_if(&self, has_ended: impl Fn(&str) -> bool) -> Result<()> {
+        let stays = |hash: &String| !has_ended(&tombstone_name(hash));
+        if self.store.state().tokens.keys().all(stays) {
+            return Ok(());
+        }
+        let remove = |tokens: &mut Tokens, held: &mut Tokens| {
+            tokens.retain(|hash, _| stays(hash));
+            held.retain(|hash, _| stays(hash));
+            Ok(())
+        };
+        self.change(remove).await.map_err(Problem::into_error)
+    }
+
     /// A change is on disk before it takes effect, so no restart brings a revoked token back.
-    /// `edit` gets those in force, and those that are held.
+    /// `edit` gets those in force, and those that are held. Any that it removes get tombstones.
     pub async fn change(
         &self,
         edit: impl FnOnce(&mut Tokens, &mut Tokens) -> Result<(), Problem>,
@@ -73,12 +87,16 @@ impl TokenKeeper {
         edit(&mut tokens, &mut held)?;
         let hashes = BTreeSet::from_iter(tokens.keys().cloned());
         tokens.append(&mut held);
+        let mut before = self.store.state().tokens.clone();
+        before.retain(|hash, _| !tokens.contains_key(hash));
+        let ended = before.keys().map(|it| tombstone_name(it)).collect();
+        let changes = vec![Change::Ended(ended), Change::Tokens(tokens)];
         let store = self.store.clone();
         let in_force = self.in_force.clone();
         let (done, outcome) = oneshot::channel();
         let committing = async move {
             roll.write(&hashes)?;
-            store.make(Change::Tokens(tokens)).await?;
+            store.change(|_| anyhow::Ok(changes)).await?;
             in_force.send_replace(hashes);
             anyhow::Ok(())
         };

@@ -6,6 +6,7 @@ use super::{
     page::Page,
     standing::StandingBid,
     tokens::Tokens,
+    tombstones::{Position, Tombstones},
     webhook::Endpoint,
 };
 use bulkhead_client::Followed;
@@ -17,6 +18,8 @@ use std::collections::BTreeMap;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct State {
     pub tokens: Tokens,
+    #[serde(default)]
+    pub tombstones: Tombstones,
     pub webhook: Option<Endpoint>,
     /// The page's.
     pub preferences: Map<String, Value>,
@@ -74,6 +77,10 @@ pub enum Change {
     Standing(u64, Vec<StandingBid>),
     Following(u64, Followed),
     Tokens(Tokens),
+    /// What has these names is to get tombstones.
+    Ended(Vec<String>),
+    TombstonesSaved(Vec<String>),
+    TombstonesRead(Option<Position>),
     Preferences(Map<String, Value>),
     Webhook(Option<Endpoint>),
     Delivered(Option<u64>),
@@ -94,6 +101,21 @@ impl Market {
             following_revision: 0,
         };
         self.orders.get(&version).unwrap_or(&NONE)
+    }
+
+    /// For the standing bids of an earlier release, which may have bid in the open round without a plan.
+    pub fn give_editions(&self, open_round: u64) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (version, orders) in &self.orders {
+            let mut all = orders.standing.clone();
+            for standing in all.iter_mut().filter(|it| it.edition.is_none()) {
+                // It is the same in every copy of the folder, so that one tombstone stops them all.
+                standing.edition = Some(0);
+                standing.last_unmarked_round = Some(open_round);
+            }
+            changes.extend((all != orders.standing).then_some(Change::Standing(*version, all)));
+        }
+        changes
     }
 }
 
@@ -130,6 +152,13 @@ impl State {
                 orders.following_revision += 1;
             }
             Change::Tokens(tokens) => self.tokens = tokens,
+            Change::Ended(names) => self.tombstones.unsent.extend(names),
+            Change::TombstonesSaved(names) => {
+                for name in &names {
+                    self.tombstones.unsent.remove(name);
+                }
+            }
+            Change::TombstonesRead(position) => self.tombstones.position = position,
             Change::Preferences(preferences) => self.preferences = preferences,
             Change::Webhook(endpoint) => self.webhook = endpoint,
             Change::Delivered(position) => market.delivered = position,

@@ -2,7 +2,7 @@
 
 use crate::{
     Expect, Running, Turn,
-    agent::{Agent, PageKey, plaintext, without_a_cluster},
+    agent::{Agent, PageKey, close, plaintext, without_a_cluster},
     bulkhead, example, files_in,
 };
 use serde_json::{Value as Json, json};
@@ -212,6 +212,52 @@ fn no_backup_brings_a_revoked_token_back() {
     assert_eq!(statuses(), [200, 401]);
     let held = &agent.ask("GET /v1/tokens", "").1["held"];
     assert_eq!(*held, json!([{"name": "leaves", "read_only": false}]));
+}
+
+/// Finding 2111. A snapshot of the file system keeps each file's identity, so the folder cannot notice it.
+#[test]
+fn no_snapshot_brings_a_revoked_token_back() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let _operators = Running::up(bulkhead("up {} {}", &[&folder.path(), &example("lane")]));
+    let agent = Agent::at(folder.path().join("bidders/carrier-0"));
+    let running = share(&agent);
+    let both = ["stays", "leaves"].map(|name| Colleague::new(&agent, name, false));
+    let statuses = || both.each_ref().map(|it| it.ask("GET /v1/status", b"").0);
+    close(folder.path(), "lane");
+    agent.until("/v1/rounds/0/results", |it| it[0].is_object());
+    assert_eq!(statuses(), [200, 200]);
+    drop(running);
+
+    // The files are put aside and come back as they were, while copies serve in their place.
+    let snapshot = folder.path().join("snapshot");
+    fs::rename(&agent.home, &snapshot).unwrap();
+    let mut copy = Command::new("cp");
+    copy.arg("-a").args([&snapshot, &agent.home]).succeeds();
+    let running = share(&agent);
+    assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
+    // A tombstone that is late for one round goes into the next.
+    for round in 1..3 {
+        close(folder.path(), "lane");
+        agent.until(&format!("/v1/rounds/{round}/results"), |it| {
+            it[0].is_object()
+        });
+    }
+    drop(running);
+    for _ in 0..3 {
+        close(folder.path(), "lane");
+    }
+    fs::remove_dir_all(&agent.home).unwrap();
+    fs::rename(&snapshot, &agent.home).unwrap();
+
+    // The first that the agent hears may be from the colleague who has left.
+    let _running = share(&agent);
+    assert_eq!(
+        both[1].ask("GET /v1/status", b"").0,
+        401,
+        "the revoked token works"
+    );
+    assert_eq!(statuses(), [200, 401]);
 }
 
 /// Backs the tokens' files up with `cp`, revokes a token, and restores them.

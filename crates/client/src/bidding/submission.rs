@@ -7,16 +7,17 @@ use super::{
     outgoing::Outgoing,
     ranges::Ranges,
     records::JournalRecord,
-    register::{Register, Signed, rows_of},
+    register::{Register, rows_of},
     signing::{
         bids::{self, BidDraft},
         loads::{self, PostDraft},
         signer::{Signer, Signing, WindowKeys},
+        withdrawals::{self, Notice},
     },
     spending::Expense,
 };
 use crate::sheet::{Origin, Subject};
-use bulkhead_primitives::Window;
+use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{limits::Quota, versions};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -32,19 +33,22 @@ pub(crate) struct Submission {
     pub mark: Option<NameMark>,
     /// This call and all later ones were made after the request had begun.
     pub first_call: Option<CallId>,
+    /// Only for standing bids: the earlier sheets of theirs that stay.
+    pub kept_serials: Option<Vec<u64>>,
     pub content: Content,
 }
 
 pub(crate) enum Content {
     Bids(WindowKeys, Vec<BidDraft>),
     Loads(WindowKeys, Vec<PostDraft>),
+    Notice(SeedEpoch, Notice),
 }
 
 /// Why nothing has been sent.
 pub(super) enum Obstacle {
     Rejected(Rejection),
     /// These orders take rows that we have not drawn. They can be signed once we have.
-    Undrawn(Window, Expense, Vec<usize>),
+    Undrawn(Window, Box<Expense>, Vec<usize>),
 }
 
 impl From<Rejection> for Obstacle {
@@ -57,6 +61,8 @@ impl Submission {
     /// Whether we choose some version, or the caller has given one that could lie above a range.
     pub(super) fn needs_range(&self) -> bool {
         match &self.content {
+            Content::Bids(..) if self.kept_serials.is_some() => true,
+            Content::Notice(_, notice) => matches!(notice, Notice::Floor),
             Content::Bids(_, drafts) => drafts
                 .iter()
                 .any(|it| it.needs_version || it.bid.version > versions::RANGE),
@@ -68,6 +74,7 @@ impl Submission {
         match &self.content {
             Content::Bids(_, drafts) => drafts.len() > LIGHT_ORDERS,
             Content::Loads(_, posts) => posts.len() > LIGHT_ORDERS,
+            Content::Notice(..) => false,
         }
     }
 
@@ -124,6 +131,7 @@ impl Submission {
             Content::Loads(_, posts) => {
                 mark.find(sheets, posts.iter().map(|it| Subject::load(&it.reference)))
             }
+            Content::Notice(..) => None,
         }
     }
 
@@ -140,11 +148,12 @@ impl Submission {
         let signing = self.sign(unread, register, ranges, context)?;
         let window = self.window;
         if let Some(quota) = self.strict_quota {
-            let expense = expense_of(&signing, quota, register.of(window))?;
+            let nothing = Expense::nothing(quota, window, register, &context.me);
+            let expense = expense_of(&signing, nothing)?;
             // Sheets that are hidden from us may have used the rest, and the party would overdraw.
             if !ranges.drawn(window).take(&expense) {
                 let orders = signing.orders_by_sheet.into_values().flatten();
-                return Err(Obstacle::Undrawn(window, expense, orders.collect()));
+                return Err(Obstacle::Undrawn(window, expense.into(), orders.collect()));
             }
         }
 
@@ -182,17 +191,16 @@ impl Submission {
         } else {
             Origin::Chosen(range)
         };
-        let mut signer = Signer {
-            me: &context.me,
-            register,
-            random: &mut context.random,
-            floor: range.floor,
-            mark: self.mark,
-            signing: Signing::default(),
-        };
+        let mut signer = Signer::new(register, range, self.mark, context);
         match &self.content {
-            Content::Bids(keys, drafts) => bids::sign(&mut signer, keys, drafts, chosen)?,
+            Content::Bids(keys, drafts) => {
+                let kept = self.kept_serials.as_deref();
+                bids::sign(&mut signer, keys, drafts, kept, chosen)?
+            }
             Content::Loads(keys, posts) => loads::sign(&mut signer, keys, posts, chosen)?,
+            Content::Notice(epoch, notice) => {
+                withdrawals::sign_notice(&mut signer, self.window, *epoch, notice, chosen)?
+            }
         }
         Ok(signer.signing)
     }
@@ -211,8 +219,7 @@ impl Submission {
 }
 
 /// Fails if the fresh sheets do not fit the quota.
-fn expense_of(signing: &Signing, quota: Quota, signed: &Signed) -> Result<Expense, Rejection> {
-    let mut expense = Expense::nothing(quota, signed.spent);
+fn expense_of(signing: &Signing, mut expense: Expense) -> Result<Expense, Rejection> {
     for fresh in &signing.fresh {
         if let Err(refusal) = expense.add(rows_of(&fresh.sheet.header)) {
             let orders = signing.orders_by_sheet.get(&fresh.id).into_iter().flatten();

@@ -6,6 +6,7 @@ use super::{
     exchange::Exchange,
     history::Facts,
     loads::{self, Lives},
+    series,
 };
 use crate::cheaters::bidders::Trick;
 use anyhow::{Context, Result, bail, ensure};
@@ -110,12 +111,16 @@ impl Aftermath<'_> {
     fn workload_of(&self, agreed: &BTreeSet<SheetId>) -> Result<Workload> {
         let exchange = self.exchange;
         let mut workload = exchange.workload.keeping(|_| false);
+        let known = agreed.iter().filter_map(|id| self.facts.sheets.get(id));
+        let with_series = Vec::from_iter(known.filter(|it| it.sheet.header.series.is_some()));
         let mut sheets = Vec::new();
         for id in agreed {
             let filled = self.facts.sheets.get(id);
             let filled = filled.with_context(|| format!("nobody sent sheet {id}"))?;
-            workload.rows.extend(self.rows_of(filled)?);
-            sheets.push(&**filled);
+            if !series::is_replaced(&filled.sheet.header, &with_series) {
+                workload.rows.extend(self.rows_of(filled)?);
+                sheets.push(&**filled);
+            }
         }
         let overdrawn = self.overdrawn(&workload.rows);
         let lives = Lives::of(

@@ -33,36 +33,7 @@ pub fn import_folder(
 ) -> Result<()> {
     use bulkhead_host::{Runtime, Threads};
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-    let host = runtime.host(folder);
-    runtime.block_on(async {
-        if !host.journals().await?.contains(&mark_of(first_key)) {
-            enrol_tokens(folder, first_key).await?;
-        }
-        import(&host, folder, first_key, deployment).await
-    })
-}
-
-/// The first release of format 12 kept no roll of the tokens in force. They all are, unless their file was made after
-/// its last change, as by a copy that keeps the times of changes.
-#[cfg(not(target_family = "wasm"))]
-async fn enrol_tokens(folder: &std::path::Path, first_key: &PublicKey) -> Result<()> {
-    use bulkhead_agent::{model::tokens::Tokens, store::Roll};
-    let party = party_folder(first_key);
-    let file = format!("{party}/tokens.json");
-    let Some(tokens) = files::checked::<Tokens>(folder, &file).await? else {
-        return Ok(());
-    };
-    let metadata = std::fs::metadata(folder.join(file))?;
-    let changed = metadata.modified()?;
-    let is_copy = metadata.created().is_ok_and(|made| made > changed);
-    if is_copy || folder.join(party).join("tokens-in-force.json").exists() {
-        return Ok(());
-    }
-    Roll::in_folder(folder, first_key).write(&tokens.into_keys().collect())
-}
-
-fn party_folder(first_key: &PublicKey) -> String {
-    format!("party-{:.16}", first_key.to_string())
+    runtime.block_on(import(&runtime.host(folder), folder, first_key, deployment))
 }
 
 /// Call it before an agent starts on this disk, and hold its lock. `deployment` is the name in the folder's settings.
@@ -77,7 +48,7 @@ pub async fn import(
         return Ok(());
     }
     let archives = Archive::find_all(old).await?;
-    let party = party_folder(first_key);
+    let party = format!("party-{:.16}", first_key.to_string());
     let preferences = files::checked(old, &format!("{party}/preferences.json")).await;
     let webhook = files::changes(old, &format!("{party}/webhook.jsonl"))
         .await?

@@ -54,6 +54,7 @@ fn header(old: old::sheet::Header) -> Header {
         loads: Vec::new(),
         carried_rows: has_rows.then(|| same(&(&old.postings, &old.terms))),
         carried: same(&old.carried),
+        series: None,
     }
 }
 

@@ -162,6 +162,7 @@ impl<'a> Caller<'a> {
             loads: Vec::new(),
             carried_rows: None,
             carried: None,
+            series: None,
         };
         Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))
     }

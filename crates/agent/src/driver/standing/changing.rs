@@ -1,6 +1,6 @@
 //! Amending the open bids of a standing bid that is about to change.
 
-use super::placing::Signed;
+use super::placing::{Empty, Signed};
 use crate::{
     driver::{Bidder, ListSource, TIMEOUT},
     model::{
@@ -12,6 +12,7 @@ use crate::{
         },
     },
 };
+use rand::RngExt;
 
 impl Bidder {
     /// Brings the open bids into line with an `edit`, which gives all the standing bids and the one that is new or
@@ -22,11 +23,19 @@ impl Bidder {
         is_dry_run: bool,
     ) -> Result<(), Problem> {
         let mut has_signed = false;
+        let mut has_stopped_copies = false;
         let amending = async {
             loop {
                 let Some((all, change)) = self.plan_change(&edit).await? else {
                     return Ok(());
                 };
+                // A folder that takes over after our amendments must find that its copy has ended.
+                if !is_dry_run && change.is_narrower && !has_stopped_copies {
+                    self.stop_copies_of(&change.after.name).await?;
+                    self.tombstones.until_saved().await;
+                    has_stopped_copies = true;
+                    continue;
+                }
                 if is_dry_run || self.amend(&all, &change, &mut has_signed).await? {
                     return Ok(());
                 }
@@ -38,6 +47,18 @@ impl Bidder {
             None if !has_signed => Err(Problem::unreachable()),
             _ => Err(refusal(UNSAVED)),
         }
+    }
+
+    /// Gives the standing bid a new edition, and the last one a tombstone.
+    pub(super) async fn stop_copies_of(&self, name: &str) -> Result<(), Problem> {
+        let all = self.standing.lock().await;
+        let mut next = all.clone();
+        let Some(standing) = next.iter_mut().find(|it| it.name == name) else {
+            return Ok(());
+        };
+        let ended = vec![standing.tombstone_name()];
+        standing.edition = Some(self.host.rng().random());
+        Ok(self.standing.replace_ending(all, next, ended).await?)
     }
 
     /// The standing bids as they are, and the change. `None` if it bears on no open bid.
@@ -75,7 +96,7 @@ impl Bidder {
             self.open_bids(window.round).await?;
         }
         let held = self.bids_in_folder(window.round).await?;
-        if !(held.iter()).any(|it| is_narrower || it.author == Author::StandingBid) {
+        if !is_narrower && !held.iter().any(|it| it.author == Author::StandingBid) {
             return Ok(None);
         }
         let live = self.live_in(window, &next);
@@ -83,6 +104,7 @@ impl Bidder {
             market: self.market_of(window, live, source).await?,
             before,
             after,
+            is_narrower,
         };
         let judging = move || {
             if is_narrower && let Some(obstacle) = change.obstacle(&held) {
@@ -108,6 +130,7 @@ impl Bidder {
         if !orders.is_empty() {
             self.check_signable(window).await?;
         }
+        let mut has_planned = false;
         // Withdrawals go in a sheet of their own, for which a party at its quota still has room.
         for withdraws in [false, true] {
             let change = change.clone();
@@ -124,16 +147,35 @@ impl Bidder {
                 Signed::Overtaken => return Ok(false),
                 Signed::Something => {
                     *has_signed = true;
+                    has_planned = true;
                     self.until_answered(window.round).await;
                 }
             }
         }
+        // No reading shows a sheet that is on its way, or with a minority. Only a plan of ours replaces those.
+        let needs_plan = change.is_narrower && change.market.takes(&change.after.terms.input);
+        if needs_plan && !has_planned {
+            let signed = self.sign_plan(window, all, |_| Vec::new(), Empty::Signed);
+            if signed.await? == Signed::Overtaken {
+                return Ok(false);
+            }
+            *has_signed = true;
+        }
         // An earlier attempt's amendments may still be on their way.
         self.until_answered(window.round).await;
+        // If our plan was contested, another folder's may be the one in force.
+        if needs_plan && !self.client.has_reserved(window) {
+            return Ok(false);
+        }
         let held = self.bids_in_folder(window.round).await?;
         let change = change.clone();
         let checking = move || {
             let is_in_doubt = |bid: &Bid| change.market.can_amend(bid) && bid.leaves_another();
+            if change.is_narrower
+                && let Some(obstacle) = change.obstacle(&held)
+            {
+                return Err(refusal(obstacle));
+            }
             if held.iter().any(is_in_doubt) || !change.amendments(&held).is_empty() {
                 return Err(refusal(UNSAVED));
             }

@@ -27,6 +27,8 @@ pub struct Change {
     pub market: Arc<Market>,
     pub before: Option<StandingBid>,
     pub after: StandingBid,
+    /// Whether it can be at odds with bids that this folder has not heard of.
+    pub is_narrower: bool,
 }
 
 pub fn refusal(reason: &str) -> Problem {
@@ -112,8 +114,7 @@ impl Change {
             .iter()
             .filter(|it| self.market.can_amend(it) && !self.limits_others(it))
         {
-            let is_stuck = !bid.is_on_its_way() && bid.leaves_another() && self.concerns(bid);
-            if is_stuck || due.contains(&(bid.auction, &bid.input)) {
+            if due.contains(&(bid.auction, &bid.input)) {
                 orders.extend(self.market.amendment(bid, None));
             }
         }

@@ -4,7 +4,6 @@ use crate::{
     Expect, Turn,
     agent::Agent,
     disaster::forget_witnesses,
-    files_in,
     processes::until,
     refounding::{Site, killed_and_repeated},
 };
@@ -37,13 +36,6 @@ fn unpack() -> (TcpListener, Site) {
         .args(["-xf", ARCHIVE])
         .current_dir(&folder)
         .succeeds();
-    // The folders stand for ones that are upgraded in place. With the archive's time, this file
-    // would show them to be a restored backup, whose tokens are held.
-    for file in files_in(folder.path()) {
-        if file.ends_with("tokens.json") {
-            Command::new("touch").arg(file).succeeds();
-        }
-    }
     (receiver.into_inner().unwrap(), Site(folder))
 }
 
@@ -79,11 +71,15 @@ fn covers(new: &Json, old: &Json) -> bool {
 /// Takes from an old answer what the changelog says has changed.
 fn as_today(old: &mut Json) {
     if let Some(fields) = old.as_object_mut() {
-        for gone in ["id", "void", "unread_round"] {
+        for gone in ["id", "void", "unread_round", "assumption"] {
             fields.remove(gone);
         }
         if let Some(reference) = fields.get_mut("reference").filter(|it| it.is_number()) {
             *reference = reference.to_string().into();
+        }
+        // Such results are not kept, and any five operators may vouch for them now.
+        if fields.get("auctions") == Some(&json!([])) {
+            fields["proof"].as_object_mut().unwrap().remove("signers");
         }
         // It is a draft until the owner resumes it, but the exchange may have its last posting.
         if matches!(
@@ -114,8 +110,10 @@ fn old_answers(site: &Site, name: &str) -> Vec<[String; 3]> {
 
 fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
     for [folder, path, text] in old_answers(site, name) {
-        // Postings are loads now.
-        if but.contains(&path.as_str()) || path.ends_with("/postings") {
+        // Postings are loads now, and the terms of an open one are no bid.
+        let is_of_loads =
+            path.ends_with("/postings") || (folder == "shipper" && path == "rounds/10/bids");
+        if is_of_loads || but.contains(&path.as_str()) {
             continue;
         }
         let agent = Agent::at(site.path(&folder));
@@ -133,8 +131,12 @@ fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
         let mut old: Json = text.parse().unwrap();
         as_today(&mut old);
         // The list now has the postings that were awarded too.
-        if let Some(loads) = old["loads"].as_array() {
+        if let Some(loads) = old.get_mut("loads").and_then(Json::as_array_mut) {
             for load in loads {
+                // The exchange knows only that one run of it.
+                if load["reference"] == "102" {
+                    load.as_object_mut().unwrap().remove("span");
+                }
                 let reference = load["reference"].as_str().unwrap();
                 agent.until(&format!("{path}/{reference}"), |new| covers(new, load));
             }
@@ -175,6 +177,8 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
         ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
     let _running = agents.each_ref().map(Agent::start);
     let [shipper, away, reader, ..] = &agents;
+    // Nothing tells that release's folder from a backup, so its tokens are held.
+    assert_eq!(shipper.ask("POST /v1/tokens/dispatch/resume", "").0, 200);
     // That release did not note how far it had read, so events wait until the operators can fill any gap.
     assert_answers_as_before(&site, "stored", &["events"]);
 
@@ -193,13 +197,10 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     }
     assert_the_webhook_goes_on(&site, shipper, &receiver);
     assert_answers_as_before(&site, "stored", &[]);
-    assert_answers_as_before(&site, "served", &[]);
+    assert_answers_as_before(&site, "served", &["successor"]);
 
-    // That release left one of these without its reference, and the other without its award.
-    for (agent, award) in [
-        (away, json!({"round": 1, "reference": 500})),
-        (reader, json!({"round": 4})),
-    ] {
+    // That release left the second without its award.
+    for (agent, award) in [(away, json!({"round": 1})), (reader, json!({"round": 4}))] {
         let events = json!([{"type": "award.made", "data": award}]);
         agent.until("/v1/awards", |it| covers(it, &json!([award])));
         agent.until("/v1/events", |it| covers(it, &events));
@@ -211,7 +212,7 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     }
     assert_answers_as_before(&site, "afterwards", &[]);
     // Load 102 was in auction across the upgrade, and was awarded there.
-    let (_, resumed) = shipper.ask("POST /v1/loads/resume", "");
+    let (_, resumed) = shipper.ask("POST /v1/loads/resume", "[101, 102, 202, 203]");
     assert_eq!(
         (&resumed["status"], &resumed["postings"]),
         (&json!("saved"), &json!(1)),

@@ -320,6 +320,7 @@ fn post(first_call: Option<CallId>) -> Call {
         pad_keys: Arc::new(golden::sample()),
     };
     Call::Submit(Arc::new(Submission {
+        kept_serials: None,
         mark: None,
         window: WINDOW,
         strict_quota: None,

@@ -139,7 +139,7 @@ async fn report_on(server: &ShardServer, shard: Shard) -> Result<Vec<LoadsPage>,
             stage,
             ..shard.window
         };
-        let agreed = server.agreed_sheets(window).await.into_iter();
+        let agreed = server.agreed_sheets(window).await?.into_iter();
         sheets.extend(agreed.filter(|it| it.summary().postings + it.summary().cancellations > 0));
     }
     let mut report = RoundReport::default();
