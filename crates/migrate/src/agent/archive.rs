@@ -170,16 +170,7 @@ impl Archive {
         if self.successor.is_some() {
             return Ok(Vec::new());
         }
-        let all: Option<Vec<Value>> =
-            files::checked(old, &format!("{}/standing-bids.json", self.folder)).await?;
-        let mut standing = Vec::new();
-        for mut bid in all.unwrap_or_default() {
-            // The first release of format 12 did not mark their sheets.
-            if bid["refoundings"].is_null() {
-                bid["last_unmarked_round"] = bid["uncounted_round"].clone();
-            }
-            standing.push(serde_json::from_value(bid)?);
-        }
-        Ok(standing)
+        let all = files::checked(old, &format!("{}/standing-bids.json", self.folder)).await?;
+        Ok(all.unwrap_or_default())
     }
 }
