@@ -15,3 +15,5 @@ What the old version publishes once the reader has moved on is at `?deployment=N
 The test is `a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new_one` (cli).
 
 **Test.** `an_id_that_the_last_release_gave_in_a_successor_repeats_no_round` (cli). `an_id_that_the_last_release_gave_twice_repeats_no_round` is expected to fail.
+
+**Mended** by [ids that follow from the record](../2260-one-reader-one-store.md). The tests are now `tests::readers` (agent) and `agent::awards::resuming` (cli).

@@ -11,3 +11,5 @@
 **What is left.** A new load is taken, but not posted, while an *earlier* version is stopped and has not ended. Another folder's posting of it may be saved there, and nobody who answers can tell. Loads that are transferred already go on.
 
 **Test.** `paused::a_successor_that_stands_still_stops_no_posting_under_the_old_version` (cli). `an_old_version_that_stands_still_stops_no_load_under_its_successor` is expected to fail.
+
+**Gone** with the agent's own postings, since [the exchange holds the loads](../2260-one-reader-one-store.md).

@@ -22,3 +22,5 @@ An independent test found three bugs in it. None needs a fault, and each is wors
 | Let the ledger pass over a reference that the other version has listed since the poster last read | That would end transfers, and mend 1862 too. But it needs new state without a bound, and postings that show that they are loads. It was not built |
 
 **Test.** `a_load_runs_although_the_old_version_takes_no_postings` (cli) is expected to fail.
+
+**Gone** with the agent's own postings, since [the exchange holds the loads](../2260-one-reader-one-store.md).

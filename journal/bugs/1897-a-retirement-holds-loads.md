@@ -9,3 +9,5 @@
 **An attempt, undone.** The handover of [1895](1895-transfers-need-the-old-quota.md) mended this while the agent ran, but let a load be awarded twice.
 
 **Test.** `the_old_versions_retirement_holds_no_load` (cli) is expected to fail.
+
+**Gone** with the agent's own postings, since [the exchange holds the loads](../2260-one-reader-one-store.md).

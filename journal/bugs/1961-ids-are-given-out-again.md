@@ -29,3 +29,5 @@ It is not in the product: it breaks the documented "without gaps" for any agent 
 | Start every list from the clock | A first folder would no longer count 1, 2, 3 |
 
 **Tests.** `agent::awards::resuming` (cli) and `batches::lineage` (agent). `so_is_one_that_another_reader_has_been_sent_since` is expected to fail.
+
+**Mended** by [ids that follow from the record](../2260-one-reader-one-store.md). The tests are now `tests::readers` (agent) and `agent::awards::resuming` (cli).

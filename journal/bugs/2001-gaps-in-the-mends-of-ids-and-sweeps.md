@@ -11,3 +11,5 @@
 No mend has been tried, and no test shows them.
 
 2002 went with sweeps: see [2300](../2300-a-sheet-can-replace-a-series.md).
+
+**Mended** by [ids that follow from the record](../2260-one-reader-one-store.md). The tests are now `tests::readers` (agent) and `agent::awards::resuming` (cli).
