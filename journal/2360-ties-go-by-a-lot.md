@@ -46,4 +46,4 @@ A rule's own tests say `public.lot = "any"`, or choose the lot with `draws.lot`.
 ## What the new source shook loose
 
 The new text of `lane` shifted the simulator's draws, and `bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off` then had a timely bid refused. So did 6 of 40 other schedules.
-The lot had no part in it. The newcomer had dialled a paused worker at five operators, and a client calls the roll only once three have welcomed it, so it waited out a greeting of 12 s. It now calls each sibling once, after 2 s.
+The lot had no part in it. The newcomer had dialled a paused worker at five operators, and a client calls the roll only once three have welcomed it, so it waited out a greeting of 12 s. It now calls each sibling once, after 2 s. The test then passed under all of 60 other schedules.
