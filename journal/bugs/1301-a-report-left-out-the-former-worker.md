@@ -1,5 +1,7 @@
 # A report left out the worker from which a shard had moved
 
+Since [the same cluster goes on](../2320-the-same-cluster-goes-on.md), `finish` moves nothing, and the workers hand over as they do at any time. No seal is forgotten before five have stored its round, so none is lost at four faults.
+
 **Found by** an independent test of storage, on real processes.
 
 **How it showed.** Four operators lost their disks. The three survivors stopped their serving workers 12 s before their control nodes, which gave the shards to the spares. The plan voided

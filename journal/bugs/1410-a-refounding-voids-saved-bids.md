@@ -1,4 +1,6 @@
-# A refounding voids the open rounds' saved bids (partly open)
+# A refounding voids the open rounds' saved bids
+
+**Mended** for up to four faults, since [the same cluster now goes on](../2320-the-same-cluster-goes-on.md). What follows is how it stood before. Its argument about five faults still holds, and is in the threat model.
 
 **Found by** a reading of the limits against the promises.
 
@@ -54,4 +56,4 @@ With its terms, it could be awarded after it was cancelled, or a second time. Wi
 
 Five that sign a result can hide it in the same way, so nothing mends the voiding of results by a cheating survivor either.
 
-**Tests.** `disaster::open_rounds` and `disaster::cut_rounds` in the command's cluster tests, and two safeguards in the model `disaster.rs`. The two tests that show what is open are expected to fail.
+**Tests.** `disaster::open_rounds`, `disaster::confirming` and `disaster::hidden` in the command's cluster tests.

@@ -4,10 +4,8 @@
 
 **Cause.** A renewal waits ten minutes for all seven before it goes on with fewer.
 
-**Mend.** A renewal that administrators ask for waits ten seconds, as one after a change of keys does. A node that follows its peers knows that it is such a one, since its own seeds are not old.
+**Mend.** A renewal waits two seconds. A short wait used to put new seeds on three disks at every reboot that met it. Now [the ledger keeps the absent operators' seeds](../2321-inbox-keys.md).
 
-**What stays.** The daily renewal still waits ten minutes, which only makes the day that much longer. A shorter wait would put new seeds on three disks at every reboot that meets it, and finding 1636 shows what that can cost.
-The first ceremony still takes five administrators' word to go on without an operator. [Finding 229](529-one-operator-stops-the-first-ceremony.md) shows that any timer there would let five empty disks found a cluster, against P124.
+**What stays.** The first ceremony still takes five administrators' word to go on without an operator. [Finding 229](529-one-operator-stops-the-first-ceremony.md) shows that any timer there would let five empty disks found a cluster, against P124.
 
-**Test.** `six_operators_renew_the_seeds_within_five_minutes` (control).
-`six_operators_renew_old_seeds_within_two_minutes` is expected to fail: two minutes after the seeds became old, seven operators have renewed them, and six have not.
+**Test.** `six_operators_renew_old_seeds_within_two_minutes` (control).

@@ -1,5 +1,7 @@
 # No plan could be made if a survivor had missed the last seeds
 
+**Mended** for good by [inbox keys](../2321-inbox-keys.md), which have replaced the mend below.
+
 **Found by** an independent test of the operator's tools, on real processes.
 
 **How it showed.** An operator rotated its key, and had not restarted when the others made new seeds. Then four others lost their disks. The three survivors reported, and so were fenced, and `plan` refused for good.
@@ -24,4 +26,4 @@ which is what a renewal must end. Or a plan could go back to the last state unde
 Two more fail too. To use no seeds until they are on enough disks takes all seven, since each seed has only five holders. One cheater could then stop every renewal.
 And the others could keep the absent operator's seeds sealed to its key. But two cheaters would keep those for good, and a later theft of that key would open bids whose seeds are erased.
 
-**Test.** `a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds`. Its twin for a rule with state is expected to fail.
+**Test.** `a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds`. Its twin for a rule with state passes too.

@@ -368,7 +368,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1407](1407-a-repeat-after-a-lost-disk.md) | After a lost disk, a repeat replaced a later bid |
 | [1408](1408-a-setting-could-lose-a-saved-bid.md) | `grace = true` could lose a saved bid |
 | [1409](1409-old-state-that-a-node-cannot-notice.md) | A node goes on from old state that it cannot notice (open) |
-| [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids (partly open) |
+| [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids |
 | [1411](1411-a-retirement-drops-a-saved-posting.md) | A retirement drops a saved posting |
 | [1412](1412-overdrawing.md) | A party that signs over twice its strict quota loses its saved bids |
 | [1413](1413-a-waiting-click-outranked-a-later-bid.md) | A click that waited outranked a later bid |
@@ -574,7 +574,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1963](1963-timely-cancellation-called-too-late.md) | The board called a timely cancellation too late (finding 1963) |
 | [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule (1975 is open) |
 | [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs could not withdraw them all at a full quota |
-| [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding (open) |
+| [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding |
 | [1994](1994-seed-73002532-was-stuck.md) | A worker stayed on a link to a replaced counterpart |
 | [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing |
 | [2001](2001-gaps-in-the-mends-of-ids-and-sweeps.md) | Gaps in the mends of ids and sweeps (open) |

@@ -278,8 +278,9 @@ class Roster:
         reader = Reader(signed)
         _deployment, round_, stage = (reader.number() for _ in range(3))
         previous = reader.block()
-        auctions = reader.number()
-        reader.block()
+        has_branch, auctions = divmod(reader.number(), 1 << 32)
+        for _ in range(1 + has_branch):
+            reader.block()
         head = reader.data[: reader.at]
         signatures = reader.many(lambda: (reader.number(), reader.block()))
         signers = {operator for operator, signature in signatures if self.has_signed(operator, "head", head, signature)}

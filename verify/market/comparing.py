@@ -56,8 +56,8 @@ def broken_orders(orders: Orders, deals: set[Deal]) -> Iterator[str]:
 
 def untruths(view: View, deals: set[Deal]) -> Iterator[str]:
     own = Counter(deal for deal in deals if view.party in (deal.shipper, deal.carrier))
-    made, voided = (Counter(deal_of(it["data"]) for it in view.events if it["type"] == kind) for kind in ("award.made", "award.voided"))
-    for where, told in [("its awards", Counter(map(deal_of, view.awards))), ("its events", made - voided)]:
+    made = Counter(deal_of(it["data"]) for it in view.events if it["type"] == "award.made")
+    for where, told in [("its awards", Counter(map(deal_of, view.awards))), ("its events", made)]:
         yield from (f"{where} lack {deal}" for deal in own - told)
         yield from (f"{where} wrongly have {deal}" for deal in told - own)
     for award in view.awards:

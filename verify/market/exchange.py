@@ -117,7 +117,7 @@ class Exchange:
         return {Deal(it, self.listed[it]["shipper"], self.listed[it]["miles"], winner) for it, winner in winners.items() if winner}
 
     def audit(self) -> None:
-        """Notes the deals of the public record, which begins at the last refounding."""
+        """Notes the deals of the public record."""
         for version, rounds in self.open_rounds.items():
             record = self.folder / "record"
             self.run("audit", "--live", f"observer-{version}", "--out", record)
@@ -128,7 +128,6 @@ class Exchange:
 
     def refound(self, lost: list[int]) -> None:
         """These operators lose their disks, and the rest follows the runbook."""
-        self.audit()
         for name in [it for it in self.processes if it.startswith(("up", "control-", "worker-"))]:
             self.kill(name)
         for folder in [self.folder / f"cluster/operator-{operator}/{node}" for operator in lost for node in ("control", "worker-0")]:

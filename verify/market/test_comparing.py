@@ -26,7 +26,7 @@ class Comparing(unittest.TestCase):
         planted = {
             "its awards lack": SHIPPER._replace(awards=[]),
             "its awards wrongly have": SHIPPER._replace(awards=[AWARD, AWARD]),
-            "its events lack": SHIPPER._replace(events=[MADE, MADE | {"type": "award.voided"}, ENDED]),
+            "its events lack": SHIPPER._replace(events=[ENDED]),
             "its events wrongly have": SHIPPER._replace(events=[MADE, MADE, ENDED]),
             "has the reference None": SHIPPER._replace(awards=[AWARD | {"reference": None}]),
             "is waiting, and the record": SHIPPER._replace(loads=[LOAD | {"state": "waiting"}]),

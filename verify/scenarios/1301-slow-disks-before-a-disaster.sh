@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Three workers cannot store round 0, while the administrators close four more rounds. Then the other four operators lose
-# their disks. Round 0 was published, so the successor must give its result.
+# their disks. Round 0 was published, so it must keep its result.
 command -v strace >/dev/null || { echo "it needs strace"; exit 77; }
 . "$(dirname "$0")/lib.sh"
 site

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Operator 1 lies before a refounding. Operator 2 rotates its key before it, and lies after it. Each must be named, and the
+# Operator 1 lies before three disks are lost. Operator 2 rotates its key before it, and lies after it. Each must be named, and the
 # evidence against each must be had.
 . "$(dirname "$0")/lib.sh"
 site
@@ -38,10 +38,7 @@ for n in {2..6}; do refound $n sign "$plan" --root root.key >/dev/null || exit 2
 for n in {0..6}; do refound $n finish "$plan" >/dev/null || exit 2; done
 up || exit 2
 
-$B evidence refounding/0.evidence | grep -q "operator-1 cheated" || bug "the evidence from before the refounding is lost"
-$B evidence --fetch evidence.json >/dev/null && rm before-*.evidence
-$B evidence evidence.json | grep -q "operator-1 cheated" || bug "the fetched file lacks the evidence from before the refounding"
-[[ $($B evidence --fetch evidence.json 2>&1) == *"from before a refounding"* ]] || bug "it is denied that there is evidence"
+$B evidence --fetch evidence.json | grep -q "operator-1 cheated" || bug "the evidence from before the disaster is lost"
 lie 2
-$B evidence --fetch evidence.json | grep -q "operator-2 cheated" || bug "a successor gives no evidence under a rotated key"
+$B evidence --fetch evidence.json | grep -q "operator-2 cheated" || bug "there is no evidence under a rotated key"
 exit $STATUS

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Loses three or four operators' disks while rounds close by the clock, refounds, and checks every result.
+"""Loses three or four operators' disks while rounds close by the clock, resumes, and checks every result.
 
-Carriers bid in every auction of `budget` through the command line. Each step of each refounding is killed
+Carriers bid in every auction of `budget` through the command line. Each step of each resumption is killed
 until it is quick enough. At the end a buyer's folder with only its key reads all rounds. They must equal
-what was read before, follow from the saved bids that no plan has declared void, and add up to the balances.
+what was read before, follow from all the saved bids, and add up to the balances.
 """
 
 import argparse
@@ -102,8 +102,10 @@ class Trial:
         round_ = self.next_round
         while self.is_bidding:
             prices = [self.random.randrange(1, 100_000) for _ in range(self.options.auctions)]
-            outcome = self.attempt(self.upload(f"carrier-{carrier}", round_, "offers", "price", prices))
-            self.bids.setdefault(round_, {})[carrier] = prices, bool(outcome and outcome.returncode == 0)
+            # A bid from before a disaster must count without being sent again.
+            if carrier not in self.bids.setdefault(round_, {}):
+                outcome = self.attempt(self.upload(f"carrier-{carrier}", round_, "offers", "price", prices))
+                self.bids[round_][carrier] = prices, bool(outcome and outcome.returncode == 0)
             while self.is_bidding and round_ > self.next_round:
                 time.sleep(0.02)
             round_ = self.next_round + 1
@@ -153,13 +155,14 @@ class Trial:
             for n in operators:
                 self.run_with_kills(f"refound {step} {plan.split()[-1]} {config(n)}")
         self.start()
-        self.next_round = int(re.findall(r"VOID: round (\d+)", plan)[0])
-        assert max(self.read, default=-1) < self.next_round, "a result that was read is void"
-        self.bids = {round_: bids for round_, bids in self.bids.items() if round_ < self.next_round}
+        self.next_round = int(re.findall(r"saved: round (\d+)", plan)[0])
+        assert max(self.read, default=-1) < self.next_round, "a round whose result was read is open again"
         print(f"lost {sorted(lost)}, ready after {time.monotonic() - began:.0f} s", *plan.splitlines()[3:-1], flush=True)
 
     def check(self) -> None:
-        self.run(f"admin close budget --round {self.next_round}")
+        for round_ in self.next_round, self.next_round + 1:
+            self.run(f"admin close budget --round {round_}")
+        self.next_round += 1
         (self.site / "reader").mkdir()
         for name in "identity.key", "bidder.toml":
             shutil.copy(self.site / "buyer-0" / name, self.site / "reader")

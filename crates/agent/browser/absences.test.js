@@ -7,7 +7,7 @@ import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { askAgent, bulkhead, handsOn, holdRequests, launch, openPage, overSocket, root, run, start, until } from "./visit.js";
+import { askAgent, bulkhead, handsOn, holdRequests, launch, openPage, root, run, start, until } from "./visit.js";
 
 const OFFER = { linehaul: 500, fuel: 1, transit: 9 };
 
@@ -61,19 +61,16 @@ async function carrier(context) {
   return { ...hands, home, type, list, refound };
 }
 
-test("a tab that has slept through a refounding shows the reopened round's loads", async (context) => {
-  const { page, see, home, type, list, refound } = await carrier(context);
+test("a tab that has slept through lost disks goes on with the open round's loads", async (context) => {
+  const { page, see, home, type, refound } = await carrier(context);
   await type('bidder bidders/shipper-0 --round 1 post 7 {"miles":777}');
   await type("admin close lane");
   await see("#bidding td", "777");
   await holdRequests(page, /v1\/status/);
   await refound();
-  await until("the agent has the new cluster", async () => (await askAgent(home, "status")).void_from_round === 1);
-  await list(1, 222);
   await page.evaluate(() => window.release());
-  await see("#bidding td", "222");
-  const late = { body: JSON.stringify(OFFER), headers: { "If-Refoundings": "0" } };
-  assert.equal((await overSocket(home, "PUT", "/v1/rounds/1/bids/offers/0/0", late)).statusCode, 412);
+  assert.equal((await askAgent(home, "rounds/1/bids/offers/0/0", "PUT", OFFER)).status, "saved");
+  await see("#bidding td", "777");
 });
 
 test("a listing that never comes does not keep the next round's board empty", async (context) => {

@@ -93,9 +93,9 @@ let lastQuestion = Promise.resolve();
 const QUESTION_PATIENCE_MS = 5_000;
 const QUESTION_TRIES = 18;
 
-// The version of the rule that this page shows, and after how many refoundings. What it sends is meant for no other.
+// The version of the rule that this page shows. What it sends is meant for no other.
 let meant;
-export const keepTo = (deployment, refoundings) => (meant = { deployment, refoundings });
+export const keepTo = (deployment) => (meant = { deployment });
 
 // Set if the agent runs inside this page. It takes a request's head and body, and gives the answer.
 let ownAgent;

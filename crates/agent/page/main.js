@@ -24,8 +24,6 @@ const URGENT_SECONDS = 10;
 const byId = (id) => document.getElementById(id);
 const tabOf = (view) => document.querySelector(`[data-view=${view}]`);
 let program, views, starting;
-// All that the page shows is of the cluster after so many refoundings.
-let refoundings;
 // The one view that needs no operator. It serves until the others can start.
 let storedAwards;
 // On the page's own clock. Null if there is no set time, and undefined if nothing is known.
@@ -42,7 +40,7 @@ function showView(name) {
 
 async function start(needed, colleague) {
   program = await call("program");
-  keepTo(program.deployment, refoundings);
+  keepTo(program.deployment);
   await loadPreferences(program.deployment);
   document.title = `${program.name} · ${program.party} · Bulkhead`;
   fill(byId("title"), program.name);
@@ -109,7 +107,7 @@ function showTrouble(heading, advice) {
 }
 
 function showStatus(status) {
-  const { cluster, operators: { total, connected, needed }, window, last_round: lastRound, void_from_round: voidFrom, colleague } = status;
+  const { cluster, operators: { total, connected, needed }, window, last_round: lastRound, colleague } = status;
   document.body.classList.toggle("read-only", cluster === "revoked" || colleague?.read_only === true);
   const troubles = {
     unreachable: [
@@ -122,10 +120,6 @@ function showStatus(status) {
       "Check the deployment's name in bidder.toml, and ask them to admit your key or application. The agent keeps trying.",
     ],
     revoked: ["The operators have revoked this party.", "It can no longer bid or post. Ask the exchange why."],
-    connected: voidFrom == null ? [] : [
-      "The exchange has recovered from lost disks.",
-      `Whatever was bid, posted or awarded before that for round ${voidFrom} or a later one is void. Send it again.`,
-    ],
   };
   const removal = [
     "A device was removed from this account.",
@@ -133,7 +127,7 @@ function showStatus(status) {
       ? `What was saved stands. You can bid and post again in round ${status.sends_from_round}.`
       : `What it has saved stands until you change it. Look through your bids, answers and postings up to round ${status.key_from_round}.`,
   ];
-  if (voidFrom == null && window?.round < status.key_from_round) troubles.connected = removal;
+  if (window?.round < status.key_from_round) troubles.connected = removal;
   showTrouble(...(troubles[cluster] ?? []));
   if (views && byId("identity").textContent !== identity(colleague)) fill(byId("identity"), identity(colleague));
   const words = { connected: `${connected} of ${total} operators`, connecting: "Connecting…" }[cluster];
@@ -165,9 +159,6 @@ async function look() {
     const status = await call("status", { patienceMs: STATUS_PATIENCE_MS });
     // The owner has accepted a new version of the rule, and all that is shown is of the old one.
     if (program && status.deployment && status.deployment !== program.deployment) return location.reload();
-    // The rounds that a refounding has made void run again, with other auctions under the same numbers.
-    refoundings ??= status.refoundings;
-    if (status.refoundings !== null && status.refoundings !== refoundings) return location.reload();
     showStatus(status);
     const isWelcomed = status.window || status.last_round !== null;
     if (isWelcomed) starting ??= start(status.operators.needed, status.colleague).catch(() => (starting = null));

@@ -252,13 +252,11 @@ impl Attendance<'_> {
         }
     }
 
-    /// Says whether new clients can go on, after a refounding or a retired key. Either ends each call
+    /// Says whether new clients can go on, after a retired key. That ends each call
     /// under way with an error of its own, so the first error does not show it.
     fn end(self) -> bool {
         let clients = self.clients.into_inner();
-        clients
-            .iter()
-            .any(|it| it.is_refounded() || it.may_be_misled())
+        clients.iter().any(|it| it.may_be_misled())
     }
 
     /// Follows one version's results, whether or not the owner bids under it.

@@ -4,7 +4,7 @@ use crate::{
     arrivals::Click,
     caller::Caller,
     problem::Problem,
-    routes::{IDEMPOTENCY_KEY, IF_DEPLOYMENT, IF_REFOUNDINGS},
+    routes::{IDEMPOTENCY_KEY, IF_DEPLOYMENT},
 };
 use axum::{
     body::Body,
@@ -24,8 +24,6 @@ pub struct Head {
     pub click: Option<Click>,
     /// The header `If-Deployment`.
     deployment: Option<String>,
-    /// The header `If-Refoundings`.
-    refoundings: Option<usize>,
     /// The header `Idempotency-Key`.
     idempotency_key: Option<String>,
 }
@@ -39,9 +37,6 @@ impl Head {
             .extension(caller);
         if let Some(deployment) = &self.deployment {
             request = request.header(IF_DEPLOYMENT, deployment);
-        }
-        if let Some(refoundings) = self.refoundings {
-            request = request.header(IF_REFOUNDINGS, refoundings);
         }
         if let Some(key) = &self.idempotency_key {
             request = request.header(IDEMPOTENCY_KEY, key);

@@ -48,7 +48,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 pub const BODY_BYTES_MAX: usize = 16 << 20;
 
 pub const IF_DEPLOYMENT: &str = "if-deployment";
-pub const IF_REFOUNDINGS: &str = "if-refoundings";
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 type Shared = State<Arc<AgentContext>>;
@@ -472,7 +471,6 @@ struct Start {
 /// `ROUND-STAGE`, which more may follow. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
 /// The stream ends when the owner accepts a new version of the rule, and is resumed at that one's first round.
 /// If the old one has results that the reader lacks, it first gets those, in a stream that ends after them.
-/// It also ends at a refounding, and is resumed at the first void round. Those results replace the earlier ones.
 #[utoipa::path(get, path = "/v1/results", params(Start), responses(
     (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
 ))]

@@ -7,7 +7,7 @@ use crate::{
     tokens::Colleague,
 };
 use bulkhead_primitives::{Committee, Time, Window};
-use bulkhead_protocol::{ledger::OPEN_ROUNDS, timing};
+use bulkhead_protocol::timing;
 use serde::Serialize;
 use std::sync::atomic::Ordering::Relaxed;
 use utoipa::ToSchema;
@@ -27,12 +27,6 @@ pub struct Status {
     key_from_round: u64,
     /// Null unless the rule is retired. No round after this one will open.
     last_round: Option<u64>,
-    /// Null unless the operators have just refounded their cluster after losing disks. Whatever was bid, posted or
-    /// awarded before that for this round or a later one is void, and must be sent again.
-    void_from_round: Option<u64>,
-    /// How often they have done so. A request with the header `If-Refoundings` gets 412 if that has another number.
-    /// Null until the operators have answered.
-    refoundings: Option<usize>,
     /// The latest round in which this folder has signed. Null if all of that was settled before the agent started.
     last_signed_round: Option<u64>,
     /// The last window whose results can be asked for.
@@ -127,8 +121,6 @@ impl AgentContext {
             sends_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_to_sign()),
             key_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_of_key()),
             last_round: bidder.and_then(Bidder::last_round),
-            void_from_round: bidder.and_then(Bidder::void_from_round),
-            refoundings: bidder.map(Bidder::refoundings),
             last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),
             latest_results: bidder
                 .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
@@ -159,11 +151,6 @@ impl AgentContext {
 impl Bidder {
     pub fn refoundings(&self) -> usize {
         self.client.roster().lineage().0.len()
-    }
-
-    fn void_from_round(&self) -> Option<u64> {
-        let round = self.client.first_void_round()?;
-        (self.calendar().open.round < round + OPEN_ROUNDS).then_some(round)
     }
 
     fn open_window(&self) -> Option<OpenWindow> {

@@ -11,7 +11,7 @@ use crate::{
     platform,
     problem::Problem,
     program::{Description, Release},
-    routes::{IF_DEPLOYMENT, IF_REFOUNDINGS},
+    routes::IF_DEPLOYMENT,
 };
 use anyhow::Result;
 use axum::{
@@ -224,22 +224,16 @@ async fn accept_successor(
 }
 
 /// Each version numbers its own rounds and auctions. A caller that names the version that it means
-/// cannot bid in another's by accident, when the owner accepts behind its back. The same goes for a refounding, after
-/// which the void rounds run again with other auctions.
+/// cannot bid in another's by accident, when the owner accepts behind its back.
 pub async fn check_version(State(context): Shared, request: Request, next: Next) -> Response {
     let deployment = request.headers().get(IF_DEPLOYMENT).cloned();
-    let refoundings = request.headers().get(IF_REFOUNDINGS).cloned();
-    if deployment.is_none() && refoundings.is_none() {
+    if deployment.is_none() {
         return next.run(request).await;
     }
     let bidder = match context.bidder().await {
         Ok(bidder) => bidder,
         Err(problem) => return problem.into_response(),
     };
-    if refoundings.is_some_and(|meant| meant != bidder.refoundings().to_string()) {
-        let reason = "nothing was done, because the exchange has been refounded, and its auctions are numbered anew";
-        return Problem::new(StatusCode::PRECONDITION_FAILED, reason).into_response();
-    }
     if deployment.is_some_and(|meant| meant != bidder.description.deployment) {
         let reason = "nothing was done, because the agent has moved to another version of the rule";
         return Problem::new(StatusCode::PRECONDITION_FAILED, reason).into_response();

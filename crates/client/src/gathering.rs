@@ -648,6 +648,7 @@ mod tests {
             previous: Digest::ZERO,
             auctions: AUCTIONS,
             shards: Digest::ZERO,
+            branch: None,
         };
         let answer = Answer {
             question: Interest::NamingMe.name(),

@@ -116,6 +116,7 @@ mod tests {
             previous: Digest::ZERO,
             auctions,
             shards: Digest::ZERO,
+            branch: None,
         }
     }
 

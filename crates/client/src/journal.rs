@@ -9,7 +9,7 @@ use crate::{
     Origin,
     bidding::{JournalRecord, drop_torn_requests},
 };
-use bulkhead_host::{Condition, DiskError, Host, Journal};
+use bulkhead_host::{DiskError, Host, Journal};
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{DeploymentId, Digest, PublicKey, Roster, SeedEpoch, Window, codec};
 use bulkhead_protocol::bidder::Welcome;
@@ -31,7 +31,7 @@ const SYNC_SPACING: Duration = Duration::from_millis(8);
 const OPEN_JOURNALS_MAX: usize = 8;
 
 /// Names the journals of one party in one deployment of one cluster, so that others may share its
-/// disk. A round that a refounding has opened again gets a new journal, and so do the pad keys.
+/// disk. A round that a refounding of format 12 opened again has a journal of its own, and so have the pad keys.
 #[derive(Clone)]
 pub(crate) struct JournalNames {
     host: Host,
@@ -111,51 +111,12 @@ impl JournalNames {
     }
 
     pub async fn rounds(&self) -> Result<BTreeSet<u64>, DiskError> {
-        self.rounds_where(|name, round| name == self.name(round))
-            .await
-    }
-
-    /// Those that have a journal in a cluster in which they are void.
-    pub async fn void_rounds(&self) -> Result<BTreeSet<u64>, DiskError> {
-        self.rounds_where(|name, round| self.void_names(round).iter().any(|(_, it)| it == name))
-            .await
-    }
-
-    async fn rounds_where(
-        &self,
-        is_named: impl Fn(&str, u64) -> bool,
-    ) -> Result<BTreeSet<u64>, DiskError> {
         let names = self.host.journals().await?;
         let round_of = |name: &String| {
             let round = name.rsplit_once("-r")?.1.parse().ok()?;
-            is_named(name, round).then_some(round)
+            (*name == self.name(round)).then_some(round)
         };
         Ok(names.iter().filter_map(round_of).collect())
-    }
-
-    fn void_names(&self, round: u64) -> Vec<(Digest, String)> {
-        let later = self.roster.lineage().0.iter().skip(1).map(|it| &it.genesis);
-        let clusters = [self.roster.origin()].into_iter().chain(later);
-        let names = clusters.map(|cluster| (*cluster, self.name_in(cluster, round)));
-        names
-            .filter(|(_, name)| *name != self.name(round))
-            .collect()
-    }
-
-    /// The records of a round's journals in the clusters in which it is void, each with its cluster.
-    pub async fn read_void(&self, round: u64) -> Result<Vec<(Digest, JournalRecord)>, DiskError> {
-        let mut records = Vec::new();
-        for (cluster, name) in self.void_names(round) {
-            if self.host.check_journal(&name).await? == Condition::Whole {
-                let (_, encoded) = self.host.open_journal(&name).await?;
-                records.extend(
-                    encoded
-                        .iter()
-                        .filter_map(|it| Some((cluster, codec::decode(it).ok()?))),
-                );
-            }
-        }
-        Ok(records)
     }
 
     pub async fn open(&self, round: u64) -> Result<(Journal, Vec<JournalRecord>), DiskError> {
@@ -191,10 +152,7 @@ impl JournalNames {
             ..Window::first(self.deployment)
         };
         let cluster = self.roster.reopened_under(window);
-        self.name_in(cluster.unwrap_or(self.roster.origin()), round)
-    }
-
-    fn name_in(&self, cluster: &Digest, round: u64) -> String {
+        let cluster = cluster.unwrap_or(self.roster.origin());
         format!(
             "{ROUND_PREFIX}{:.16}-{}-r{round}",
             cluster.to_string(),

@@ -2,7 +2,10 @@
 //!
 //! It proves nothing about the window. That may have had awards, and whoever read them in time holds them.
 
-use crate::quorum_rpc::{Answers, QuorumRpc};
+use crate::{
+    quorum_rpc::{Answers, QuorumRpc},
+    subscription::Subscription,
+};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Roster, Shard};
 use bulkhead_protocol::{
@@ -10,17 +13,21 @@ use bulkhead_protocol::{
     record::LOSS_PROBE,
     timing,
 };
-use std::{future::pending, sync::Arc};
+use std::sync::Arc;
 
 /// Ends only if a quorum say that the shard's record is lost.
 pub(crate) async fn until_lost(
     host: &Host,
     rpc: &Arc<QuorumRpc<Reply>>,
     roster: &Roster,
+    subscription: &Subscription,
     shard: Shard,
 ) {
+    // Without a disaster, some honest operator has every record.
     if roster.lineage().genesis_of(shard.window).is_none() {
-        return pending().await;
+        subscription
+            .until(|it| shard.window < it.first_since_disaster)
+            .await;
     }
     // By then most readers have what they came for.
     host.sleep(timing::HEDGE).await;

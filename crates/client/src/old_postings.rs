@@ -54,11 +54,13 @@ impl Client {
         resolved.iter().map(posted).collect()
     }
 
-    /// Whether a refounding has lost the record with all that this party sent in an agreed window. Another of its
+    /// Whether a disaster has lost the record with all that this party sent in an agreed window. Another of its
     /// folders may then have sent anything there.
     pub async fn are_sheets_lost(&self, window: Window) -> bool {
-        let is_of_ancestor = self.roster().lineage().genesis_of(window).is_some();
-        if !is_of_ancestor || window < self.welcome().since {
+        let calendar = self.0.subscription.until(|_| true).await;
+        let can_be_lost = window < calendar.first_since_disaster
+            || self.roster().lineage().genesis_of(window).is_some();
+        if !can_be_lost || window < self.welcome().since {
             return false;
         }
         let shard = self.intake_shard(window);

@@ -104,7 +104,9 @@ impl Opener {
         let needs_keys = results.iter().any(|result| result.ciphertext.is_some());
         let output_keys = if needs_keys {
             let keys = self.output_keys.clone().await;
-            Some(keys.ok_or(Error::Expired(self.window))?)
+            let keys = Arc::unwrap_or_clone(keys.ok_or(Error::Expired(self.window))?);
+            let head = self.head().ok_or(Error::Stopped)?;
+            Some(Arc::new(keys.in_branch(head.statement.branch)))
         } else {
             None
         };

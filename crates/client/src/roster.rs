@@ -2,7 +2,7 @@
 
 use crate::{Client, Error};
 use bulkhead_host::{Condition, DiskError, Host};
-use bulkhead_primitives::{Committee, Digest, LiveRoster, OperatorId, PublicKey, Roster, codec};
+use bulkhead_primitives::{Committee, Digest, LiveRoster, OperatorId, Roster, codec};
 use bulkhead_protocol::{
     genesis::{Cluster, Contact},
     roster::{
@@ -86,10 +86,6 @@ impl KnownOperators {
 
     pub fn cluster(&self) -> Cluster {
         self.state.lock().directory.cluster().clone()
-    }
-
-    pub fn keys(&self) -> Vec<PublicKey> {
-        self.state.lock().directory.cluster().keys()
     }
 
     pub fn history(&self) -> RosterHistory {

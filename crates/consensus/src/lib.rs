@@ -28,7 +28,8 @@
 //!
 //! 1. A new process announces itself in the log. The first block that holds a valid announcement is
 //!    the last of its epoch, and the genesis of the next. The ledger's [`EpochBoundary`] says which
-//!    are valid. A checkpoint ends an epoch in the same way.
+//!    are valid. A checkpoint ends an epoch in the same way, and so does a block that administrators have
+//!    finalized [by hand](by_hand).
 //! 2. That block may become final only through later blocks of its epoch. They are kept as its
 //!    proof ([`Final::descendants`]). Their entries do not count, and wait for another block.
 //! 3. Each epoch has an engine and a journal of its own. Views count on from one epoch to the next.
@@ -53,6 +54,7 @@ mod allowance;
 mod archive;
 mod backfill;
 mod block;
+pub mod by_hand;
 mod chain;
 mod engine;
 mod epoch;
@@ -258,8 +260,7 @@ impl Log {
         if self.unsynced.is_none() {
             self.unsynced = self.finals.recv().await;
         }
-        // Otherwise we could sign a result whose agreement a power cut takes from us, and a refounding
-        // would run that round again.
+        // Otherwise we could sign a result whose agreement a power cut takes from us.
         if let Some(view) = self.unsynced.as_ref().map(Final::view)
             && self.archived.wait_for(|it| *it >= view).await.is_ok()
             && let Some(delivered) = self.unsynced.take()

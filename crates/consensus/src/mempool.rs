@@ -240,6 +240,12 @@ impl Mempool {
         true
     }
 
+    /// Drops what a peer that has gone has said of itself, since its next process may say otherwise: a true disk
+    /// that is mounted again must not be replaced by the empty one that waited here. A live peer sends it again.
+    pub fn forget_words_of(&mut self, peer: OperatorId) {
+        self.accounts[peer.index()].retain(|it| it.effect != Effect::Unilateral(peer));
+    }
+
     /// The tip has moved. Drops the entries that are void there.
     pub fn judge_again(&mut self, screen: &Screen) {
         for account in &mut self.accounts {

@@ -3,17 +3,18 @@
 //! 1. Each holder of a seed sends the other holders a contribution. The seed is the hash of them
 //!    all, so one honest holder makes it unpredictable to those outside. Its lasting part is that
 //!    of the epoch before, if that had the same roster.
-//! 2. Each operator sends all a commitment to each of its seeds.
-//! 3. If every seed's holders agree, each operator saves its seeds and signs the list of
-//!    commitments.
+//! 2. Each operator sends all a commitment to each of its seeds, and each seed as it is sealed for its
+//!    absent holders.
+//! 3. If every seed's holders agree, each operator saves its seeds and signs the commitments and the parcels.
 //!
 //! It takes every *participant*, so a cheater among them can hold it up. It cannot make honest
 //! holders keep different seeds. The participants are a quorum at least, and so have t + 1 of each
-//! seed's holders. Those who take no part fetch their seeds afterwards.
+//! seed's holders. Those who take no part find their seeds in the ledger.
 
-use crate::message::Part;
+use crate::message::{Part, ShownSeed};
 use bulkhead_mpc_core::{Holders, Seed, Seeds};
-use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SeedEpoch, Signature};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SecretKey, SeedEpoch, Signature};
+use bulkhead_protocol::inbox::{Parcel, Recipient};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -62,15 +63,18 @@ pub(crate) struct Ceremony {
     is_new_roster: bool,
     parts: BTreeMap<OperatorId, Part>,
     seeds: Option<HeldSeeds>,
-    /// To those seeds. Each takes a multiplication on a curve, so they are not made for each message.
-    commitments: BTreeMap<Holders, Digest>,
+    /// The absent operators that have an inbox.
+    recipients: Vec<Recipient>,
+    /// Of those seeds. Each takes multiplications on a curve, so they are not made for each message.
+    commitments: BTreeMap<Holders, ShownSeed>,
     signed: Option<Signing>,
 }
 
 struct Signing {
     roster: Roster,
-    digest: Digest,
-    signatures: BTreeMap<OperatorId, Signature>,
+    digests: Vec<Digest>,
+    /// One on each digest.
+    signatures: BTreeMap<OperatorId, Vec<Signature>>,
 }
 
 impl Ceremony {
@@ -91,6 +95,7 @@ impl Ceremony {
             is_new_roster: false,
             parts: BTreeMap::new(),
             seeds: None,
+            recipients: Vec::new(),
             commitments: BTreeMap::new(),
             signed: None,
         }
@@ -110,6 +115,10 @@ impl Ceremony {
         }
     }
 
+    pub fn sealing_for(self, recipients: Vec<Recipient>) -> Self {
+        Self { recipients, ..self }
+    }
+
     /// The other participants.
     pub fn peers(&self) -> impl Iterator<Item = OperatorId> {
         self.participants
@@ -123,6 +132,12 @@ impl Ceremony {
         holders
             .members()
             .filter(|it| self.participants.contains(it))
+    }
+
+    fn recipients_of(&self, holders: Holders) -> impl Iterator<Item = &Recipient> {
+        // Secrecy rests on this: an operator is sent only the seeds that it holds.
+        let recipients = self.recipients.iter();
+        recipients.filter(move |it| holders.contains(it.operator))
     }
 
     fn shared_with(&self, peer: OperatorId) -> impl Iterator<Item = Holders> + use<> {
@@ -140,11 +155,11 @@ impl Ceremony {
             commitments: self
                 .seeds
                 .as_ref()
-                .map(|_| self.commitments.values().copied().collect()),
-            signature: self
+                .map(|_| self.commitments.values().cloned().collect()),
+            signatures: self
                 .signed
                 .as_ref()
-                .map(|signing| signing.signatures[&self.me]),
+                .map(|signing| signing.signatures[&self.me].clone()),
         }
     }
 
@@ -169,8 +184,12 @@ impl Ceremony {
         if has_changed {
             self.commitments.clear();
             for (&holders, seed) in seeds.iter().flatten() {
-                let commitment = seed.commitment(self.epoch, holders);
-                self.commitments.insert(holders, commitment);
+                let seal = |to: &Recipient| to.seal(seed, self.epoch, holders);
+                let shown = ShownSeed {
+                    commitment: seed.commitment(self.epoch, holders),
+                    sealed: self.recipients_of(holders).map(seal).collect(),
+                };
+                self.commitments.insert(holders, shown);
             }
         }
         self.seeds = seeds;
@@ -207,14 +226,14 @@ impl Ceremony {
         part.contributions.get(index)
     }
 
-    fn commitment(&self, holders: Holders, member: OperatorId) -> Option<Digest> {
+    fn commitment(&self, holders: Holders, member: OperatorId) -> Option<&ShownSeed> {
         if member == self.me {
-            return self.commitments.get(&holders).copied();
+            return self.commitments.get(&holders);
         }
         let index =
             Holders::including(self.committee, member).position(|other| other == holders)?;
         let commitments = self.parts.get(&member)?.commitments.as_ref()?;
-        commitments.get(index).copied()
+        commitments.get(index)
     }
 
     /// `Some` once every seed's holders agree, until we have signed.
@@ -228,12 +247,12 @@ impl Ceremony {
             let mut members = self.makers(holders);
             let first = self.commitment(holders, members.next()?)?;
             for member in members {
-                // A cheater may have given two honest holders different contributions.
+                // A cheater may have given two honest holders different contributions, or sealed noise.
                 if self.commitment(holders, member)? != first {
                     return None;
                 }
             }
-            commitments.push(first);
+            commitments.push(first.commitment);
         }
         let nonce = |operator| {
             self.parts
@@ -248,12 +267,29 @@ impl Ceremony {
         })
     }
 
-    /// Records our signature on the outcome's digest. The seeds must be on disk.
-    pub fn signed(&mut self, roster: Roster, digest: Digest, signature: Signature) {
+    /// One for each recipient. They are true once there is an [outcome](Self::outcome).
+    pub fn parcels(&self) -> Vec<Parcel> {
+        let sealed = |holders: Holders, to: &Recipient| {
+            let place = self.recipients_of(holders).position(|it| it == to)?;
+            let shown = self.commitment(holders, self.makers(holders).next()?)?;
+            Some((holders, shown.sealed.get(place)?.clone()))
+        };
+        let parcel = |to: &Recipient| Parcel {
+            to: to.clone(),
+            seeds: Holders::all(self.committee)
+                .filter_map(|holders| sealed(holders, to))
+                .collect(),
+        };
+        self.recipients.iter().map(parcel).collect()
+    }
+
+    /// Signs the digests of the outcome. The seeds must be on disk.
+    pub fn sign(&mut self, roster: Roster, digests: Vec<Digest>, key: &SecretKey) {
+        let ours = digests.iter().map(|it| key.sign(it)).collect();
         self.signed = Some(Signing {
             roster,
-            digest,
-            signatures: BTreeMap::from([(self.me, signature)]),
+            digests,
+            signatures: BTreeMap::from([(self.me, ours)]),
         });
         for peer in self.committee.peers(self.me) {
             self.take_signature(peer);
@@ -267,20 +303,25 @@ impl Ceremony {
 
     fn take_signature(&mut self, peer: OperatorId) {
         if let Some(signing) = &mut self.signed
-            && let Some(signature) = self.parts.get(&peer).and_then(|part| part.signature)
-            && signing.roster.verify(peer, &signing.digest, &signature)
+            && let Some(theirs) = self.parts.get(&peer).and_then(|it| it.signatures.as_ref())
+            && theirs.len() == signing.digests.len()
+            && (signing.digests.iter().zip(theirs))
+                .all(|(digest, signature)| signing.roster.verify(peer, digest, signature))
         {
-            signing.signatures.insert(peer, signature);
+            signing.signatures.insert(peer, theirs.clone());
         }
     }
 
-    /// Every participant's, in their order.
-    pub fn signatures(&self) -> Option<Vec<Signature>> {
+    /// Every participant's on the digest in this place, in their order.
+    pub fn signatures(&self, place: usize) -> Option<Vec<Signature>> {
         let signatures = &self.signed.as_ref()?.signatures;
         if signatures.len() != self.participants.len() {
             return None;
         }
-        Some(signatures.values().copied().collect())
+        signatures
+            .values()
+            .map(|it| it.get(place).copied())
+            .collect()
     }
 
     /// The peers whose part in the current step is missing, or at odds with ours. That is no proof
@@ -335,6 +376,60 @@ mod tests {
         let distinct: std::collections::BTreeSet<_> =
             seeds.map(|seed| seed.commitment(0, any_name)).collect();
         assert_eq!(distinct.len(), 21);
+    }
+
+    fn key(number: u8) -> SecretKey {
+        SecretKey::from_seed(&[number; 32])
+    }
+
+    /// Operators 5 and 6 are away.
+    fn exchange_among_five(tamper: impl Fn(OperatorId, &mut Part)) -> Vec<Ceremony> {
+        let (committee, mut random) = (Committee::Seven, StdRng::from_seed([0; 32]));
+        let five = Vec::from_iter((0..5).map(OperatorId));
+        let recipient = |number| Recipient {
+            operator: OperatorId(number),
+            inbox: key(10 + number).public().clone(),
+            identity: key(number).public().clone(),
+        };
+        let start = |me: &OperatorId| {
+            let draw = Draw::new(committee, *me, &mut random);
+            Ceremony::new(committee, *me, five.clone(), 3, draw)
+                .sealing_for([5, 6].map(recipient).into())
+        };
+        let mut all: Vec<_> = five.iter().map(start).collect();
+        for &from in five.iter().chain(&five) {
+            for &to in five.iter().filter(|it| **it != from) {
+                let mut part = all[from.index()].part_for(to);
+                tamper(from, &mut part);
+                all[to.index()].hear(from, part);
+            }
+        }
+        all
+    }
+
+    #[test]
+    fn an_absent_operators_parcel_has_exactly_its_own_seeds() {
+        let all = exchange_among_five(|_, _| ());
+        assert!(all.iter().all(|it| it.parcels() == all[0].parcels()));
+        let logged = all[0].outcome().unwrap().commitments;
+        let opened = all[0].parcels()[1].open(3, &key(16), &key(6));
+        let opened = opened
+            .iter()
+            .map(|(holders, it)| it.commitment(3, *holders));
+        let all_seeds = Holders::all(Committee::Seven).zip(logged);
+        let its_own = all_seeds.filter(|(holders, _)| holders.contains(OperatorId(6)));
+        assert!(opened.eq(its_own.map(|(_, commitment)| commitment)));
+    }
+
+    #[test]
+    fn nobody_signs_a_seed_that_one_maker_has_sealed_falsely() {
+        let all = exchange_among_five(|from, part| {
+            let shown = part.commitments.iter_mut().flatten();
+            for sealed in shown.flat_map(|it| &mut it.sealed).filter(|_| from.0 == 0) {
+                sealed.ciphertext = vec![7; 65].into();
+            }
+        });
+        assert!(all[1..].iter().all(|it| it.outcome().is_none()));
     }
 
     #[test]

@@ -313,8 +313,7 @@ impl Founding<'_> {
             .roster()
             .expect("the keys were checked at the start");
         let digest = genesis.digest(roster.genesis());
-        self.ceremony
-            .signed(roster, digest, self.context.key.sign(&digest));
+        self.ceremony.sign(roster, vec![digest], &self.context.key);
         self.signing = Some(genesis);
         self.tell(self.context.peers());
         Ok(())
@@ -343,7 +342,7 @@ impl Founding<'_> {
         self.progress.locked = shown;
         if self.progress.locked.is_none()
             && let Some(statement) = self.signing.clone()
-            && let Some(signatures) = self.ceremony.signatures()
+            && let Some(signatures) = self.ceremony.signatures(0)
         {
             self.progress.locked = Some(SignedGenesis {
                 history: Default::default(),

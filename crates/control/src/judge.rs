@@ -113,6 +113,7 @@ impl LedgerJudge {
         }
         match entry {
             Entry::Incarnation(announcement) => Effect::Unilateral(announcement.signer),
+            Entry::Inbox(new) => Effect::Unilateral(new.signer),
             Entry::Seat(claim) => Effect::Unilateral(claim.signer),
             Entry::Release(new) => Effect::Unilateral(new.signer),
             Entry::MirrorDrop(drop) => Effect::Unilateral(drop.signer),
@@ -143,7 +144,7 @@ impl LedgerJudge {
             }
             // An honest operator has signed each of these, or its digest, and each counts once.
             Entry::Motion(_)
-            | Entry::Epoch(_)
+            | Entry::Epoch(..)
             | Entry::Seal(_)
             | Entry::MoveClose(_)
             | Entry::PostingsPage(_)
@@ -157,6 +158,8 @@ impl LedgerJudge {
             Entry::Rotation(_) | Entry::KeyChange(_) => Effect::Joint,
             // There is one for each cheater, ever.
             Entry::Evidence(_) => Effect::Joint,
+            // So no node keeps or proposes one.
+            Entry::Resumption(_) => Effect::Void,
         }
     }
 }

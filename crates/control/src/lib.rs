@@ -8,12 +8,13 @@
 //! | --- | --- |
 //! | comes back after a restart, whatever the disk holds | `node::rejoining` |
 //! | certifies snapshots, and starts from them | `node::checkpoints`, `snapshot_store`, `snapshot_fetch` |
-//! | renews, recovers and erases seeds | `node::renewal`, `node::epochs` |
+//! | renews, recovers and erases seeds | `node::renewal`, `node::epochs`, `node::inbox` |
 //! | certifies and follows changes of the operators' keys | `node::rosters`, `roster_desk` |
 //! | gathers approvals for its administrator's motions | `node::motions` |
 //! | lets only the folder that holds a worker's seat be fed | `node::seats` |
 //! | places shards on its workers, and feeds them | `placement`, `node::workers` |
 //! | puts the shards' results in one certified order | `node::publishing`, `result_store` |
+//! | lets its administrator report and go on after a disaster | `resuming` |
 //! | moves old blocks and results to the cold store | `node::cold` |
 //!
 //! Every message to a peer may be lost, so each heartbeat of the node repeats whatever still
@@ -31,6 +32,7 @@ mod node;
 mod placement;
 pub mod refounding;
 mod result_store;
+pub mod resuming;
 mod room;
 mod roster_desk;
 mod snapshot_fetch;
@@ -104,9 +106,9 @@ pub enum Error {
     )]
     OtherFormat(u32),
     #[error(
-        "the other operators have given this cluster up, and founded a successor. Join that with `bulkhead refound finish`, unless another machine of yours has"
+        "this operator has reported after a disaster, and its log goes on only by a plan. Go on with `bulkhead refound finish`"
     )]
-    GivenUp,
+    Fenced,
     #[error(transparent)]
     Protocol(#[from] LacksProtocol),
     #[error(transparent)]
@@ -151,6 +153,10 @@ pub async fn run_judged(
     );
     let owner = Owner::control(context.config.cluster.operators[context.me.index()].first_key());
     let mut folder = OwnFolder::open(&context.host, owner).await?;
+    // A plan counts on our having no part in the old consensus epoch after our report.
+    if resuming::is_fenced(&context.host).await? {
+        return Err(Error::Fenced);
+    }
     // A process that finds its address taken must stop before it touches the other's witness.
     let (mut endpoint, mut log_links) = endpoint::Endpoint::open(&context).await?;
     // Results are kept for good, and prove themselves. The folder's record is open already.

@@ -6,6 +6,7 @@ use bulkhead_primitives::{Certificate, Digest, SeedEpoch, Signature, Signed, Win
 use bulkhead_protocol::{
     erasure::ErasedEpochs,
     genesis::SignedGenesis,
+    inbox::SealedSeed,
     incarnation::Incarnation,
     motion::Approval,
     results::{Head, ShardResult},
@@ -132,9 +133,17 @@ pub struct Part {
     /// One for each seed that both of us hold, in rising order of holders.
     pub contributions: Vec<Seed>,
     /// One for each seed that I hold, once I have everybody's contributions.
-    pub commitments: Option<Vec<Digest>>,
-    /// On the outcome, once all commitments agree and my seeds are on my disk.
-    pub signature: Option<Signature>,
+    pub commitments: Option<Vec<ShownSeed>>,
+    /// On the outcome and on any parcels, once all commitments agree and my seeds are on my disk.
+    pub signatures: Option<Vec<Signature>>,
+}
+
+/// All that is public of a new seed. Its honest makers show the same.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownSeed {
+    pub commitment: Digest,
+    /// For each of its absent holders that has an inbox, in rising order.
+    pub sealed: Vec<SealedSeed>,
 }
 
 /// How far the sender has come with erasing old seeds.

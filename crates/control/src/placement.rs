@@ -268,7 +268,10 @@ impl Layout {
             |worker: &str, health| health == Health::Alive && self.has_room(worker, shard, survey);
         // If no live worker has room, the shard was with one that is away.
         let has_room = |worker: &str, _| self.has_room(worker, shard, survey);
-        let alive = self.least_loaded(survey, is_fit);
+        let spares = self.spares(survey.workers, survey.spares);
+        let is_best = |worker: &str, health| is_fit(worker, health) && !spares.contains(&worker);
+        let best = self.least_loaded(survey, is_best);
+        let alive = best.or_else(|| self.least_loaded(survey, is_fit));
         if let Some(home) = alive.or_else(|| self.least_loaded(survey, has_room)) {
             self.homes.entry(shard).or_insert_with(|| home.into());
         }

@@ -432,6 +432,7 @@ mod tests {
             previous: Digest::ZERO,
             auctions: 0,
             shards: Digest::ZERO,
+            branch: None,
         };
         Published {
             head: Certificate {

@@ -60,6 +60,8 @@ pub struct Contents {
     pub served: BTreeSet<ShardKey>,
     /// Closed by the administrator, and not yet agreed.
     pub closed: BTreeSet<Window>,
+    /// The secrets of our inbox keys, the oldest first: the ledger's, and the one that is to replace it.
+    pub inboxes: Vec<[u8; 32]>,
 }
 
 pub(crate) struct Vault {

@@ -190,6 +190,20 @@ pub async fn admit_for(
     Ok(identity)
 }
 
+/// Makes this the folder that a resumption has named for a control node. Any data that it has stays.
+pub async fn seat(host: &Host, folder: Folder, membership: Membership) -> Result<(), Error> {
+    let record = Record {
+        identity: Identity {
+            id: folder.id,
+            generation: Some(folder.generation),
+        },
+        retired_by: None,
+        membership: Some(membership),
+        worker_seat: None,
+    };
+    write(host, record).await
+}
+
 /// What an operator does who knows that an empty disk is a new one. It is for those who run a whole
 /// cluster, such as a simulation, and never for a node.
 pub async fn admit_if_empty(host: &Host) -> Result<(), Error> {

@@ -23,11 +23,18 @@
 //! No timer shows that a disk is current. But if something else does, we have every sheet that we
 //! gave a receipt for, and four peers will do.
 //!
+//! After a disaster most peers may be rebuilding, and some may not be back at all. But an honest survivor has
+//! every sheet that was saved before it, so our first incarnation since then needs only the survivors' books.
+//!
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
-use crate::{BookName, BookReport, Effect, Intake, IntakeMessage, quota::Allowance};
+use crate::{BookName, BookReport, Effect, Intake, IntakeContext, IntakeMessage, quota::Allowance};
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{admin::Word, incarnation::Incarnation, ledger::Ledger};
+use bulkhead_protocol::{
+    admin::Word,
+    incarnation::{Incarnation, Scope},
+    ledger::Ledger,
+};
 use std::collections::BTreeMap;
 
 /// We wait this long for the last peer if a party is over its quota, since that report lets us drop
@@ -79,6 +86,7 @@ impl Heard {
 
 /// A report whose book we have copied in full, with the sheets that it covers.
 struct ReportedBook<'a> {
+    author: OperatorId,
     heard: &'a Heard,
     indexes: &'a [u32],
 }
@@ -94,6 +102,8 @@ enum Grounds {
     /// Everybody has told us all that they have, so waiting could bring nothing more.
     Everyone,
     CurrentDisk,
+    /// Every survivor of a disaster has told us all that it has.
+    Survivors,
 }
 
 impl Grounds {
@@ -103,6 +113,7 @@ impl Grounds {
             Self::Quorum => "intake-from-quorum",
             Self::Everyone => "intake-from-everyone",
             Self::CurrentDisk => "intake-from-current-disk",
+            Self::Survivors => "intake-from-survivors",
         }
     }
 }
@@ -343,6 +354,7 @@ impl Intake {
                 && copy.holds(my_sheets)
             {
                 books.push(ReportedBook {
+                    author,
                     heard,
                     indexes: &copy.indexes[..my_sheets as usize],
                 });
@@ -368,7 +380,43 @@ impl Intake {
                 return Some((grounds, reports));
             }
         }
-        None
+        let has_heard_survivors = self.has_heard_survivors(recovery, reported, ledger);
+        has_heard_survivors.then(|| (Grounds::Survivors, Vec::new()))
+    }
+
+    fn has_heard_survivors(
+        &self,
+        recovery: &Recovery,
+        reported: &[ReportedBook],
+        ledger: &Ledger,
+    ) -> bool {
+        let IntakeContext {
+            shard,
+            me,
+            incarnation,
+            ..
+        } = self.seat;
+        let Some(survivors) = ledger.survivors_for(Scope::of(shard), me, incarnation) else {
+            return false;
+        };
+        let is_rebuilding = |survivor: &OperatorId| {
+            if *survivor == me {
+                return Some(recovery.start == Start::Rebuilding);
+            }
+            let book = reported.iter().find(|it| it.author == *survivor)?;
+            Some(book.heard.report.rebuilding)
+        };
+        // Any one of them may be the only honest holder of a sheet.
+        let Some(answers) = survivors
+            .iter()
+            .map(is_rebuilding)
+            .collect::<Option<Vec<_>>>()
+        else {
+            return false;
+        };
+        // One whose worker's disk is lost or old is a fault too, and a fifth may have taken a saved sheet.
+        let committee = ledger.roster().committee();
+        answers.iter().filter(|it| !**it).count() > committee.size() - committee.quorum()
     }
 
     /// Whether some party would be over its quota if we took every sheet that is in any reported

@@ -1,8 +1,8 @@
 //! What stopped workers' journals show of the books of one shard of a window.
 
-use crate::{Intake, IntakeContext, Start, copies::starts_with, messages::Record};
-use bulkhead_primitives::{Roster, codec};
-use bulkhead_protocol::{ledger::Ledger, seal::BookPrefix, sheet::SheetId};
+use crate::{copies::starts_with, messages::Record};
+use bulkhead_primitives::Roster;
+use bulkhead_protocol::{seal::BookPrefix, sheet::SheetId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -63,19 +63,4 @@ impl HeldBooks {
             starts_with(&Vec::from_iter(ids.copied()), sealed)
         })
     }
-}
-
-/// The items to append to the journal `ours`, so that it has each sealed book that one of `theirs` has.
-pub fn items_to_inherit(
-    seat: IntakeContext,
-    ours: &[Bytes],
-    theirs: &[Vec<Bytes>],
-    ledger: &Ledger,
-) -> Result<Vec<Bytes>, codec::Malformed> {
-    let mut intake = Intake::open(seat, Start::Rebuilding, ours, ledger)?;
-    intake.inherit(theirs, Start::Restarted, ledger);
-    // A running intake would write its copies only once it had all five books.
-    intake.copies.journal(&mut intake.next_commit);
-    let commit = intake.commit().unwrap_or_default();
-    Ok(commit.records().to_vec())
 }

@@ -9,6 +9,7 @@ mod circuits;
 mod clocks;
 mod coming_back;
 mod delivery;
+mod disasters;
 mod dishonest_client;
 mod foreign_seeds;
 mod forgotten_head;

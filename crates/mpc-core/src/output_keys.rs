@@ -34,14 +34,14 @@ pub struct HeldOutputKeys(pub(crate) HeldPadKeys);
 #[derive(Clone, PartialEq, Eq)]
 pub struct OwnOutputKeys(pub(crate) PadKeys);
 
-/// Early keys are the same in every epoch. So in a window that an earlier cluster may have run, each
-/// gives way to a key that is derived from it and from the genesis that opened the window again.
-fn reopen(keys: &mut [Key], genesis: Option<&Digest>) {
-    let Some(genesis) = genesis else {
+/// A window of the same name may have run under these keys in another history. So each gives way to one that
+/// is derived from it and from the name of ours.
+fn reopen(keys: &mut [Key], history: Option<&Digest>) {
+    let Some(history) = history else {
         return;
     };
     for key in keys {
-        let derived = Digest::of("reopened output key", &(genesis, key.0));
+        let derived = Digest::of("reopened output key", &(history, key.0));
         key.0 = std::array::from_fn(|index| derived.0[index]);
     }
 }
@@ -53,6 +53,13 @@ impl HeldOutputKeys {
         reopen(&mut self.0.0, roster.reopened_under(window));
         self
     }
+
+    /// As [`Seeds::in_branch`].
+    #[must_use]
+    pub fn in_branch(mut self, branch: Option<Digest>) -> Self {
+        reopen(&mut self.0.0, branch.as_ref());
+        self
+    }
 }
 
 impl OwnOutputKeys {
@@ -60,6 +67,13 @@ impl OwnOutputKeys {
     #[must_use]
     pub fn in_window(mut self, window: Window, roster: &Roster) -> Self {
         reopen(&mut self.0.0, roster.reopened_under(window));
+        self
+    }
+
+    /// As [`Seeds::in_branch`].
+    #[must_use]
+    pub fn in_branch(mut self, branch: Option<Digest>) -> Self {
+        reopen(&mut self.0.0, branch.as_ref());
         self
     }
 

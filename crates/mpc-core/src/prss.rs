@@ -143,6 +143,15 @@ impl Seed {
         Digest(key_agreement::encapsulated_key(&self.coins(epoch, holders)))
     }
 
+    /// For sealing this seed to a holder that has missed its ceremony. They are as secret as the seed.
+    pub fn sealing_coins(&self, epoch: SeedEpoch, holders: Holders) -> Zeroizing<[u8; 32]> {
+        let coins = self.coins(epoch, holders);
+        Zeroizing::new(blake3::derive_key(
+            "bulkhead: the coins of a sealed seed",
+            &*coins,
+        ))
+    }
+
     /// Whoever knows them has one of every party's output keys, so they are as secret as the seed.
     pub(crate) fn coins(&self, epoch: SeedEpoch, holders: Holders) -> Zeroizing<[u8; 32]> {
         let mut hasher = blake3::Hasher::new_derive_key("bulkhead: the coins of a seed");
@@ -254,6 +263,17 @@ impl Seeds {
                 seeds: held(operator),
             })
             .collect()
+    }
+
+    /// Seeds whose masks are unrelated to those of any other branch of the cluster's history. A branch begins
+    /// when the cluster resumes after a disaster, and the first has no name. No party's keys come from these.
+    #[must_use]
+    pub fn in_branch(&self, branch: Option<Digest>) -> Self {
+        let mut seeds = self.clone();
+        if let Some(branch) = branch {
+            seeds.genesis = Digest::of("branch", &(self.genesis, branch));
+        }
+        seeds
     }
 
     pub(crate) fn genesis(&self) -> &Digest {

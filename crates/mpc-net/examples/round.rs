@@ -135,6 +135,7 @@ impl Operator {
             roster: roster.clone().into(),
             key: self.key.clone(),
             seeds: self.seeds.clone(),
+            window_seeds: self.seeds.clone(),
             shard: window.shard(0),
             serial: Default::default(),
             shape,

@@ -74,8 +74,11 @@ pub struct Config {
     pub host: Host,
     pub roster: LiveRoster,
     pub key: SecretKey,
-    /// This operator's, of the window's epoch.
+    /// This operator's, of the window's epoch. They give the masks of gates and proofs.
     pub seeds: Arc<Seeds>,
+    /// The same, for the window's random values and the pads on its carry. Those must be the same whenever
+    /// it is computed, so they may be of an earlier [branch](Seeds::in_branch).
+    pub window_seeds: Arc<Seeds>,
     pub shard: Shard,
     /// The caller runs these very circuits, and delivers only frames that were sent under this
     /// serial.

@@ -105,7 +105,7 @@ impl Stream {
         pads: Arc<PadCache>,
         carry_read: Option<Arc<CarryPads>>,
     ) -> Self {
-        let seeds = &shared.context.seeds;
+        let seeds = &shared.context.window_seeds;
         let shard = shared.context.shard;
         Self {
             number,

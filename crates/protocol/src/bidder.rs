@@ -467,6 +467,8 @@ pub struct Calendar {
     pub successor: Option<Successor>,
     /// Final for the open rounds and those before.
     pub shards: ShardPlan,
+    /// The first window that was not agreed when the cluster last [resumed](crate::resumption).
+    pub first_since_disaster: Window,
 }
 
 impl Calendar {
@@ -478,6 +480,7 @@ impl Calendar {
             last_round: deployment.last_round(),
             successor: deployment.successor().cloned(),
             shards: deployment.shard_plan().clone(),
+            first_since_disaster: deployment.first_since_disaster(),
         }
     }
 

@@ -5,22 +5,12 @@ use bulkhead_primitives::{OperatorId, Roster, SeedEpoch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Stands in for lost seeds, so that a ceremony has something to follow. Its lasting parts are public,
-/// and must never mask anything. It hands on the true ones of `latest`, for the epochs up to that.
-pub fn stand_in_seeds(roster: &Roster, me: OperatorId, latest: Option<&Seeds>) -> Seeds {
+/// What a refounding of format 12 has handed on in the place of lost lasting parts. It is public, and masks nothing.
+pub fn stand_in_seeds(roster: &Roster, me: OperatorId) -> Seeds {
     let committee = roster.committee();
     let public = Seed::from_parts([0; 32], [0xff; 32]);
-    let mut seeds =
-        Vec::from_iter(Holders::including(committee, me).map(|it| (it, public.clone())));
-    let first_lost = latest.map_or(0, |it| it.epoch() + 1);
-    for ((_, seed), (_, earlier)) in seeds
-        .iter_mut()
-        .zip(latest.into_iter().flat_map(Seeds::iter))
-    {
-        seed.supersede(earlier, first_lost);
-    }
-    Seeds::new(*roster.origin(), committee, me, first_lost, seeds)
-        .expect("they are this operator's")
+    let seeds = Holders::including(committee, me).map(|it| (it, public.clone()));
+    Seeds::new(*roster.origin(), committee, me, 0, seeds).expect("they are this operator's")
 }
 
 /// A set of epochs. It has gaps where a slow rule still needs seeds that are older than others'.

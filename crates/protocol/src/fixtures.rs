@@ -317,10 +317,11 @@ pub fn move_close(ledger: &Ledger, shard: Shard, proposed: Time) -> Entry {
     Entry::MoveClose(MoveClose { shard, reports })
 }
 
-/// The ledger of a successor in which each deployment's rounds are void from these on.
-pub fn refounded(old: &Ledger, void_from: &[u64]) -> Ledger {
-    let (genesis, image) = old
-        .successor(void_from.into(), Digest::ZERO)
-        .expect("those rounds are remembered");
-    Ledger::from_image(genesis, &image).expect("its image is possible")
+/// The entry with which operators 0 to 2 go on after the others have lost their disks.
+pub fn resumption(ledger: &Ledger) -> Entry {
+    Entry::Resumption(crate::resumption::Resumption {
+        reports: Digest::of("reports", &ledger.height()),
+        survivors: (0..3).map(OperatorId).collect(),
+        lost_rounds: Default::default(),
+    })
 }

@@ -64,6 +64,11 @@ fn golden_vectors_are_unchanged() {
 
     vectors.statement::<Genesis>();
     vectors.statement::<NewEpoch>();
+    vectors.statement::<crate::inbox::NewInbox>();
+    vectors.digest(
+        "id of a resumption",
+        sample::<crate::resumption::Resumption>().id(),
+    );
     vectors.statement::<Approval>();
     vectors.statement::<NewIncarnation>();
     vectors.statement::<NewGeneration>();

@@ -36,6 +36,7 @@ pub mod folder;
 pub mod genesis;
 #[cfg(test)]
 mod golden;
+pub mod inbox;
 pub mod incarnation;
 pub mod input_schema;
 pub mod later_key;
@@ -53,6 +54,7 @@ pub mod registry;
 pub mod release;
 pub mod result_view;
 pub mod results;
+pub mod resumption;
 pub mod roster;
 pub mod seal;
 pub mod series;

@@ -199,10 +199,13 @@ mod tests {
             (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
         let signatures = signatures.collect();
         ledger
-            .apply(&Entry::Epoch(SignedEpoch {
-                statement,
-                signatures,
-            }))
+            .apply(&Entry::Epoch(
+                SignedEpoch {
+                    statement,
+                    signatures,
+                },
+                Default::default(),
+            ))
             .unwrap();
         agree(&mut ledger, 0);
         agree(&mut ledger, 1);

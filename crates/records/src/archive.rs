@@ -470,16 +470,6 @@ impl Archive {
         }
     }
 
-    /// For watchers that have been kept waiting elsewhere.
-    pub fn subscribe_all(&self, window: Window, watchers: Watchers) {
-        if let Some(recent) = self.state.read(|state| state.recent.get(&window).cloned()) {
-            return watchers.report(&self.host, &recent.attested());
-        }
-        for (subscriber, watches) in watchers.into_watches() {
-            self.subscribe(window, &subscriber, watches);
-        }
-    }
-
     /// Dropped unless we have the window's results and a signed head.
     pub fn send_piece(&self, account: Arc<dyn Account>, name: PieceName) {
         let window = name.shard.window;

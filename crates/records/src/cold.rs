@@ -148,7 +148,9 @@ impl Mover {
     /// Takes one step, if one is due. Says whether it did.
     async fn look(&mut self) -> Result<bool, Trouble> {
         let records = self.records.clone();
-        let number = self.keeper.read_horizon().await?;
+        let reading = self.keeper.read_horizon().await;
+        records.searches.set_store_failing(reading.is_err());
+        let number = reading?;
         let horizon = self.follow_horizon().await?;
         records.searches.set_store_unheard(false);
         self.keeper.inspect(number, records.host.now()).await;
@@ -311,6 +313,9 @@ impl Mover {
         else {
             return Ok(false);
         };
+        if !has_voucher && records.awaits_remade_voucher(window) {
+            return Ok(false);
+        }
         let Some(folder) = self.keeper.layout.folder(self.number_of(window)) else {
             return Ok(false);
         };

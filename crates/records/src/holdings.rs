@@ -19,13 +19,6 @@ impl Holdings {
         Some(window) < self.horizon || self.records.contains(&window)
     }
 
-    /// Leaves out this window and all later ones.
-    pub fn cut_at(&mut self, end: Window) {
-        self.horizon = self.horizon.min(Some(end));
-        self.records.split_off(&end);
-        self.books.split_off(&end);
-    }
-
     /// Adds what another of the operator's workers has. They share one cold store.
     pub fn add(&mut self, other: Self) {
         self.horizon = self.horizon.max(other.horizon);

@@ -7,7 +7,7 @@
 //! | job | modules |
 //! | --- | --- |
 //! | what is stored, and where | [`archive`], [`record`], [`voucher_store`], `cold`, `scrub` |
-//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `page_index`, `withholding` |
+//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `page_index` |
 //! | making vouchers | `vouching` |
 //! | fetching what is missing | [`state_sync`], `voucher_transfer`, [`handover`], `losses` |
 
@@ -34,7 +34,6 @@ mod voucher_transfer;
 mod vouching;
 pub mod watch;
 mod watchers;
-mod withholding;
 
 pub use message::RecordMessage;
 pub use shard::{Records, Server, Setting};

@@ -1,11 +1,11 @@
-//! Deciding that a record from before a refounding is lost: rule G10.
+//! Deciding that a record from before a disaster is lost: rule G10.
 //!
 //! A worker first *gives up* a record, so that nothing waits for it. It tells parties of a loss only if,
-//! besides, nobody says that a cold store may have it. A store's error is no loss.
+//! besides, nobody says that a cold store may have it. A store's error is no loss, but neither does it
+//! hide one that the plan has declared.
 
 use crate::{RecordMessage, Records};
 use bulkhead_primitives::{Instant, OperatorId, Window};
-use bulkhead_protocol::ledger::LOSSES_NOTED_SINCE;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
@@ -22,12 +22,18 @@ struct State {
     /// For how many more searches a peer's word counts that its store may have the record.
     claimed: BTreeMap<Window, u32>,
     is_store_unheard: bool,
+    is_store_failing: bool,
 }
 
 impl Searches {
     /// Whether we have a cold store that has not yet told this process its horizon.
     pub fn set_store_unheard(&self, is_unheard: bool) {
         self.0.lock().is_store_unheard = is_unheard;
+    }
+
+    /// Whether our cold store gave an error when it was last asked for its horizon.
+    pub fn set_store_failing(&self, is_failing: bool) {
+        self.0.lock().is_store_failing = is_failing;
     }
 
     pub fn end(&self, window: Window) {
@@ -41,21 +47,27 @@ impl Records {
     /// Whether parties are told that the window is lost.
     pub fn is_lost(&self, window: Window) -> bool {
         let is_claimed = self.searches.0.lock().claimed.contains_key(&window);
-        (self.archive.is_lost(window) && !is_claimed) || self.view().ledger.is_cut(window)
+        (self.archive.is_lost(window) && !is_claimed)
+            || self.view().ledger.is_cut(window)
+            || self.cannot_refute_loss(window)
     }
 
-    /// Without a disaster, some honest operator has every record.
+    /// A store's horizon passes lost windows too, so only the record itself speaks against the plan.
+    fn cannot_refute_loss(&self, window: Window) -> bool {
+        let is_failing = self.searches.0.lock().is_store_failing;
+        (is_failing || self.archive.is_unreadable(window))
+            && self.archive.is_cold(window)
+            && self.view().ledger.is_declared_lost(window)
+    }
+
     fn can_be_lost(&self, window: Window) -> bool {
-        self.roster.lineage().genesis_of(window).is_some()
+        self.view().ledger.has_outlived_disks(window)
     }
 
     /// Answers a peer's probe at once, since the store may never give the record.
     pub fn claim_if_cold(&self, peer: OperatorId, window: Window) {
         let is_unheard = self.searches.0.lock().is_store_unheard;
-        if self.can_be_lost(window)
-            && (is_unheard || self.archive.is_cold(window))
-            && self.view().ledger.protocol() >= LOSSES_NOTED_SINCE
-        {
+        if self.can_be_lost(window) && (is_unheard || self.archive.is_cold(window)) {
             self.tell(peer, RecordMessage::MayBeCold(window));
         }
     }
@@ -91,7 +103,7 @@ impl Records {
         }
         *count += 1;
         if *count >= SEARCHES_MIN {
-            tracing::error!(path = "record-lost", shard = %self.shard(window), "no operator gives a record from before a refounding");
+            tracing::error!(path = "record-lost", shard = %self.shard(window), "no operator gives a record from before a disaster");
             self.archive.give_up(window);
             state.in_vain.remove(&window);
         }

@@ -20,10 +20,7 @@ pub enum RecordMessage {
     WantVoucherPage(Window, u32),
     /// `None` if the sender lacks the voucher, or that page.
     VoucherPage(Window, Option<VoucherPage>),
-    /// Answered only by those who have synced the window's voucher.
-    WhoKeepsVoucher(Window),
-    KeepsVoucher(Window),
-    /// Answers a probe for a record from before a refounding.
+    /// Answers a probe for a record from before a disaster.
     MayBeCold(Window),
 }
 
@@ -54,12 +51,6 @@ impl Records {
                 let answers = &self.voucher_transfer.answers;
                 answers.update(|answers| answers.insert(from, (window, page)));
             }
-            RecordMessage::WhoKeepsVoucher(window) => {
-                if self.keeps_voucher(window) {
-                    self.tell(from, RecordMessage::KeepsVoucher(window));
-                }
-            }
-            RecordMessage::KeepsVoucher(window) => self.note_keeper(from, window),
         }
     }
 }

@@ -437,6 +437,7 @@ mod tests {
                     previous: Digest::ZERO,
                     auctions: 0,
                     shards: Digest::ZERO,
+                    branch: None,
                 },
                 signatures: Vec::new(),
             },

@@ -2,7 +2,7 @@
 
 use crate::{
     RecordMessage, archive::Archive, handover, losses, piece_reader, record_reader, scrub,
-    state_sync, voucher_store::VoucherStore, voucher_transfer, vouching, withholding,
+    state_sync, voucher_store::VoucherStore, voucher_transfer, vouching,
 };
 use bulkhead_cold_store::Retention;
 use bulkhead_engine::Engine;
@@ -60,7 +60,6 @@ pub struct Records {
     pub(crate) server: Box<dyn Server>,
     pub(crate) vouchers: VoucherStore,
     pub(crate) vouching: vouching::Vouching,
-    pub(crate) withholding: withholding::Withholding,
     pub(crate) voucher_transfer: voucher_transfer::Inboxes,
     pub(crate) downloads: state_sync::Downloads,
     pub(crate) searches: losses::Searches,
@@ -79,15 +78,12 @@ impl Records {
     pub async fn open(setting: Setting, server: Box<dyn Server>) -> Result<Arc<Self>, DiskError> {
         let archive = Archive::open(&setting.host, setting.deployment, setting.index).await?;
         let vouchers = VoucherStore::open(&setting.host, setting.deployment, setting.index).await?;
-        let view = setting.view.read(Arc::clone);
-        let first_to_remember = view.deployment(setting.deployment).first_to_remember();
         Ok(Arc::new(Self {
             setting,
             archive: Arc::new(archive),
             server,
             vouchers,
             vouching: Default::default(),
-            withholding: withholding::Withholding::new(first_to_remember),
             voucher_transfer: Default::default(),
             downloads: Default::default(),
             searches: Default::default(),
@@ -104,7 +100,6 @@ impl Records {
         tasks.keep(self.spawn_vital(vouching::vouch(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::answer(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::fetch_missing(self.clone())));
-        tasks.keep(self.host.spawn(withholding::release(self.clone())));
     }
 
     /// Whether no record or voucher is known to be missing.

@@ -168,6 +168,17 @@ impl VoucherStore {
             .read(|state| state.missing.keys().copied().collect())
     }
 
+    /// In order.
+    pub fn lacked_by_peers(&self) -> Vec<Window> {
+        self.state.read(|state| {
+            let remote = state
+                .missing
+                .iter()
+                .filter(|(_, need)| **need == Need::Remote);
+            remote.map(|(window, _)| *window).collect()
+        })
+    }
+
     pub fn missing_in_turn(&self, rota: &mut Rota) -> Option<Window> {
         self.state
             .read(|state| rota.next(&state.missing.keys().copied().collect()))

@@ -181,6 +181,10 @@ async fn page_from_peers(records: &Records, window: Window, number: u32) -> Opti
         if lacking.len() + 1 >= committee.quorum() {
             return None;
         }
+        // Peers whose cold stores fail are silent too. Nothing waits for the record, so nothing may for this.
+        if records.archive.is_lost(window) {
+            return None;
+        }
         pause = timing::RESEND_MAX.min(2 * pause);
     }
 }

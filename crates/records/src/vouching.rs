@@ -1,9 +1,11 @@
 //! Making the [voucher] of each stored window, and putting it into the log: rules T1 to T3.
 //!
-//! All this comes after a window's results have left, unless `withholding` has them wait for it. One task
+//! All this comes after a window's results have left. One task
 //! goes through the windows in order. It asks its counterparts until it has a window's voucher, so
 //! a lost message or a restart costs only time. A voucher that the others have finished first, or
 //! whose seeds are gone, comes by `voucher_transfer`.
+
+mod remaking;
 
 use crate::{RecordMessage, Records, archive::Announcement, voucher_store::Need};
 use bulkhead_host::{DiskError, Latest, TokenBucket};
@@ -18,7 +20,11 @@ use bulkhead_protocol::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 /// After a record is stored, the cores and links are left to the delivery of its results for so long.
 const DELIVERY_TIME: Duration = Duration::from_secs(1);
@@ -56,6 +62,11 @@ type Inbox = BTreeMap<(OperatorId, Kind), (Window, VouchingMessage)>;
 #[derive(Default)]
 pub struct Vouching {
     inbox: Latest<Inbox>,
+    /// Where the task began.
+    first: OnceLock<Window>,
+    /// For the windows before that one.
+    remaking_inbox: Latest<Inbox>,
+    remaking_since: Mutex<Option<Instant>>,
     /// The task needs no seeds for this window, or for any before it.
     passed: Mutex<Option<Window>>,
     /// When the log agreed the window after that one, or the task came to it if that was later.
@@ -69,6 +80,19 @@ impl Vouching {
         let due_since = *self.due_since.lock();
         let is_stuck = due_since.is_some_and(|since| now.since(since) >= SEEDS_HELD_MAX);
         !has_passed && !is_stuck
+    }
+
+    /// Whether the making of new vouchers is beyond this window.
+    fn is_past(&self, window: Window) -> bool {
+        self.first.get().is_some_and(|first| window < *first) || Some(window) <= *self.passed.lock()
+    }
+
+    fn inbox_of(&self, window: Window) -> &Latest<Inbox> {
+        if self.is_past(window) {
+            &self.remaking_inbox
+        } else {
+            &self.inbox
+        }
     }
 }
 
@@ -87,7 +111,7 @@ impl Records {
             }
             VouchingMessage::Vote(_) => Kind::Vote,
         };
-        let inbox = &self.vouching.inbox;
+        let inbox = self.vouching.inbox_of(window);
         inbox.update(|inbox| inbox.insert((from, kind), (window, message)));
     }
 
@@ -131,11 +155,20 @@ impl Records {
 }
 
 pub async fn vouch(records: Arc<Records>) -> Result<(), DiskError> {
+    let first_in_log = records.view().deployment(records.deployment).first_in_log();
+    let skip = || records.skip_old_vouchers().max(first_in_log);
+    let first = *records.vouching.first.get_or_init(skip);
+    tokio::select! {
+        biased;
+        outcome = vouch_from(records.clone(), first) => outcome,
+        outcome = remaking::remake(&records) => outcome,
+    }
+}
+
+async fn vouch_from(records: Arc<Records>, mut window: Window) -> Result<(), DiskError> {
     let vouching = &records.vouching;
     let program = voucher::program_digest(&records.program);
     let mut allowances = BTreeMap::new();
-    let first_in_log = records.view().deployment(records.deployment).first_in_log();
-    let mut window = records.skip_old_vouchers().max(first_in_log);
     loop {
         records
             .view
@@ -192,7 +225,7 @@ async fn make(
     allowances: &mut BTreeMap<OperatorId, TokenBucket>,
 ) -> (Certificate<Voucher>, Leaves) {
     let host = &records.host;
-    let inbox = &records.vouching.inbox;
+    let inbox = records.vouching.inbox_of(window);
     let mut draft = Draft::begin(records, window, program).await;
     let mut pause = timing::RETRY;
     let mut next_question = host.now();
@@ -241,9 +274,7 @@ impl Draft {
     async fn begin(records: &Arc<Records>, window: Window, program: Digest) -> Self {
         if !records.archive.is_stored(window) {
             records.archive.stored(window).await;
-            if !records.is_withheld(window) {
-                records.host.sleep(DELIVERY_TIME).await;
-            }
+            records.host.sleep(DELIVERY_TIME).await;
         }
         let seeds = records.view.find(|view| view.seeds_of(window)).await;
         let announcement = records.archive.announcement(window).await;

@@ -58,11 +58,6 @@ impl Watchers {
         }
     }
 
-    pub fn into_watches(self) -> impl Iterator<Item = (Subscriber, Vec<Watch>)> {
-        let all = self.0.into_iter();
-        all.map(|(subscriber, watches)| (subscriber, Arc::unwrap_or_clone(watches)))
-    }
-
     pub fn certify(&self, head: &SignedHead) {
         for (subscriber, _) in &self.0 {
             subscriber.certify(head.clone());

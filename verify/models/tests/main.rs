@@ -4,16 +4,15 @@
 
 mod checkpoints;
 mod consensus_epochs;
-mod disaster;
 mod disowning;
 mod extracts;
 mod first_raise;
+mod inboxes;
 mod key_change;
 mod later_keys;
 mod lines;
 mod load_transfer;
 mod mirror;
-mod missed_seeds;
 mod new_shard;
 mod one_close;
 mod open_rounds;
@@ -22,6 +21,7 @@ mod power_cut;
 mod receipts;
 mod refounding;
 mod resharding;
+mod resumption;
 mod rosters;
 mod seats;
 mod tails;

@@ -67,6 +67,7 @@ fn result(results: Results) -> ShardResult {
 /// The worker trusts its control node, so the head needs no signatures.
 fn publication(results: Results) -> Publication {
     let statement = Head {
+        branch: None,
         window: Window::first(0),
         previous: Digest::ZERO,
         auctions: 0,

@@ -15,10 +15,7 @@ use bulkhead_client::Client;
 use bulkhead_primitives::Window;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use std::fmt;
 use utoipa::ToSchema;
 
 /// What an event tells of a posting that will not run.
@@ -103,9 +100,6 @@ impl Bidder {
         for round in self.first_void_rounds() {
             self.announce_dropped_from(round).await?;
         }
-        for sent_in in self.client.void_rounds().await? {
-            self.announce_void_sheets(sent_in).await?;
-        }
         let mut calendar = self.calendar();
         loop {
             if let Some(last_round) = calendar.last_round {
@@ -113,52 +107,6 @@ impl Bidder {
             }
             calendar = self.client.calendar_after(&calendar).await;
         }
-    }
-
-    /// The round in which they were sent has opened again, so no list has them any more.
-    async fn announce_void_sheets(&self, sent_in: u64) -> Result<()> {
-        let market = market_of(&self.client);
-        let round = sent_in + 1;
-        let reposted = self.client.own_postings(round).await?;
-        let reposted = BTreeSet::from_iter(reposted.iter().map(|it| it.latest.reference));
-        let mut by_source = BTreeMap::<_, Vec<_>>::new();
-        for ((cluster, reference), posting) in self.client.void_postings(sent_in).await? {
-            let parameters = posting.parameters.unwrap_or_default();
-            // The event would seem to be about the new posting.
-            if reposted.contains(&reference) {
-                continue;
-            }
-            // A rule that the refounding has lost may have had this one's number.
-            let fits = self
-                .client
-                .program()
-                .form
-                .allows_posting(self.client.party(), &parameters);
-            let described = if fits {
-                self.interface().posted_to_json(&parameters)
-            } else {
-                Value::Null
-            };
-            let news = News::PostingDropped(DroppedPosting {
-                deployment: self.description.deployment.clone(),
-                round,
-                reference,
-                parameters: described,
-                reason: format!(
-                    "the operators have refounded their cluster, so what was posted for round {round} before that is void; post it again"
-                ),
-            });
-            let source = format!(
-                "dropped-postings-{market}-{round}-{:.16}",
-                cluster.to_string()
-            );
-            let event = Event::new(&market, &format!("{source}/{reference}"), news);
-            by_source.entry(source).or_default().push(event);
-        }
-        for (source, events) in by_source {
-            self.events.add(&source, events).await?;
-        }
-        Ok(())
     }
 
     async fn announce_dropped_from(&self, round: u64) -> Result<()> {

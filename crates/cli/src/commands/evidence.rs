@@ -44,7 +44,7 @@ struct EvidenceFile {
     /// Those who are blamed on evidence in the log of a cluster before a refounding.
     #[serde(default)]
     blamed_earlier: BTreeSet<OperatorId>,
-    /// What `refound report` has saved of such logs.
+    /// What an earlier release has saved of such logs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<Self>,
 }
@@ -77,15 +77,6 @@ pub fn run(
         files::write(&file, serde_json::to_vec(&contents)?)?;
     }
     check(&file, &access.cluster()?, json)
-}
-
-pub(super) fn write(
-    file: &Path,
-    genesis: SignedGenesis,
-    ledger: &Ledger,
-    log: Vec<Entry>,
-) -> Result<()> {
-    files::write(file, serde_json::to_vec(&collect(genesis, ledger, log)?)?)
 }
 
 /// No node serves an ancestor's log. The files may come from other operators, so unsound ones are passed over.
@@ -167,7 +158,7 @@ fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
     if !contents.blamed_earlier.is_empty() {
         // Anybody could have written those names, so they are not shown.
         eprintln!(
-            "note: this file lacks the evidence from before a refounding. That is in the `.evidence` files which `bulkhead refound report` wrote. `--fetch` looks for them beside the cluster's file"
+            "note: this file lacks the evidence from before a refounding. That is in the `.evidence` files which an earlier release's `bulkhead refound report` wrote. `--fetch` looks for them beside the cluster's file"
         );
     } else if lines.is_empty() && !json {
         print_line("there is no evidence against anyone")?;

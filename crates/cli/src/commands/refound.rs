@@ -5,11 +5,7 @@ mod format_12;
 use crate::{files, home, node};
 use anyhow::{Context, Result, ensure};
 use bulkhead_host::{Runtime, Threads};
-use bulkhead_migrate::{
-    eleven,
-    nodes::{Consent, old_format},
-    twelve,
-};
+use bulkhead_migrate::{eleven, nodes::old_format, twelve};
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, codec};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -34,7 +30,7 @@ enum Step {
     Report {
         #[command(flatten)]
         place: Place,
-        /// After lost disks: the id of the cluster that you give up for good. Without this, the command
+        /// After lost disks: the id under which you give those disks up for good. Without this, the command
         /// only prints that id
         #[arg(long, value_name = "ID")]
         give_up: Option<String>,
@@ -48,9 +44,6 @@ enum Step {
         /// The operator's root key, if it has one
         #[arg(long, value_name = "FILE")]
         root: Option<PathBuf>,
-        /// A rule that the plan calls STOPPED, and whose state you give up. Repeat this for each
-        #[arg(long, value_name = "RULE")]
-        stop: Vec<String>,
     },
     /// Write this operator's new folders, once five operators have signed
     Finish(Chosen),
@@ -83,8 +76,8 @@ struct Chosen {
 trait Procedure {
     fn report(&self, place: &Place, give_up: Option<&str>) -> Result<String>;
     fn plan(&self, place: &Place) -> Result<String>;
-    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>, stop: &[String]) -> Result<String>;
-    fn finish(&self, chosen: &Chosen, consents: &[Consent]) -> Result<String>;
+    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>) -> Result<String>;
+    fn finish(&self, chosen: &Chosen) -> Result<String>;
 }
 
 pub fn run(Arguments { step }: Arguments) -> Result<()> {
@@ -94,15 +87,13 @@ pub fn run(Arguments { step }: Arguments) -> Result<()> {
             place.at_site(&runtime, |site| site.report(&place, give_up.as_deref()))
         }
         Step::Plan(place) => place.at_site(&runtime, |site| site.plan(&place)),
-        Step::Sign { chosen, root, stop } => {
+        Step::Sign { chosen, root } => {
             let root = root.as_deref().map(files::read_key).transpose()?;
             chosen
                 .place
-                .at_site(&runtime, |site| site.sign(&chosen, root.as_ref(), &stop))
+                .at_site(&runtime, |site| site.sign(&chosen, root.as_ref()))
         }
-        Step::Finish(chosen) => chosen.place.at_site(&runtime, |site| {
-            site.finish(&chosen, &chosen.place.read_all("signature")?)
-        }),
+        Step::Finish(chosen) => chosen.place.at_site(&runtime, |site| site.finish(&chosen)),
         Step::Bidder { folder } => convert_bidder(&runtime, &folder),
     };
     crate::print_line(outcome?)

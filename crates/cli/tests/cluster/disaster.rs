@@ -1,25 +1,18 @@
-//! The runbook's refounding after lost disks.
+//! The runbook's steps after three or four lost disks.
 #![cfg(target_os = "linux")]
 
 mod accounts;
 mod audits;
-mod cut_rounds;
+mod confirming;
+mod hidden;
 mod lost_rounds;
-mod lost_successors;
 mod open_rounds;
 mod postings;
 mod survivors;
-mod telling;
-mod void_news;
+mod under_way;
 
 use crate::{
-    Expect, Running, Turn,
-    agent::Agent,
-    bulkhead,
-    confirming::{events, load, offer},
-    example,
-    loads::{await_saved, await_states},
-    processes::until,
+    Expect, Running, Turn, agent::Agent, bulkhead, example, processes::until,
     refounding::killed_and_repeated,
 };
 use bulkhead_client::proof::{Claim, Proof};
@@ -31,6 +24,7 @@ use std::{
     path::PathBuf,
     process::{self, Command},
     sync::atomic::{AtomicU32, Ordering},
+    thread,
 };
 use tempfile::TempDir;
 
@@ -184,27 +178,29 @@ impl Exchange {
             .succeeds();
     }
 
-    /// Does something that operators 0 to 2 then leave out of their reports. No node runs afterwards.
+    /// Does something with as few witnesses as four faults leave. Operators 0 and 1 are down meanwhile, and
+    /// operator 2 cheats: it goes back to its disks from before. If 4 to 6 then lose theirs, only operator 3 knows.
+    /// No node runs afterwards.
     fn hide(&mut self, deed: impl FnOnce(&Self)) {
-        let folders = [0, 1, 2].map(|it| (format!("operator-{it}"), format!("early-{it}")));
-        self.nodes.clear();
-        folders.iter().for_each(|(own, copy)| self.copy(own, copy));
-        self.start(ALL);
+        self.nodes.retain(|operator, _| *operator > 2);
+        self.copy("operator-2", "early");
+        self.spawn(2..3);
         deed(self);
         self.nodes.clear();
-        folders.iter().for_each(|(own, copy)| self.copy(copy, own));
+        self.copy("early", "operator-2");
+        forget_witnesses(&self.path("operator-2").to_string_lossy());
     }
 
     /// Kills every node, empties the disks of the operators from `first_lost` on, and takes the runbook's
     /// steps. Gives the plan.
     fn refound(&mut self, first_lost: u8, run: fn(&mut Command)) -> String {
-        let plan = self.found_successor(first_lost, run);
+        let plan = self.finish_plan(first_lost, run);
         self.start(ALL);
         plan
     }
 
     /// The same, but no node starts.
-    fn found_successor(&mut self, first_lost: u8, run: fn(&mut Command)) -> String {
+    fn finish_plan(&mut self, first_lost: u8, run: fn(&mut Command)) -> String {
         self.nodes.clear();
         fs::remove_dir_all(self.path("refounding")).ok();
         for operator in first_lost..ALL.end {
@@ -219,15 +215,11 @@ impl Exchange {
         for operator in 0..first_lost {
             run(&mut self.at(operator, &report));
         }
-        assert!(self.at(0, "control").fails().contains("being refounded"));
+        assert!(self.at(0, "control").fails().contains("refound finish"));
         let plan = self.at(0, "refound plan").succeeds();
         assert_eq!(self.at(6, "refound plan").succeeds(), plan);
         let hash = plan.split_whitespace().last().unwrap();
-        let mut sign = format!("refound sign {hash}");
-        if plan.contains("STOPPED") {
-            let refusal = self.at(2, &sign).args(["--root", "root-2.key"]).fails();
-            sign += &format!(" {}", refusal.split('`').nth(1).unwrap());
-        }
+        let sign = format!("refound sign {hash}");
         assert!(self.at(2, &sign).fails().contains("--root"));
         for operator in 2..ALL.end {
             run(&mut self.at(operator, &format!("{sign} --root root-{operator}.key")));
@@ -244,17 +236,13 @@ fn once(command: &mut Command) {
     command.succeeds();
 }
 
-/// It checks signatures with code of its own, and must know which genesis each round is under.
+/// It checks signatures with code of its own, and must read a head with a branch and one without.
 fn assert_the_history_checker_agrees(proof: &str) {
     const CHECK: &str = "
 import json, signatures, sys
 genesis, kind, signed = json.loads(sys.argv[1]), *sys.argv[2:]
-def holds():
-    roster = signatures.Roster(genesis)
-    return len(roster.head(signed).signers) == 5 if kind == 'head' else roster.receipt(signed).holds
-assert holds()
-genesis['predecessor']['ancestors'][0]['void_from'] = [0]
-assert not holds()";
+roster = signatures.Roster(genesis)
+assert len(roster.head(signed).signers) == 5 if kind == 'head' else roster.receipt(signed).holds";
     let (proof, _) = Proof::from_file(proof).unwrap();
     let (kind, signed) = match &proof.claim {
         Claim::Award { result, .. } => ("head", codec::encode(&result.head)),
@@ -279,7 +267,7 @@ fn agent_offers(agent: &Agent, round: u64, price: u32) {
 }
 
 #[test]
-fn four_lost_disks_cost_only_the_open_rounds_although_each_step_is_killed() {
+fn four_lost_disks_cost_nothing_although_each_step_is_killed() {
     let mut exchange = Exchange::new();
     let agent = Agent::at(exchange.path("carrier-1"));
     let _agent = agent.start();
@@ -292,8 +280,8 @@ fn four_lost_disks_cost_only_the_open_rounds_although_each_step_is_killed() {
             .exists()
     });
     exchange.list(6);
-    exchange.offer(0, 6, 7);
-    exchange.offer(2, 6, 1);
+    exchange.offer(0, 6, 40);
+    exchange.offer(2, 6, 50);
     agent_offers(&agent, 6, 8);
     exchange.ok("admin revoke budget carrier-2");
 
@@ -301,21 +289,17 @@ fn four_lost_disks_cost_only_the_open_rounds_although_each_step_is_killed() {
     for line in [
         "budget: 4 parties (1 revoked)",
         "kept: rounds 0 to 5",
-        "VOID: round 6 and all later ones, with 3 sheets",
+        "open, with all that was saved: round 6",
+        "WARNING: this plan is right only if none of these 3 operators cheats",
     ] {
         assert!(plan.contains(line), "{plan}");
     }
-    let sheets = exchange
-        .run("bidder carrier-0 --round 6 sheets")
-        .output()
-        .unwrap();
-    assert!(String::from_utf8_lossy(&sheets.stdout).contains(r#""status":"void""#));
-    assert!(String::from_utf8_lossy(&sheets.stderr).contains("bid again"));
+    let sheets = exchange.ok("bidder carrier-0 --round 6 sheets");
+    assert!(sheets.contains(r#""status":"saved""#), "{sheets}");
     let revoked = r#"bidder carrier-2 --round 6 bid offers 0 {"price":1}"#;
     assert!(exchange.run(revoked).fails().contains("revoked"));
-    agent.until("/v1/status", |it| it["void_from_round"] == 6);
+    // It amends the bid that was saved before.
     agent_offers(&agent, 6, 30);
-    exchange.offer(0, 6, 40);
     exchange.close(6);
     exchange.assert_bought(6, 30, 870);
 
@@ -328,7 +312,7 @@ fn four_lost_disks_cost_only_the_open_rounds_although_each_step_is_killed() {
     }
     exchange.ok("bidder buyer-0 audit");
 
-    // A successor is a cluster like any other.
+    // It can happen again.
     assert!(exchange.refound(4, once).contains("kept: rounds 0 to 6"));
     exchange.list(7);
     exchange.offer(0, 7, 70);
@@ -366,6 +350,7 @@ fn a_round_that_is_agreed_and_not_stored_is_finished_on_its_bids() {
         fs::remove_dir_all(record).unwrap();
         fs::rename(kept, books).unwrap();
     }
+    forget_witnesses(&exchange.folder.path().to_string_lossy());
 
     let plan = exchange.refound(3, once);
     assert!(
@@ -377,86 +362,7 @@ fn a_round_that_is_agreed_and_not_stored_is_finished_on_its_bids() {
 }
 
 #[test]
-fn a_result_that_the_survivors_hide_is_void_and_no_bidder_goes_back_for_it() {
-    let mut exchange = Exchange::new();
-    let agent = Agent::at(exchange.path("carrier-1"));
-    let _agent = agent.start();
-    exchange.offer(0, 0, 100);
-    exchange.close(0);
-    exchange.assert_bought(0, 100, 900);
-    exchange.list(1);
-    exchange.nodes.clear();
-    for operator in 0..3 {
-        exchange.copy(
-            &format!("operator-{operator}"),
-            &format!("early-{operator}"),
-        );
-    }
-    exchange.start(ALL);
-    exchange.ok("renew");
-    agent_offers(&agent, 1, 10);
-    exchange.close(1);
-    agent.until("/v1/awards", |it| it[0]["outputs"]["price"] == 10);
-    exchange.nodes.clear();
-    for operator in ALL {
-        exchange.copy(&format!("operator-{operator}"), &format!("late-{operator}"));
-    }
-    for operator in 0..3 {
-        exchange.copy(
-            &format!("early-{operator}"),
-            &format!("operator-{operator}"),
-        );
-    }
-
-    assert!(exchange.refound(3, once).contains("VOID: round 1 and"));
-    agent.until("/v1/awards", |it| it[0].is_null());
-    assert_eq!(
-        agent
-            .events("/v1/awards/stream?after=0", "")
-            .next()
-            .unwrap()["void"],
-        true
-    );
-    // One of the lost machines was only cut off. It has lost its address, but can dial out.
-    let file = exchange.path("late-6/operator.toml");
-    let control = r#"folder = "control""#;
-    let moved = fs::read_to_string(&file)
-        .unwrap()
-        .replace(control, &format!("{control}\nlisten = \"127.0.0.1:0\""));
-    fs::write(file.with_file_name("moved.toml"), moved).unwrap();
-    let ending = exchange.run("control --config late-6/moved.toml").fails();
-    assert!(ending.contains("given this cluster up"), "{ending}");
-    // A disk that is lost later is replaced as in any cluster.
-    exchange.nodes.remove(&5);
-    fs::remove_dir_all(exchange.path("operator-5/control")).unwrap();
-    exchange.at(5, "folder --replaces 1").succeeds();
-    exchange.start(5..6);
-    agent_offers(&agent, 1, 20);
-    exchange.close(1);
-    exchange.assert_bought(1, 20, 880);
-    agent.until("/v1/awards", |it| it[0]["outputs"]["price"] == 20);
-    let events = agent.until("/v1/events", |it| it[2].is_object());
-    let told = [("award.made", 10), ("award.voided", 10), ("award.made", 20)];
-    for (place, (kind, price)) in told.into_iter().enumerate() {
-        assert_eq!(events[place]["type"], kind);
-        assert_eq!(events[place]["data"]["outputs"]["price"], price);
-    }
-
-    // All of the old cluster comes back, at the same addresses.
-    exchange.nodes.clear();
-    for operator in ALL {
-        exchange.copy(&format!("late-{operator}"), &format!("operator-{operator}"));
-    }
-    forget_witnesses(&exchange.path("operator-").to_string_lossy());
-    exchange.start(ALL);
-    let ask = |party| exchange.run(&format!("bidder {party} --round 1 results"));
-    assert!(ask("carrier-0").output().unwrap().status.success());
-    let refusal = ask("buyer-0").args(["--patience", "5"]).fails();
-    assert!(refusal.contains("too few operators answer"), "{refusal}");
-}
-
-#[test]
-fn a_successor_runs_under_the_keys_that_have_replaced_the_founders() {
+fn the_cluster_goes_on_under_the_keys_that_have_replaced_the_founders() {
     let mut exchange = Exchange::new();
     exchange.offer(0, 0, 100);
     exchange.close(0);
@@ -514,7 +420,7 @@ pub fn forget_witnesses(folder: &str) {
 }
 
 #[test]
-fn a_refounding_takes_a_cluster_file_from_before_or_after_its_time() {
+fn a_plan_takes_a_cluster_file_from_before_or_after_its_time() {
     let mut exchange = Exchange::new();
     exchange.offer(0, 0, 100);
     exchange.close(0);
@@ -530,7 +436,7 @@ fn a_refounding_takes_a_cluster_file_from_before_or_after_its_time() {
     exchange.rotate(2);
     let plan = exchange.refound(3, once);
 
-    // Operator 5 joins only when the successor has replaced a reporter's key.
+    // Operator 5 joins only when a reporter's key has been replaced since.
     exchange.nodes.remove(&5);
     for disk in ["control", "worker-0"] {
         let disk = exchange.path(&format!("operator-5/{disk}"));
@@ -551,95 +457,32 @@ fn a_refounding_takes_a_cluster_file_from_before_or_after_its_time() {
 }
 
 #[test]
-fn a_restored_folder_cannot_resume_a_load_that_a_void_listing_has_cancelled() {
-    let mut exchange = Exchange::configured();
-    exchange.start(ALL);
-    exchange
-        .run("admin deploy --any-network")
-        .arg(example("lane"))
-        .succeeds();
-    let key = exchange.ok("bidder shipper init --cluster cluster.toml --deployment lane");
-    exchange.ok(&format!("admin admit lane shipper-0={}", key.trim()));
-    let agent = Agent::at(exchange.path("shipper"));
-    let running = agent.start();
-    let request = "POST /v1/loads?first_round=2&last_round=9";
-    assert_eq!(agent.upload(request, "reference,miles\n1,1\n2,2\n").0, 200);
-    drop(running);
-    exchange.copy("shipper", "backup");
-    let running = agent.start();
-    assert_eq!(agent.ask("DELETE /v1/loads/1", "").0, 202);
-    await_saved(&agent, 1, 1);
-    exchange.ok("admin close lane");
-    await_states(&agent, &["cancelled", "waiting"]);
-
-    assert!(exchange.refound(3, once).contains("VOID: round 1 and"));
-    await_states(&agent, &["cancelled", "held"]);
-    drop(running);
-    exchange.copy("backup", "shipper");
-    let _running = agent.start();
-    await_states(&agent, &["cancelled", "held"]);
-    assert_eq!(agent.ask("POST /v1/loads/resume", "[1, 2]").0, 200);
-    await_saved(&agent, 2, 1);
-    exchange.ok("admin close lane");
-    await_states(&agent, &["cancelled", "open"]);
-}
-
-#[test]
-fn an_offer_whose_round_is_void_is_ended_before_that_round_makes_another() {
-    assert_a_void_offer_is_ended(false);
-}
-
-#[test]
-fn so_is_one_under_a_rule_with_state() {
-    assert_a_void_offer_is_ended(true);
-}
-
-fn assert_a_void_offer_is_ended(has_state: bool) {
-    let mut exchange = Exchange::configured();
-    exchange.start(ALL);
-    let mut source = fs::read_to_string(example("freight_confirmed")).unwrap();
-    if has_state {
-        let state = "state per shipper, origin; state unused: u8 {read: nobody, trust: all} = 0;";
-        source = source.replace("stage bidding;", &format!("{state} stage bidding;"));
-    }
-    fs::write(exchange.path("board.bh"), source).unwrap();
-    exchange.ok("admin deploy --any-network --name board board.bh");
-    let agents = ["shipper-0", "carrier-0"].map(|party| {
-        let init = format!("bidder {party} init --cluster cluster.toml --deployment board");
-        let key = exchange.ok(&init);
-        exchange.ok(&format!("admin admit board {party}={}", key.trim()));
-        Agent::at(exchange.path(party))
+fn five_operators_go_on_and_the_other_two_join_later() {
+    let mut exchange = Exchange::new();
+    exchange.offer(0, 0, 100);
+    exchange.finish_plan(3, once);
+    exchange.spawn(0..5);
+    // No disk can show that it has never voted, and two operators cannot be asked.
+    thread::scope(|scope| {
+        let trading = scope.spawn(|| {
+            let offer = r#"bidder carrier-1 --round 0 bid offers 0 {"price":120}"#;
+            until(|| exchange.run(offer).output().unwrap().status.success());
+            exchange.close(0);
+            exchange.assert_bought(0, 100, 900);
+        });
+        until(|| {
+            let status = exchange.run("status").output().unwrap().stdout;
+            for plea in String::from_utf8(status)
+                .unwrap()
+                .split("bulkhead vouch ")
+                .skip(1)
+            {
+                let code = plea.split_whitespace().next().unwrap();
+                assert_ne!(code, "--lost");
+                exchange.run(&format!("vouch {code}")).output().unwrap();
+            }
+            trading.is_finished()
+        });
     });
-    let [shipper, carrier] = &agents;
-    let _shipping = shipper.start();
-    let hauling = carrier.start();
-    let listing = "shipper,origin,destination,distance,pickup,equipment,weight\nshipper-0,A,B,9,2099-03-01,Van,9";
-    fs::write(exchange.path("loads.csv"), listing).unwrap();
-    exchange.ok("admin list board loads.csv --round 0");
-    let make_offer = |exchange: &Exchange| {
-        let terms = load(0)["inputs"]["terms"].clone();
-        for (agent, input, value) in [(shipper, "terms", terms), (carrier, "offers", offer(500))] {
-            agent.until("/v1/rounds/0/auctions", |it| it[0].is_object());
-            let request = format!("PUT /v1/rounds/0/bids/{input}/0/0");
-            assert_eq!(agent.ask(&request, &value.to_string()).0, 200);
-        }
-        exchange.ok("admin close board");
-    };
-    let assert_told = |story: &[&str]| {
-        for agent in &agents {
-            assert_eq!(events(agent, story.len()), story.join(", "));
-        }
-    };
-    exchange.hide(|exchange| {
-        make_offer(exchange);
-        assert_told(&["offered 0"]);
-    });
-
-    assert!(exchange.refound(3, once).contains("VOID: round 0 and"));
-    assert_told(&["offered 0", "voided 0"]);
-    drop(hauling);
-    let _hauling = carrier.start();
-    make_offer(&exchange);
-    exchange.ok("admin close board");
-    assert_told(&["offered 0", "voided 0", "offered 0", "dropped 0"]);
+    exchange.start(5..ALL.end);
 }

@@ -26,7 +26,6 @@ use crate::{
     quorum_rpc::QuorumRpc,
     roster::KnownOperators,
     subscription::Subscription,
-    succession::Succession,
 };
 use bulkhead_host::{Host, Limits, Link, LinkKind};
 use bulkhead_primitives::{Instant, OperatorId, SecretKey, codec};
@@ -75,7 +74,6 @@ pub(crate) struct Connection {
     pub news: mpsc::Sender<Input>,
     pub unresponsive: Arc<Unresponsive>,
     pub subscription: Arc<Subscription>,
-    pub succession: Arc<Succession>,
     /// Woken whenever the present gateway says that it is cut off.
     pub cut_off: Notify,
     pub home: Home,
@@ -348,14 +346,6 @@ impl Connection {
     }
 
     fn is_for_another(&self, reply: &Reply) -> bool {
-        if let Reply::Welcome(theirs) = reply {
-            self.succession
-                .hear(self.operator, &self.contact.key, &theirs.genesis);
-            // The machines that were thought lost may run on, and sign for rounds that are void.
-            if self.succession.is_given_up(&theirs.genesis) {
-                return true;
-            }
-        }
         let (Reply::Welcome(theirs), Some(ours)) = (reply, self.welcome.get()) else {
             return false;
         };

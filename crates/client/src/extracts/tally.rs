@@ -217,6 +217,7 @@ mod tests {
             previous: Digest::ZERO,
             auctions: 0,
             shards: Digest::of(name, &()),
+            branch: None,
         }
     }
 

@@ -261,6 +261,7 @@ impl Fetch for ResultDownload<'_> {
             let Purpose::Award(keys) = purpose else {
                 return Some((result, None));
             };
+            let keys = Arc::unwrap_or_clone(keys).in_branch(result.head.statement.branch);
             let disclosure = Disclosure::new(&keys.output_pads(), &excerpt, auction);
             let private = result.disclose(&subject, disclosure.as_ref()).ok()?;
             // A pad that masks nothing yet stays secret, whatever an operator has listed.

@@ -1,7 +1,5 @@
 //! An award's proof shows the price that its winner read, and can be made for good.
 
-mod missed_seeds;
-
 use crate::{
     away::{admit_a_latecomer, erase, grant, quick_to_erase, renew},
     exchange::*,

@@ -305,7 +305,11 @@ impl Archive {
         }
     }
 
-    async fn append(&mut self, next: Final, end: Position) -> Result<(), Error> {
+    pub async fn sync(&mut self) -> Result<(), Error> {
+        self.last.sync().await
+    }
+
+    pub async fn append(&mut self, next: Final, end: Position) -> Result<(), Error> {
         let Some((_, writer)) = self.gaps.range_mut(next.view()..).next() else {
             return self.last.append(&mut self.files, next, end).await;
         };

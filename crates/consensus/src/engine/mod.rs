@@ -235,25 +235,8 @@ impl Memory {
 
     /// Reads the engine's journal. The engine must not be running.
     pub async fn read(store: &Store, rules: &Rules, archived: View) -> Result<Self, Error> {
-        let damaged = |error: commonware_storage::journal::Error| Error::Damaged(error.to_string());
-        let config = journal::Config {
-            partition: PARTITION.into(),
-            compression: None,
-            codec_config: rules.verifier().certificate_codec_config(),
-            page_cache: page_cache(),
-            write_buffer: BUFFER_BYTES,
-        };
-        let runtime = Context::new(&store.host()).child("votes");
-        let journal = journal::Journal::<_, Artifact<Scheme, Payload>>::init(runtime, config)
-            .await
-            .map_err(damaged)?;
-        let mut replay = journal
-            .replay(0, 0, BUFFER_BYTES, ReadOptions::DONT_CACHE)
-            .await
-            .map_err(damaged)?;
         let mut memory = Self::empty(archived);
-        while let Some(item) = replay.next().await {
-            let (.., artifact) = item.map_err(damaged)?;
+        let note = |artifact: Artifact<Scheme, Payload>| {
             let view = rules.view(artifact.view());
             match artifact {
                 Artifact::Notarize(_) => memory.votes.extend([Vote::Notarize(view)]),
@@ -262,9 +245,21 @@ impl Memory {
                 Artifact::Finalization(_) => memory.settled = memory.settled.max(view),
                 _ => {}
             }
-        }
-        replay.finish().map_err(damaged)?;
+        };
+        replay_journal(store, rules, note).await?;
         Ok(memory)
+    }
+
+    /// The notarizations and finalizations in that journal. Each is written before any vote that follows from it.
+    pub async fn certificates(store: &Store, rules: &Rules) -> Result<Vec<Bytes>, Error> {
+        let mut all = Vec::new();
+        let note = |artifact| match artifact {
+            Artifact::Notarization(it) => all.push(Certificate::Notarization(it).encode()),
+            Artifact::Finalization(it) => all.push(Certificate::Finalization(it).encode()),
+            _ => {}
+        };
+        replay_journal(store, rules, note).await?;
+        Ok(all)
     }
 
     /// The highest view in which we may have voted.
@@ -276,4 +271,33 @@ impl Memory {
     pub fn has_forgotten(&self, vote: Vote) -> bool {
         vote.view() > self.settled && !self.votes.contains(&vote)
     }
+}
+
+async fn replay_journal(
+    store: &Store,
+    rules: &Rules,
+    mut take: impl FnMut(Artifact<Scheme, Payload>),
+) -> Result<(), Error> {
+    let damaged = |error: commonware_storage::journal::Error| Error::Damaged(error.to_string());
+    let config = journal::Config {
+        partition: PARTITION.into(),
+        compression: None,
+        codec_config: rules.verifier().certificate_codec_config(),
+        page_cache: page_cache(),
+        write_buffer: BUFFER_BYTES,
+    };
+    let runtime = Context::new(&store.host()).child("votes");
+    let journal = journal::Journal::<_, Artifact<Scheme, Payload>>::init(runtime, config)
+        .await
+        .map_err(damaged)?;
+    let mut replay = journal
+        .replay(0, 0, BUFFER_BYTES, ReadOptions::DONT_CACHE)
+        .await
+        .map_err(damaged)?;
+    while let Some(item) = replay.next().await {
+        let (.., artifact) = item.map_err(damaged)?;
+        take(artifact);
+    }
+    replay.finish().map_err(damaged)?;
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! The committee as Simplex sees it: who signs, who leads, and what its signatures prove.
 
-use crate::{BlockRef, ConsensusEpoch, View, Vote, leader};
+use crate::{Block, BlockRef, ConsensusEpoch, View, Vote, leader};
 use bulkhead_primitives::{
     Committee, Digest, OperatorId, Roster, SecretKey,
     work::{self, Work},
@@ -18,9 +18,9 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{blake3, certificate::Verifier as _, ed25519};
 use commonware_parallel::Sequential;
-use commonware_utils::{Participant, ordered::Set};
+use commonware_utils::{Participant, non_empty, ordered::Set};
 use rand::{SeedableRng, rngs::StdRng};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 pub(super) type Payload = blake3::Digest;
 pub(super) type Finalization = types::Finalization<Scheme, Payload>;
@@ -120,6 +120,11 @@ impl Rules {
     }
 
     pub(super) fn signer(&self, key: &SecretKey) -> Scheme {
+        self.signer_if_member(key)
+            .expect("our key is on the roster")
+    }
+
+    fn signer_if_member(&self, key: &SecretKey) -> Option<Scheme> {
         let key = ed25519::PrivateKey::decode(Copying(key.expose_seed()))
             .expect("any 32 bytes are a key");
         Scheme::signer(
@@ -127,7 +132,6 @@ impl Rules {
             self.members.participants.clone(),
             key,
         )
-        .expect("our key is on the roster")
     }
 
     pub(super) fn verifier(&self) -> &Scheme {
@@ -249,6 +253,64 @@ impl Rules {
             return None;
         }
         Some(vote)
+    }
+}
+
+/// For blocks that are finalized [by hand](crate::by_hand).
+impl Rules {
+    /// The block that these bytes show to be notarized or final in this epoch.
+    pub fn notarized(&self, certificate: &Bytes) -> Option<BlockRef> {
+        let scheme = &self.members.verifier;
+        let random = &mut coefficients(certificate);
+        let config = scheme.certificate_codec_config();
+        let (holds, proposal) = match Certificate::decode_cfg(certificate.clone(), &config).ok()? {
+            Certificate::Notarization(it) => (it.verify(random, scheme, &Sequential), it.proposal),
+            Certificate::Finalization(it) => (it.verify(random, scheme, &Sequential), it.proposal),
+            Certificate::Nullification(_) => return None,
+        };
+        let counts = holds && proposal.epoch() == self.engine_epoch();
+        counts.then(|| self.block_ref(proposal.view(), proposal.payload))
+    }
+
+    /// `None` if the key is not on this epoch's roster.
+    pub fn vote_to_finalize(&self, block: &Block, key: &SecretKey) -> Option<Bytes> {
+        let vote = types::Finalize::sign(&self.signer_if_member(key)?, self.proposal(block))?;
+        Some(vote.encode())
+    }
+
+    /// `None` unless a quorum's are among these votes.
+    pub fn finalization<'a>(
+        &self,
+        block: &Block,
+        votes: impl Iterator<Item = (OperatorId, &'a Bytes)>,
+    ) -> Option<Bytes> {
+        let scheme = &self.members.verifier;
+        let mut by_signer = BTreeMap::new();
+        for (voter, bytes) in votes {
+            if let Ok(vote) = types::Finalize::<Scheme, Payload>::decode(bytes.clone())
+                && self.voter(vote.signer()) == Some(voter)
+                && vote.proposal == self.proposal(block)
+                && vote.verify(&mut coefficients(bytes), scheme, &Sequential)
+            {
+                by_signer.insert(vote.signer(), vote);
+            }
+        }
+        let quorum = self.members.committee.quorum();
+        if by_signer.len() < quorum {
+            return None;
+        }
+        let votes = non_empty![@by_signer.values().take(quorum)];
+        let finalization = Finalization::from_finalizes(scheme, votes, &Sequential).ok()?;
+        Some(finalization.encode())
+    }
+
+    fn proposal(&self, block: &Block) -> types::Proposal<Payload> {
+        let view = |ours: View| EngineView::new(ours.saturating_sub(self.epoch.follows));
+        types::Proposal::new(
+            Round::new(self.engine_epoch(), view(block.view)),
+            view(block.parent.view),
+            blake3::Digest(block.block_ref().digest.0),
+        )
     }
 }
 

@@ -8,6 +8,7 @@ use crate::{
     leader,
     pending_blocks::StoreRequest,
 };
+use bulkhead_protocol::ledger::Entry;
 use tokio::sync::oneshot;
 
 pub(super) enum Question {
@@ -93,6 +94,10 @@ impl LogNode {
         const UNPAID: Verdict = Verdict::NotNow("its leader has used up its allowance");
         if block.parent != parent {
             return Verdict::Invalid("it names another parent");
+        }
+        // The ledger takes a resumption from any final block, so only administrators may finalize one.
+        if block.entries.iter().any(|it| Entry::is_resumption(it)) {
+            return Verdict::Invalid("it has a resumption");
         }
         if self.allowances.has_backed(&block_ref) {
             return Verdict::Back(Bill::default());

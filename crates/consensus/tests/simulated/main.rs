@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod allowances;
+mod by_hand;
 mod censors;
 mod cluster;
 mod durability;

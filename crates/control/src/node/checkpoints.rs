@@ -302,6 +302,9 @@ impl ControlNode {
         self.log.skip_to(&summary, ledger.clone());
         let before = std::mem::replace(&mut self.ledger, ledger);
 
+        if self.ledger.resumptions() > before.resumptions() {
+            self.check_disk().await?;
+        }
         for operator in self.context.committee.operators() {
             let latest = self.ledger.announcement(Scope::Control, operator);
             if latest != before.announcement(Scope::Control, operator)

@@ -339,6 +339,7 @@ impl ControlNode {
             previous: series.result_store.link(),
             auctions: deployment.auctions(window.round).len() as u32,
             shards: tree(series.shards(window)).root(),
+            branch: self.ledger.branch_of(window),
         });
         let series = self.series.get_mut(&id)?;
         series

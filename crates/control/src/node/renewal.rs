@@ -1,13 +1,13 @@
 //! Making the next epoch's seeds.
 //!
 //! A ceremony among all operators starts when our seeds are old, when our administrator says so, or
-//! when t + 1 peers have started. One that cheats or is away can hold that up. So after a while we
-//! also hold a ceremony with each quorum that we are in. One quorum has no faulty member, and the log
-//! takes whichever outcome comes first. Meanwhile the old epoch goes on.
+//! when t + 1 peers have started. One that cheats or is away can hold that up. So a moment later we also hold a
+//! ceremony with each quorum that we are in, which seals the others' seeds to their inboxes. One quorum has no
+//! faulty member, and the log takes whichever outcome comes first. Meanwhile the old epoch goes on.
 //!
-//! An *attempt* is tied to its participants' incarnations, and the log refuses its outcome after any
-//! of those has ended. So we sign once for each attempt, and may drop the seeds of the attempt
-//! before it that had the same participants.
+//! An *attempt* is tied to its participants' incarnations and the others' inboxes, and the log refuses its
+//! outcome after any of those has changed. So we sign once for each attempt, and may drop the seeds of the
+//! attempt before it that had the same participants.
 
 use super::ControlNode;
 use crate::{
@@ -19,25 +19,20 @@ use crate::{
 use bulkhead_mpc_core::Holders;
 use bulkhead_primitives::{Digest, Instant, OperatorId, SeedEpoch, Statement};
 use bulkhead_protocol::{
-    erasure::stand_in_seeds,
     genesis::{NewEpoch, SignedEpoch},
+    inbox::{Parcel, SignedParcels},
     ledger::{Entry, Ledger},
 };
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-/// How long all operators are waited for when the seeds are merely old, which is enough for one to reboot. That is worth it, since
-/// a seed that a quorum has made is on fewer disks at first.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(600);
-/// The same while nobody can bid for want of seeds, or somebody else may have the present ones.
-const WAIT_IF_URGENT: Duration = Duration::from_secs(10);
+/// The ceremony among all operators has so long to itself. That only saves work, since a quorum's is as safe.
+const HEAD_START: Duration = Duration::from_secs(2);
 
 pub(super) struct Renewal {
     /// When this process first saw the log's epoch.
     began: Instant,
     /// The epoch that has been called for.
     called: Option<SeedEpoch>,
-    /// The same, but only if administrators have done that.
-    asked_for: Option<SeedEpoch>,
     /// Since when the called one has been the next one.
     due_since: Option<Instant>,
     /// The last attempt among all operators in which we saw each peer take part.
@@ -50,15 +45,16 @@ struct Attempt {
     ceremony: Ceremony,
     has_shown_commitments: bool,
     /// What we signed, until it is submitted.
-    signed: Option<NewEpoch>,
+    signed: Option<(NewEpoch, Vec<Parcel>)>,
 }
 
 /// Of the attempt that these operators would make now.
 fn name_of_attempt(ledger: &Ledger, operators: &[OperatorId]) -> Digest {
     let participants = ledger.participants(operators.iter().copied());
+    let absent = (ledger.recipients(operators), ledger.roster().serial());
     Digest::of(
         "ceremony attempt",
-        &(ledger.next_epoch(), participants, ledger.roster().serial()),
+        &(ledger.next_epoch(), participants, absent),
     )
 }
 
@@ -67,7 +63,6 @@ impl Renewal {
         Self {
             began: now,
             called: None,
-            asked_for: None,
             due_since: None,
             callers: BTreeMap::new(),
             attempts: BTreeMap::new(),
@@ -132,7 +127,6 @@ impl ControlNode {
 
     pub(super) fn call_for_epoch(&mut self, epoch: SeedEpoch) {
         self.renewal.called = Some(epoch);
-        self.renewal.asked_for = Some(epoch);
         self.begin_attempts();
     }
 
@@ -162,10 +156,6 @@ impl ControlNode {
         let callers = renewal.callers.values().filter(|it| **it == among_all);
         // One of t + 1 callers is honest, so cheaters alone cannot start a ceremony.
         let have_peers_begun = callers.count() >= committee.one_honest();
-        // Their seeds are about as young as ours, so it is not for their age.
-        if have_peers_begun && age + WAIT_FOR_ALL < lifetime {
-            renewal.asked_for = Some(next);
-        }
         if self.ledger.awaits_seeds()
             || self.ledger.roster_history().awaits_confirmation()
             || age >= lifetime
@@ -177,15 +167,6 @@ impl ControlNode {
             return None;
         }
         Some(*renewal.due_since.get_or_insert(now))
-    }
-
-    /// Whether these epochs are gone for good, and we have all the seeds that are left. Only a
-    /// refounding erases every epoch of a roster, when no survivor has one of their seeds.
-    fn are_seeds_lost(&self, mut epochs: Range<SeedEpoch>) -> bool {
-        let erased = &self.vault.contents.erased;
-        let latest_left = (0..epochs.start).rfind(|it| !erased.contains(*it));
-        epochs.all(|it| erased.contains(it))
-            && latest_left.is_none_or(|it| self.epochs.held.contains_key(&it))
     }
 
     fn begin_attempts(&mut self) {
@@ -201,27 +182,16 @@ impl ControlNode {
         let epoch = self.ledger.next_epoch();
         let confirmation = self.ledger.roster_history().confirmation.as_ref();
         let first = confirmation.map_or(0, |it| it.seeds.statement.epoch);
-        let present = self
-            .epochs
-            .held
-            .range(first..)
-            .next_back()
-            .map(|(_, it)| it);
-        let is_lost = present.is_none() && epoch > 0;
-        if is_lost && !self.are_seeds_lost(first..epoch) {
+        let held = &self.epochs.held;
+        let present = held.range(first..).next_back().map(|(_, it)| it);
+        if present.is_none() && epoch > 0 {
             return;
         }
         let committee = self.context.committee;
         let me = self.context.me;
         let mut groups = vec![Vec::from_iter(committee.operators())];
         let is_new_roster = self.ledger.roster_history().awaits_confirmation();
-        let is_asked_for = self.renewal.asked_for == Some(epoch);
-        let wait = if self.ledger.awaits_seeds() || is_new_roster || is_asked_for {
-            WAIT_IF_URGENT
-        } else {
-            WAIT_FOR_ALL
-        };
-        if self.context.host.now().since(due_since) >= wait {
+        if self.context.host.now().since(due_since) >= HEAD_START {
             // The holders of a seed are a quorum, and each quorum holds one.
             let quorums = Holders::including(committee, me);
             groups.extend(quorums.map(|quorum| quorum.members().collect()));
@@ -232,14 +202,11 @@ impl ControlNode {
                 continue;
             }
             let draw = Draw::new(committee, me, &mut self.context.host.rng());
-            let latest = self.epochs.held.values().next_back();
-            let stand_in = is_lost.then(|| stand_in_seeds(self.ledger.roster(), me, latest));
-            // A stand-in's lasting parts are public, so the new seeds must keep their own.
-            let keeps_own_lasting_parts = is_new_roster || stand_in.is_some();
             let attempt = Attempt {
                 ceremony: Ceremony::new(committee, me, participants.clone(), epoch, draw)
-                    .following(present.or(stand_in.as_ref()))
-                    .of_new_roster(keeps_own_lasting_parts),
+                    .following(present)
+                    .of_new_roster(is_new_roster)
+                    .sealing_for(self.ledger.recipients(&participants)),
                 participants,
                 has_shown_commitments: false,
                 signed: None,
@@ -281,22 +248,30 @@ impl ControlNode {
                 participants: self.ledger.participants(attempt.participants.clone()),
                 seeds: outcome.commitments,
             };
-            let digest = statement.digest(&roster.id());
-            let signature = self.context.key.sign(&digest);
-            attempt.ceremony.signed(roster, digest, signature);
-            attempt.signed = Some(statement);
+            let parcels = attempt.ceremony.parcels();
+            let mut digests = vec![statement.digest(&roster.id())];
+            if !parcels.is_empty() {
+                digests.push(SignedParcels::digest(&parcels, &statement, &roster));
+            }
+            attempt.ceremony.sign(roster, digests, &self.context.key);
+            attempt.signed = Some((statement, parcels));
             has_news = true;
         }
         if has_news {
             attempt.tell_peers(name, &self.endpoint);
         }
-        if let Some(signatures) = attempt.ceremony.signatures()
-            && let Some(statement) = attempt.signed.take()
+        if let Some(signatures) = attempt.ceremony.signatures(0)
+            && let Some((statement, parcels)) = attempt.signed.take()
         {
-            self.submit(&Entry::Epoch(SignedEpoch {
+            let seeds = SignedEpoch {
                 statement,
                 signatures,
-            }));
+            };
+            let parcels = SignedParcels {
+                parcels,
+                signatures: attempt.ceremony.signatures(1).unwrap_or_default(),
+            };
+            self.submit(&Entry::Epoch(seeds, parcels));
         }
         Ok(())
     }

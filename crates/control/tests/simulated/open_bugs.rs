@@ -54,20 +54,3 @@ fn a_node_comes_back_promptly_however_often_it_has_restarted() {
         }
     });
 }
-
-#[test]
-#[should_panic(expected = "old seeds are not renewed while 1 operator is silent")]
-fn six_operators_renew_old_seeds_within_two_minutes() {
-    for silent in [0, 1] {
-        simulate(1, async |cluster| {
-            cluster.policy.epoch_s = 60;
-            cluster.start().await;
-            (0..silent).for_each(|operator| cluster.control(operator).crash());
-            cluster.pass(60 + 120).await;
-            assert!(
-                cluster.status(6).epoch > 0,
-                "old seeds are not renewed while {silent} operator is silent"
-            );
-        });
-    }
-}

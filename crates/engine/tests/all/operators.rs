@@ -113,6 +113,7 @@ impl Operators {
                 roster: roster.into(),
                 key,
                 seeds: seeds.clone(),
+                window_seeds: seeds.clone(),
                 shard,
                 serial: Default::default(),
                 shape: TripleLayout::SMALL,

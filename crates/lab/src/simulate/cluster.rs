@@ -79,13 +79,13 @@ impl Member {
     }
 }
 
-fn address(operator: OperatorId, worker: Option<u16>) -> String {
+pub(super) fn address(operator: OperatorId, worker: Option<u16>) -> String {
     format!("{}:1", Node { operator, worker })
 }
 
 impl Cluster {
     /// One operator goes without, so that old windows are fetched out of the others' stores.
-    fn retention(&self, operator: OperatorId) -> Option<Retention> {
+    pub(super) fn retention(&self, operator: OperatorId) -> Option<Retention> {
         (self.scenario.has_cold_stores && operator.0 > 0).then(|| self.cold_store.retention())
     }
 

@@ -10,6 +10,7 @@ mod bidder;
 mod closes;
 mod cluster;
 pub mod command;
+mod disaster;
 mod exchange;
 mod faults;
 mod history;
@@ -26,6 +27,7 @@ mod staged;
 mod wiretap;
 
 pub use cluster::{Cluster, Member};
+pub use disaster::Disaster;
 pub use exchange::Exchange;
 pub use faults::Fault;
 pub use replaced::Replaced;

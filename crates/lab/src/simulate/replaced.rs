@@ -51,6 +51,13 @@ pub struct Replaced {
     cut_off_from: Vec<Machine>,
 }
 
+impl Replaced {
+    pub(super) fn switch_off(&self) {
+        self.machine.crash();
+        self.machine.reset_connections();
+    }
+}
+
 impl Cluster {
     /// Cuts a node's machine off from every other, and starts the node again on a new one.
     pub fn replace(&self, node: Node) -> Replaced {
@@ -163,10 +170,7 @@ impl Cluster {
         for machine in &old_side {
             self.mend_both_ways(machine, &new_side);
         }
-        for Replaced { machine, .. } in replaced {
-            machine.crash();
-            machine.reset_connections();
-        }
+        replaced.iter().for_each(Replaced::switch_off);
     }
 
     /// Also breaks its connections, so that callers dial again and reach whoever they can.

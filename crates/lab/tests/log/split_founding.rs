@@ -41,10 +41,10 @@ impl Meddler for Delay {
                 return Vec::new();
             }
             Message::Control(ControlMessage::Founding(part))
-                if insider.me == WIPED && !plot.is_wiped && part.signature.is_some() =>
+                if insider.me == WIPED && !plot.is_wiped && part.signatures.is_some() =>
             {
                 let mut part = part.clone();
-                part.signature = None;
+                part.signatures = None;
                 return vec![Message::Control(ControlMessage::Founding(part))];
             }
             _ => {}
@@ -67,7 +67,7 @@ impl Meddler for Delay {
             }
             Message::Control(ControlMessage::Locked(_) | ControlMessage::Founded(_)) => Vec::new(),
             Message::Control(ControlMessage::Founding(mut part)) if is_from_the_wiped => {
-                part.signature = None;
+                part.signatures = None;
                 vec![Message::Control(ControlMessage::Founding(part))]
             }
             it => vec![it],

@@ -4,10 +4,13 @@
 use super::{each, program, signed_seal};
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;
-use bulkhead_primitives::codec;
+use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{limits::Quota, release::FIRST_PROTOCOL, snapshot::Image};
 use serde::Serialize;
 use std::collections::BTreeMap;
+
+/// An empty list, set or map.
+const NONE: &[u8] = &[];
 
 /// The image from which the new log starts.
 pub fn ledger(mut old: old::ledger::Ledger) -> Image {
@@ -35,6 +38,8 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         checkpoints,
         ..(*rosters).clone()
     };
+    let no_inboxes = NONE;
+    let no_resumptions = (NONE, NONE, NONE, NONE);
     Image::new(codec::encode(&(
         (FIRST_PROTOCOL, releases.logged),
         height,
@@ -49,8 +54,8 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         dropped_mirrors,
         blamed,
         rosters,
-        accounts,
-        additions,
+        (accounts, no_inboxes, no_resumptions),
+        (additions.later_key_seals, additions.chosen_numbers),
     )))
 }
 
@@ -89,6 +94,7 @@ fn deployment(mut old: old::ledger::Deployment) -> impl Serialize {
         successor,
         refounded,
     } = old;
+    let first_since_disaster = Window::first(id);
     let seals = seals.into_iter();
     let seals = BTreeMap::from_iter(seals.map(|(shard, it)| (shard, each(it, signed_seal))));
     (
@@ -98,6 +104,7 @@ fn deployment(mut old: old::ledger::Deployment) -> impl Serialize {
         (listings, groups, postings, state_keys),
         (seals, party_seals, continuations, vouched, epochs),
         (first_remembered, first_open, first_future_round),
+        first_since_disaster,
         (replaced_before, retired, successor, refounded),
     )
 }

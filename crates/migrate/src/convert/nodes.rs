@@ -33,6 +33,7 @@ pub fn vault(old: journals::Vault, genesis: SignedGenesis) -> VaultContents {
         worker_rooms: old.worker_rooms,
         served: old.served,
         closed: old.closed,
+        inboxes: Vec::new(),
     }
 }
 

@@ -304,6 +304,7 @@ fn published_windows(
                 previous,
                 auctions,
                 shards: tree(shards).root(),
+                branch: None,
             };
             previous = head.link();
             windows.insert(window, (head, shards.clone()));

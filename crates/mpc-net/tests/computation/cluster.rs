@@ -209,6 +209,7 @@ impl Cluster {
             roster: self.0.roster.clone().into(),
             key: self.0.keys[usize::from(operator)].clone(),
             seeds: self.0.seeds[usize::from(operator)].clone(),
+            window_seeds: self.0.seeds[usize::from(operator)].clone(),
             shard: SHARD,
             serial: Default::default(),
             shape: shape(),

@@ -3,12 +3,11 @@
 
 use super::{State, accounts::ChosenNumbers, later_key_seals::LaterKeySeals};
 use crate::release::ProtocolVersion;
-use bulkhead_primitives::{OperatorId, SeedEpoch};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
-use std::{collections::BTreeSet, fmt};
+use std::fmt;
 
 const ADDITIONS_SINCE: ProtocolVersion = 13;
 
@@ -16,7 +15,6 @@ const ADDITIONS_SINCE: ProtocolVersion = 13;
 pub(super) struct Additions {
     pub later_key_seals: LaterKeySeals,
     pub chosen_numbers: ChosenNumbers,
-    pub missed_seeds: BTreeSet<(SeedEpoch, OperatorId)>,
 }
 
 /// A state as protocol 12 encodes it.

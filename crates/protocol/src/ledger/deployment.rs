@@ -3,6 +3,7 @@
 mod circuits;
 mod cut_rounds;
 mod refounding;
+mod resuming;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
@@ -76,6 +77,7 @@ pub struct Deployment {
     first_remembered: Window,
     first_open: Window,
     first_future_round: u64,
+    first_since_disaster: Window,
     /// For each operator, the first round that was not open when it last replaced a node's folder.
     replaced_before: BTreeMap<OperatorId, u64>,
     retired: bool,
@@ -128,6 +130,7 @@ impl Deployment {
             first_remembered: Window::first(id),
             first_open: Window::first(id),
             first_future_round: OPEN_ROUNDS,
+            first_since_disaster: Window::first(id),
             replaced_before: BTreeMap::new(),
             retired: false,
             successor: None,

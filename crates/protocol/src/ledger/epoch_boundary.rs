@@ -1,8 +1,8 @@
 //! Which process speaks for each operator in the log, and which blocks change that.
 //!
 //! The log is a series of *consensus epochs*. The first block that holds a valid announcement of a
-//! control node, a valid checkpoint or a valid key change, is the last of its epoch. So within one epoch the ledger names
-//! one process for each operator.
+//! control node, a valid checkpoint, a valid key change or a resumption, is the last of its epoch. So within one epoch
+//! the ledger names one process for each operator.
 //! Only that process votes. A replaced one may still be running, but all that it signs
 //! names an epoch in which its successor signs nothing.
 
@@ -136,6 +136,11 @@ impl EpochBoundary {
                         .push((new.statement.operator, new.statement.key));
                     *self = Self::after(&self.roster, ends);
                 }
+                Entry::Resumption(resumption) => {
+                    for latest in &mut self.ends.latest {
+                        *latest = Some(resumption.replacement_of(latest.as_ref()));
+                    }
+                }
                 _ => self.ends.checkpoints += 1,
             }
         }
@@ -158,6 +163,7 @@ impl EpochBoundary {
                 after_key_change(&self.roster, &new.statement, Term::Unknown).is_ok()
                     && new.verify(&self.roster)
             }
+            Entry::Resumption(_) => true,
             _ => false,
         }
     }
@@ -171,7 +177,7 @@ fn candidates(entries: &[Bytes]) -> impl Iterator<Item = Entry> {
         .filter(|bytes| {
             matches!(
                 Kind::of(bytes),
-                Some(Kind::Incarnation | Kind::Checkpoint | Kind::KeyChange)
+                Some(Kind::Incarnation | Kind::Checkpoint | Kind::KeyChange | Kind::Resumption)
             )
         })
         .filter_map(|bytes| codec::decode(bytes).ok())
@@ -204,9 +210,9 @@ impl Ledger {
     /// Whether this process is the one that votes for `operator` in the ledger's consensus epoch.
     #[must_use]
     pub fn names(&self, operator: OperatorId, process: Process) -> bool {
-        match self.announcement(Scope::Control, operator) {
+        match self.control_announcement(operator) {
             None => process == Process::Founder,
-            Some(announcement) => process == Process::Successor(announcement.statement.nonce),
+            Some(announcement) => process == Process::Successor(announcement.nonce),
         }
     }
 
@@ -214,6 +220,7 @@ impl Ledger {
     pub fn control_announcement(&self, operator: OperatorId) -> Option<&NewIncarnation> {
         self.announcement(Scope::Control, operator)
             .map(|signed| &signed.statement)
+            .or(self.named_by_resumption(operator))
     }
 
     /// The folder that holds the seat of an operator's control node.

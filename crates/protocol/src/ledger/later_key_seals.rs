@@ -35,9 +35,4 @@ impl LaterKeySeals {
         self.0
             .retain(|it, _| it.deployment != first.deployment || *it >= first);
     }
-
-    pub fn void_from(&mut self, first: Window) {
-        self.0
-            .retain(|it, _| it.deployment != first.deployment || *it < first);
-    }
 }

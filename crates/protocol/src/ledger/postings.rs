@@ -88,30 +88,6 @@ impl Deployment {
         self.postings.posted.get(&round).map(Arc::as_ref)
     }
 
-    pub(super) fn posted_auctions(&self, round: u64) -> BTreeSet<AuctionId> {
-        let mut auctions = BTreeSet::new();
-        for (_, posted) in self.posted(round).iter().flat_map(|it| &it.postings) {
-            if let PostingFate::Listed(auction) = posted.fate {
-                auctions.insert(auction);
-            }
-        }
-        auctions
-    }
-
-    /// This round goes without postings, and later ones wait for theirs.
-    pub(super) fn void_postings_from(&mut self, round: u64) {
-        if self.program.form.poster.is_some() {
-            self.postings.last_listed_round = round;
-            self.postings.shards = Arc::default();
-            self.postings.posted.retain(|of, _| *of < round);
-            let none = PostedRound {
-                listed: self.auctions(round).len() as u32,
-                postings: Vec::new(),
-            };
-            self.postings.posted.insert(round, Arc::new(none));
-        }
-    }
-
     /// What turns a window's terms into bids. `None` before its postings are listed, and once it is
     /// forgotten.
     pub fn listed_postings(&self, window: Window) -> Option<ListedPostings> {

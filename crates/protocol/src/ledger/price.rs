@@ -33,6 +33,8 @@ pub(super) enum Kind {
     Rotation,
     KeyChange,
     LaterKeySeal,
+    Inbox,
+    Resumption,
 }
 
 impl Kind {
@@ -58,8 +60,8 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Voucher) => 5,
         // One signature, but an operator may restart at will, and each restart goes to every
         // worker.
-        Some(Kind::Incarnation | Kind::Seat | Kind::Release | Kind::MirrorDrop) => 16,
-        // Up to seven signatures, and for evidence some algebra. They are rare, so a high price
+        Some(Kind::Incarnation | Kind::Seat | Kind::Release | Kind::MirrorDrop | Kind::Inbox) => 16,
+        // Up to ten signatures, and for evidence some algebra. They are rare, so a high price
         // costs nothing.
         Some(Kind::Epoch | Kind::MoveClose | Kind::Evidence | Kind::Checkpoint) => 32,
         // Two signatures or five, and as rare.
@@ -69,7 +71,8 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Motion) => 64,
         // Each signature comes with its key. The rest pays for adding up the quotas.
         Some(Kind::Account) => 16 + ENTRY_SIGNATURES_MAX.min(entry.len() / (64 + 32)),
-        None => 1,
+        // No node judges one, or votes for a block that has one.
+        Some(Kind::Resumption) | None => 1,
     };
     signatures * SIGNATURE_BYTES
 }

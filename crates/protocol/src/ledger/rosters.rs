@@ -47,10 +47,10 @@ pub(super) fn after_key_change(
 const USED_KEY: &str = "an operator has or has had that key";
 
 impl Deployment {
-    /// The earliest epoch that an unfinished window may need, if there is one.
-    fn first_needed_epoch(&self) -> Option<SeedEpoch> {
+    /// The epochs that an unfinished window may need.
+    fn needed_epochs(&self) -> impl Iterator<Item = SeedEpoch> {
         let round = self.first_in_backlog().round.saturating_sub(1);
-        (!self.has_ended()).then(|| self.epoch_of(round))
+        self.epochs_from(round).filter(|_| !self.has_ended())
     }
 }
 
@@ -117,13 +117,15 @@ impl Ledger {
         Arc::ptr_eq(&self.state.rosters, &other.state.rosters)
     }
 
-    /// The earliest epoch that a window of a running deployment may still need.
+    /// The epochs that a window of a running deployment may still need, and the latest. Some may come twice.
+    pub fn needed_epochs(&self) -> impl Iterator<Item = SeedEpoch> {
+        let deployments = self.deployments().iter();
+        let of_windows = deployments.flat_map(Deployment::needed_epochs);
+        of_windows.chain([self.epoch()])
+    }
+
     pub fn first_needed_epoch(&self) -> SeedEpoch {
-        let needed = self
-            .deployments()
-            .iter()
-            .filter_map(Deployment::first_needed_epoch);
-        needed.min().unwrap_or(self.epoch())
+        self.needed_epochs().fold(self.epoch(), SeedEpoch::min)
     }
 
     pub(super) fn allows_roster_change(&self, change: &RosterChange) -> Result<(), Rejection> {
@@ -293,6 +295,7 @@ impl Ledger {
             state.blamed.remove(&change.operator);
             state.worker_seats.remove(&change.operator);
             state.releases.forget(change.operator);
+            self.close_inbox(change.operator);
         }
     }
 

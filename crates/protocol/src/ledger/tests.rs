@@ -112,10 +112,13 @@ fn new_seeds_take_five_different_participants_who_have_all_signed() {
         };
         let signature = |&signer| sign(&ledger, OperatorId(signer), statement.clone()).signature;
         let signatures = signers.iter().map(signature).collect();
-        let entry = Entry::Epoch(SignedEpoch {
-            statement,
-            signatures,
-        });
+        let entry = Entry::Epoch(
+            SignedEpoch {
+                statement,
+                signatures,
+            },
+            Default::default(),
+        );
         ledger.clone().apply(&entry).is_ok()
     };
     assert!(is_taken(&[0, 2, 3, 4, 6], &[0, 2, 3, 4, 6]));
@@ -138,10 +141,13 @@ fn a_new_epoch_starts_with_the_next_round_to_open() {
         (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
     let signatures = signatures.collect();
     ledger
-        .apply(&Entry::Epoch(SignedEpoch {
-            statement,
-            signatures,
-        }))
+        .apply(&Entry::Epoch(
+            SignedEpoch {
+                statement,
+                signatures,
+            },
+            Default::default(),
+        ))
         .unwrap();
     seal(&mut ledger, FIRST.shard(0), 0..5);
     assert_eq!(

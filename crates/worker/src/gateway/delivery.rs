@@ -216,9 +216,11 @@ impl Gateway {
     fn subscribe_to(self: &Arc<Self>, shard: Shard, watches: Vec<Watch>) {
         let deployment = shard.window.deployment;
         if let Some(server) = self.worker.server(deployment, shard.index) {
-            server
-                .records
-                .subscribe(shard.window, &Subscriber::shared(self, None), watches);
+            server.records.archive.subscribe(
+                shard.window,
+                &Subscriber::shared(self, None),
+                watches,
+            );
         } else {
             let message = SiblingMessage::Subscribe(shard, watches);
             self.tell_sibling(deployment, shard.index, &message);

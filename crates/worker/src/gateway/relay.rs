@@ -233,7 +233,10 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
                     let subscriber = Subscriber::shared(gateway, Some(link.sender.clone()));
-                    server.records.subscribe(shard.window, &subscriber, watches);
+                    server
+                        .records
+                        .archive
+                        .subscribe(shard.window, &subscriber, watches);
                 }
             }
             _ => {}

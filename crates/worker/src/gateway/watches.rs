@@ -463,6 +463,7 @@ mod tests {
                 previous: Digest::ZERO,
                 auctions,
                 shards: Digest::ZERO,
+                branch: None,
             },
             signatures: (0..signers).map(sign).collect(),
         }

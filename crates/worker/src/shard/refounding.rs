@@ -1,15 +1,12 @@
-//! Taking stock of a stopped worker's folder, and filling the one on which it starts after a
-//! refounding.
+//! Taking stock of a stopped worker's folder after a disaster, and filling one after a migration.
 
 pub use super::records::{
-    archive::{intake_journal, record_journal},
     cold_holdings::ask_cold_store,
     holdings::{AllHoldings, Holdings},
-    voucher_store::voucher_journal,
 };
 
 use super::{
-    records::{archive::shard_named, voucher_store::page_in},
+    records::archive::{intake_journal, record_journal, shard_named},
     seat::{disk_check::check_disk, incarnation},
 };
 use crate::Error;
@@ -24,7 +21,7 @@ use bulkhead_protocol::{
 };
 use std::collections::BTreeSet;
 
-/// So many of a shard's latest records are read, since those decide which rounds are void.
+/// So many of a shard's latest records are read, since those decide which rounds have to be computed again.
 const RECORDS_CHECKED: usize = 16;
 
 /// It finds all that a worker would, if it started here. Whatever is damaged is left out.
@@ -58,21 +55,6 @@ pub async fn read_holdings(host: &Host, roster: &Roster) -> Result<AllHoldings, 
     Ok(all)
 }
 
-/// A crash leaves a voucher's journal sound, but short.
-pub async fn has_whole_voucher(host: &Host, shard: Shard) -> Result<bool, Error> {
-    let name = voucher_journal(shard);
-    if host.check_journal(&name).await? != Condition::Whole {
-        return Ok(false);
-    }
-    let (_, records) = host.open_journal(&name).await?;
-    let first = records.first().and_then(|it| page_in(it));
-    Ok(first.is_some_and(|page| page.pages() as usize == records.len()))
-}
-
-pub async fn has_whole_record(host: &Host, shard: Shard) -> Result<bool, Error> {
-    Ok(host.check_journal(&record_journal(shard)).await? == Condition::Whole)
-}
-
 fn horizon_journal(deployment: DeploymentId, index: u16) -> String {
     format!("horizon-d{deployment}-{index}")
 }
@@ -102,21 +84,6 @@ pub async fn write_horizon(host: &Host, Shard { window, index }: Shard) -> Resul
     let (mut journal, _) = host.open_journal(&name).await?;
     journal.append(codec::encode(&window));
     Ok(journal.sync().await?)
-}
-
-/// Whether a journal stays where it is, for the successor that starts from this ledger after a disaster.
-/// `is_true` says whether the disk has a window from the cluster that ran it last.
-pub fn outlasts_disaster(journal: &str, ledger: &Ledger, is_true: impl Fn(Window) -> bool) -> bool {
-    if let Some((deployment, _)) = horizon_named(journal) {
-        return ledger.deployment(deployment).is_some();
-    }
-    let mut kinds = ["record", "voucher", "intake"].into_iter();
-    let shard = kinds.find_map(|kind| shard_named(journal, kind));
-    shard.is_some_and(|it| {
-        ledger.roster().lineage().genesis_of(it.window).is_some()
-            && !ledger.is_cut(it.window)
-            && is_true(it.window)
-    })
 }
 
 /// Makes this the disk that answers for a shard, in the cluster that starts from this ledger. Its

@@ -213,7 +213,6 @@ impl WindowTask {
             && let Some(previous) = self.server.previous(self.window)
         {
             self.server.archive.published(previous).await;
-            self.server.records.until_released(previous).await;
         }
         self.backlog_is_short().await;
         let since = postings::until_listed(&self.server, self.window.round).await;
@@ -374,9 +373,7 @@ impl WindowTask {
 
     async fn encode(&self, own: Arc<OwnResults>, publication: Publication) -> Result<Event, Error> {
         let worker = &self.server.worker;
-        if !self.server.records.is_withheld(self.window) {
-            worker.after_delivery(self.window).await;
-        }
+        worker.after_delivery(self.window).await;
         let spool = worker.spool();
         let encode =
             move || EncodedRecord::of(&publication, &own.agreed, &own.index.results, spool);
@@ -454,9 +451,6 @@ impl<'a> Driver<'a> {
             return;
         }
         live.count(&computed);
-        live.server
-            .records
-            .note_computed(live.server.worker.me, live.window);
         let vote = live.server.worker.sign(computed.cleared.clone());
         live.mailbox.handle(Event::Computed(vote));
         // As a job, so that the vote is sent first.

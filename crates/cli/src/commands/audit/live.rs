@@ -72,14 +72,7 @@ impl Arguments {
         let scratch = tempfile::tempdir()?;
         let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
         let host = runtime.host(scratch.path());
-        loop {
-            match runtime.block_on(self.audit(host.clone(), config.clone(), json)) {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Refounded)) => {
-                    warn("the cluster has been refounded, so the audit goes on with its successor");
-                }
-                outcome => return outcome,
-            }
-        }
+        runtime.block_on(self.audit(host, config, json))
     }
 
     async fn audit(&self, host: Host, mut config: Config, json: bool) -> Result<()> {

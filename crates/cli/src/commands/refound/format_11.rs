@@ -53,14 +53,15 @@ impl Procedure for Site<'_> {
         Ok(plan.to_string())
     }
 
-    fn sign(&self, chosen: &Chosen, _: Option<&SecretKey>, _: &[String]) -> Result<String> {
+    fn sign(&self, chosen: &Chosen, _: Option<&SecretKey>) -> Result<String> {
         let consent = Site::sign(self, &chosen_plan(self, chosen)?)?;
         chosen
             .place
             .write_own(self.operator(), "signature", &consent)
     }
 
-    fn finish(&self, chosen: &Chosen, consents: &[Consent]) -> Result<String> {
+    fn finish(&self, chosen: &Chosen) -> Result<String> {
+        let consents: &[Consent] = &chosen.place.read_all("signature")?;
         Site::finish(self, &chosen_plan(self, chosen)?, consents)?;
         Ok(format!(
             "operator {}'s nodes can start. Each folder keeps its old journals in {ORIGINALS}",

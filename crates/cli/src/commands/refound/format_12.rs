@@ -4,10 +4,7 @@ use super::{Chosen, Place, Procedure, warn_of_report};
 use crate::{cold_store, files};
 use anyhow::{Result, ensure};
 use bulkhead_host::Runtime;
-use bulkhead_migrate::{
-    nodes::Consent,
-    twelve::{ORIGINALS, Plan, Site},
-};
+use bulkhead_migrate::twelve::{ORIGINALS, Plan, Site};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::Operator;
 
@@ -39,15 +36,16 @@ impl Procedure for Site<'_> {
         Ok(plan.to_string())
     }
 
-    fn sign(&self, chosen: &Chosen, _: Option<&SecretKey>, _: &[String]) -> Result<String> {
+    fn sign(&self, chosen: &Chosen, _: Option<&SecretKey>) -> Result<String> {
         let consent = Site::sign(self, &chosen_plan(self, chosen)?)?;
         chosen
             .place
             .write_own(self.operator(), "signature", &consent)
     }
 
-    fn finish(&self, chosen: &Chosen, consents: &[Consent]) -> Result<String> {
-        Site::finish(self, &chosen_plan(self, chosen)?, consents)?;
+    fn finish(&self, chosen: &Chosen) -> Result<String> {
+        let consents = chosen.place.read_all("signature")?;
+        Site::finish(self, &chosen_plan(self, chosen)?, &consents)?;
         Ok(format!(
             "operator {}'s nodes can start. Each folder keeps its old journals in {ORIGINALS}",
             self.operator().0

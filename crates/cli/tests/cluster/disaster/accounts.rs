@@ -1,11 +1,11 @@
-//! A refounding loses an account's last change.
+//! An account's last change outlasts a disaster.
 
-use super::{ALL, Exchange, once};
-use crate::{Expect, agent::Agent, processes::until};
+use super::{Exchange, once};
+use crate::Expect;
 use std::fs;
 
 #[test]
-fn an_owner_is_told_of_a_lost_removal_and_bids_once_it_has_repeated_that() {
+fn a_device_stays_removed_although_a_survivor_hides_that() {
     const NEW: &str = "--cluster cluster.toml --deployment budget";
     let mut exchange = Exchange::new();
     let desk = exchange.ok(&format!("bidder desk init {NEW}"));
@@ -26,37 +26,10 @@ fn an_owner_is_told_of_a_lost_removal_and_bids_once_it_has_repeated_that() {
     exchange.close(0);
     exchange.ok("bidder buyer-0 --round 0 results");
 
-    exchange.nodes.clear();
-    for survivor in 0..4 {
-        exchange.copy(
-            &format!("operator-{survivor}"),
-            &format!("backup-{survivor}"),
-        );
-    }
-    exchange.start(ALL);
-    owner(&exchange, "office remove-device stolen");
-    exchange.nodes.clear();
-    for survivor in 0..4 {
-        exchange.copy(
-            &format!("backup-{survivor}"),
-            &format!("operator-{survivor}"),
-        );
-    }
+    exchange.hide(|exchange| drop(owner(exchange, "office remove-device stolen")));
     exchange.refound(4, once);
 
-    assert!(exchange.ok("account office show").contains("stolen"));
-    let said = exchange.run("bidder office auctions").fails();
-    assert!(said.contains("lost the removal"), "{said}");
-    let office = Agent::at(exchange.path("office"));
-    let _running = office.start();
-    until(|| {
-        office
-            .ask("GET /v1/rounds/1/bids", "")
-            .1
-            .to_string()
-            .contains("lost the removal")
-    });
-
-    assert!(!owner(&exchange, "office remove-device stolen").contains("stolen"));
-    office.await_restart(|it| it["cluster"] == "connected");
+    assert!(!exchange.ok("account office show").contains("stolen"));
+    exchange.ok("bidder office auctions");
+    exchange.run("bidder phone auctions").fails();
 }

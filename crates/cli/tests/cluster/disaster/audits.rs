@@ -5,7 +5,7 @@ use crate::{Running, processes::until};
 use std::{cell::RefCell, fs};
 
 #[test]
-fn an_audit_follows_through_a_refounding_and_ends_when_its_key_is_rotated() {
+fn an_audit_follows_through_a_disaster_and_ends_when_its_key_is_rotated() {
     let mut exchange = Exchange::new();
     let file = exchange.path("audit");
     let mut audit = exchange.run(
@@ -30,7 +30,7 @@ fn an_audit_follows_through_a_refounding_and_ends_when_its_key_is_rotated() {
     await_round(5);
     let report = exchange.ok("audit --live buyer-0 --from-round 0");
     assert!(
-        report.contains("is sound from round") && !report.contains("from round 0"),
+        !report.contains("not checked") && report.contains("is sound"),
         "{report}"
     );
 

@@ -1,4 +1,4 @@
-//! Going on after a refounding has lost a round's record.
+//! Going on although damage to the survivors' disks has cost a round's record.
 
 use super::{ALL, Exchange, once, postings::with_a_shipper};
 use crate::{
@@ -45,7 +45,7 @@ impl Exchange {
 
     fn refound_without(&mut self, round: u64) {
         self.lose_record(round);
-        self.found_successor(3, once);
+        self.finish_plan(3, once);
         self.spawn(ALL);
     }
 }
@@ -396,20 +396,4 @@ fn a_load_is_neither_free_nor_resumed_unasked_after_a_lost_round_of_the_old_vers
     exchange.ok("shipper shipper resume 1 --unrecorded");
     exchange.ok("admin close lane-2");
     await_states(&agent, &["cancelled", "unknown"]);
-}
-
-#[test]
-fn a_load_stays_resumed_after_a_refounding_has_reopened_round_0() {
-    let (mut exchange, agent) = with_a_shipper();
-    let running = agent.start();
-    assert_eq!(add_load(&agent, 1, 9).0, 200);
-    drop(running);
-    exchange.refound(3, once);
-
-    let _running = agent.start();
-    await_states(&agent, &["held"]);
-    exchange.ok("shipper shipper resume 1");
-    exchange.ok("admin close lane");
-    let load = agent.until("/v1/loads/1", |it| it["unread_round"] == 1);
-    assert_eq!(load["state"], "waiting", "a resumed load is held again");
 }

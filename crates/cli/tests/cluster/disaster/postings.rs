@@ -1,4 +1,4 @@
-//! What a refounding leaves of a shipper's postings and loads.
+//! A shipper's postings and loads outlast a disaster.
 
 use super::{ALL, Exchange, once};
 use crate::{
@@ -7,7 +7,6 @@ use crate::{
     example,
     loads::{await_saved, await_states},
 };
-use serde_json::json;
 
 pub(super) fn with_a_shipper() -> (Exchange, Agent) {
     let mut exchange = Exchange::configured();
@@ -23,7 +22,7 @@ pub(super) fn with_a_shipper() -> (Exchange, Agent) {
 }
 
 #[test]
-fn a_folder_that_is_a_round_behind_posts_no_load_unasked() {
+fn a_folder_that_is_a_round_behind_finds_its_loads_as_they_were() {
     let (mut exchange, agent) = with_a_shipper();
     let add = |reference: u64| {
         let file = format!("reference,miles\n{reference},5\n");
@@ -44,40 +43,42 @@ fn a_folder_that_is_a_round_behind_posts_no_load_unasked() {
     await_states(&agent, &["cancelled", "waiting"]);
     drop(running);
 
-    assert!(exchange.refound(3, once).contains("VOID: round 2 and"));
+    exchange.refound(3, once);
     exchange.copy("backup", "shipper");
     let _running = agent.start();
-    agent.until("/v1/loads/2", |it| it["unread_round"] == 2);
+    await_states(&agent, &["cancelled", "waiting"]);
     add(3);
-    await_saved(&agent, 3, 1);
+    await_saved(&agent, 3, 2);
     exchange.ok("admin close lane");
-    await_states(&agent, &["cancelled", "held", "open"]);
+    await_states(&agent, &["cancelled", "open", "open"]);
 }
 
 #[test]
-fn a_void_posting_is_not_called_saved_and_can_be_posted_again() {
+fn a_listed_posting_runs_and_a_saved_one_is_listed() {
     let (mut exchange, agent) = with_a_shipper();
-    let post = |round: u64| {
-        let request = format!("PUT /v1/rounds/{round}/postings/17");
-        let body = r#"{"parameters": {"miles": 5}}"#;
-        agent.ask_with(&request, "\r\nIdempotency-Key: a", body).0
+    let post = |round: u64, reference: u64| {
+        let request = format!("PUT /v1/rounds/{round}/postings/{reference}");
+        assert_eq!(
+            agent.ask(&request, r#"{"parameters": {"miles": 5}}"#).0,
+            200
+        );
     };
     let running = agent.start();
-    assert_eq!(post(1), 200);
+    post(1, 17);
     exchange.ok("admin close lane");
-    agent.until("/v1/status", |it| it["latest_results"]["round"] == 0);
     agent.until("/v1/rounds/1/postings", |it| it[0]["outcome"].is_object());
+    post(2, 18);
     drop(running);
 
-    assert!(exchange.refound(3, once).contains("VOID: round 1 and"));
+    exchange.refound(3, once);
     let _running = agent.start();
-    let posting = &agent.until("/v1/rounds/1/postings", |_| true)[0];
-    assert_eq!(
-        json!([posting["status"], posting["outcome"]["fate"]]),
-        json!(["refused", "void"])
-    );
-    agent.until("/v1/events", |it| it[0]["type"] == "posting.dropped");
-    assert_eq!([post(1), post(2)], [409, 200]);
+    for round in [1, 2] {
+        exchange.ok("admin close lane");
+        let results = format!("/v1/rounds/{round}/results");
+        agent.until(&results, |it| {
+            it[0]["auctions"][0]["parameters"]["miles"] == 5
+        });
+    }
 }
 
 #[test]
@@ -95,7 +96,7 @@ fn a_new_folder_can_post_although_an_old_record_is_lost() {
             std::fs::remove_dir_all(&folder).ok();
         }
     }
-    exchange.found_successor(3, once);
+    exchange.finish_plan(3, once);
     exchange.spawn(ALL);
     agent.lose_folder();
     let _running = agent.start();

@@ -38,6 +38,13 @@ impl Exchange {
         ))
     }
 
+    /// A worker has a shard's records only if it has served that shard.
+    fn mark_spare_as_former_home(&self, operator: u8, shard: u8) {
+        let [home, spare] =
+            [0, 1].map(|it| format!("operator-{operator}/worker-{it}/journal-mark-d0-{shard}"));
+        self.copy(&home, &spare);
+    }
+
     /// Each round takes 100 from the budget. Waits until the survivors have stored it.
     fn trade(&self, rounds: Range<u64>) {
         for round in rounds {
@@ -89,7 +96,7 @@ fn rounds_are_kept_if_the_shards_move_to_spares_while_the_survivors_stop() {
 #[test]
 fn an_operator_with_new_disks_keeps_its_spare() {
     let mut exchange = Exchange::with_spares();
-    let plan = exchange.found_successor(4, once);
+    let plan = exchange.finish_plan(4, once);
     for disk in ["control", "worker-0", "worker-1"] {
         let disk = exchange.path(&format!("operator-0/{disk}"));
         fs::remove_dir_all(&disk).unwrap();
@@ -97,16 +104,17 @@ fn an_operator_with_new_disks_keeps_its_spare() {
     }
     let hash = plan.split_whitespace().last().unwrap();
     once(&mut exchange.at(0, &format!("refound finish {hash}")));
+    exchange.spawn(ALL);
     let load = |worker| {
-        SHARDS
-            .filter(|it| {
-                exchange
-                    .journal(0, worker, &format!("mark-d0-{it}"))
-                    .exists()
-            })
-            .count()
+        let has = |shard: &u8| {
+            exchange
+                .journal(0, worker, &format!("mark-d0-{shard}"))
+                .exists()
+        };
+        SHARDS.filter(has).count()
     };
-    assert_eq!([0, 1].map(load), [2, 0]);
+    until(|| load(0) + load(1) == 2);
+    assert!([[2, 0], [0, 2]].contains(&[0, 1].map(load)));
 }
 
 #[test]
@@ -139,14 +147,19 @@ fn records_vouchers_and_books_are_gathered_from_every_folder_although_each_step_
         }
         // The power failed while the books of round 2 were being removed.
         fs::create_dir(journal(holder(2), "intake", 2)).unwrap();
+        exchange.mark_spare_as_former_home(operator, shard);
+        if holder(3) == 1 {
+            fs::remove_dir_all(exchange.journal(operator, 0, &format!("mark-d0-{shard}"))).unwrap();
+        }
     }
+    super::forget_witnesses(&exchange.path("operator-").to_string_lossy());
     let plan = exchange.refound(3, killed_and_repeated);
     assert!(plan.contains("on the agreed bids: round 3"), "{plan}");
     exchange.assert_all_kept(&plan, 4);
 }
 
 #[test]
-fn cold_stores_count_after_damaged_snapshots_and_in_a_successor_that_has_never_run() {
+fn cold_stores_count_after_damaged_snapshots_and_after_a_plan_that_has_never_run() {
     let mut exchange = Exchange::new();
     exchange.trade(0..8);
     for (operator, shard) in every_shard() {
@@ -171,12 +184,12 @@ fn cold_stores_count_after_damaged_snapshots_and_in_a_successor_that_has_never_r
         fs::write(file, bytes).unwrap();
     }
     assert_no_report_without_the_cold_log(&exchange);
-    exchange.found_successor(3, once);
+    exchange.finish_plan(3, once);
     let plan = exchange.refound(3, once);
     exchange.assert_all_kept(&plan, 8);
 }
 
-/// A short log would pass for a whole one, and could void published rounds.
+/// A short log would pass for a whole one, and could lose published rounds.
 fn assert_no_report_without_the_cold_log(exchange: &Exchange) {
     let refusal = exchange.at(0, "refound report").fails();
     let report = format!("refound report {}", refusal.split('`').nth(1).unwrap());
@@ -195,14 +208,14 @@ fn assert_no_report_without_the_cold_log(exchange: &Exchange) {
 }
 
 #[test]
-fn a_lost_record_voids_no_round_that_was_published() {
+fn a_lost_record_costs_no_other_round() {
     let mut exchange = Exchange::new();
     exchange.trade(0..4);
     exchange.nodes.clear();
     for operator in SURVIVORS {
         fs::remove_dir_all(exchange.journal(operator, 0, "record-d0-r1-s0-1")).unwrap();
     }
-    let plan = exchange.found_successor(3, once);
+    let plan = exchange.finish_plan(3, once);
     let expected = "kept: rounds 0 to 3\n  LOST: records of rounds 1\n";
     assert!(plan.contains(expected), "{plan}");
     exchange.spawn(ALL);
@@ -262,6 +275,6 @@ fn the_cold_records_of_a_shard_that_has_ended_are_not_called_lost() {
         until(|| exchange.journal(operator, 0, "horizon-d0-1").exists());
         until(|| !exchange.journal(operator, 0, "record-d0-r1-s0-1").exists());
     }
-    let plan = exchange.found_successor(3, once);
+    let plan = exchange.finish_plan(3, once);
     assert!(!plan.contains("LOST"), "{plan}");
 }

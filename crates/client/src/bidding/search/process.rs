@@ -66,6 +66,7 @@ impl Process {
             seen: Vec::new(),
         };
         let calendar = Calendar {
+            first_since_disaster: bulkhead_primitives::Window::first(0),
             shards: Default::default(),
             open: WINDOW,
             schedule: Schedule::BY_HAND,

@@ -80,13 +80,14 @@ fn vary(entry: &mut Entry, serial: u64) {
             announcement.statement.nonce = u128::from(serial).to_le_bytes();
             return;
         }
-        Entry::Epoch(epoch) => epoch.signatures.last_mut(),
+        Entry::Epoch(epoch, _) => epoch.signatures.last_mut(),
         Entry::Seal(certified) => certified.acks.last_mut().map(|ack| &mut ack.signature),
         Entry::MoveClose(wanted) => wanted
             .reports
             .last_mut()
             .map(|report| &mut report.signature),
         Entry::Release(new) => Some(&mut new.signature),
+        Entry::Inbox(new) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Accepted(batch)) => Some(&mut batch.signature),
         Entry::Account(AccountEntry::NewCode(new)) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
@@ -108,6 +109,7 @@ fn vary(entry: &mut Entry, serial: u64) {
             return;
         }
         Entry::Evidence(_)
+        | Entry::Resumption(_)
         | Entry::Seat(_)
         | Entry::MirrorDrop(_)
         | Entry::Continuation(_)
@@ -162,10 +164,13 @@ fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
         .identity
         .key
         .sign(&statement.digest(ledger.roster().genesis()));
-    Entry::Epoch(SignedEpoch {
-        statement,
-        signatures: vec![ours; ledger.roster().committee().size()],
-    })
+    Entry::Epoch(
+        SignedEpoch {
+            statement,
+            signatures: vec![ours; ledger.roster().committee().size()],
+        },
+        Default::default(),
+    )
 }
 
 fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {

@@ -165,6 +165,7 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
                     previous: Digest::ZERO,
                     auctions,
                     shards: Digest::ZERO,
+                    branch: None,
                 };
                 frames.push(Message::Control(ControlMessage::Head(insider.sign(head)?)).encode());
             }

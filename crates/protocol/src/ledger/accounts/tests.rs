@@ -392,18 +392,6 @@ fn accounts_that_fill_the_ledger_keep_nobody_from_joining_or_removing_a_device()
 }
 
 #[test]
-fn a_replaced_key_has_no_part_in_a_round_that_a_refounding_opens_again() {
-    let (old, keys) = with_adopted_party();
-    let new = refounded(&old, &[0]);
-    let mut admissions = new.deployments()[0].admissions().iter();
-    let (_, admission) = admissions
-        .find(|(_, it)| !it.former_keys.is_empty())
-        .unwrap();
-    assert_eq!(admission.signing_key(0), keys[1].public());
-    assert_eq!(admission.reading_key(window(0)), Some(keys[1].public()));
-}
-
-#[test]
 fn an_adopted_party_gets_no_second_number_for_a_further_role() {
     let mut ledger = with_registrar();
     let [carrier, broker] = [&["carrier"][..], &["carrier", "shipper"]].map(|roles| Owner {

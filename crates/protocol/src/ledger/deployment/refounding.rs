@@ -1,143 +1,17 @@
-//! The ledger from which a refounded cluster starts.
-//!
-//! After a disaster that is the old ledger, whole, but for what is named here. That of format 11 has
-//! another form, and so is put together from its parts.
+//! The ledger from which a cluster of format 11 goes on, put together from its parts.
 
-#[cfg(test)]
-mod tests;
-
-use super::{Deployment, OPEN_ROUNDS};
+use super::Deployment;
 use crate::{
-    circuits::{Circuits, CircuitsSerial},
-    close::{Cause, Moves},
-    genesis::{Genesis, Predecessor},
-    incarnation::Scope,
-    ledger::{Admission, Ledger, State},
+    circuits::Circuits,
+    close::Cause,
+    ledger::{Admission, State},
     limits::{Capacity, Quota},
     motion::{Program, Schedule, Serials},
     snapshot::Image,
 };
-use bulkhead_primitives::{
-    Ancestor, Digest, OperatorId, Party, PublicKey, SeedEpoch, Time, Window, codec,
-};
+use bulkhead_primitives::{Digest, OperatorId, Party, PublicKey, SeedEpoch, Time, Window, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// More motions than the old cluster can have enacted beyond the log that we were shown.
-const SERIALS_SKIPPED: u32 = 1 << 16;
-
-impl Ledger {
-    /// The genesis and the image from which the successor starts, given each deployment's first void
-    /// round: rule G7. `None` if it voids a round that an image does not remember, or keeps one that
-    /// is not agreed.
-    pub fn successor(&self, void_from: Vec<u64>, losses: Digest) -> Option<(Genesis, Image)> {
-        let ancestor = Ancestor {
-            genesis: *self.roster.genesis(),
-            void_from,
-            new_keys: self.roster_history().new_keys(),
-        };
-        let image = self.image_after_disaster(&ancestor)?;
-        let mut ancestors = self.roster.lineage().clone();
-        ancestors.0.push(ancestor);
-        let predecessor = Predecessor {
-            genesis: *self.roster.genesis(),
-            origin: *self.roster.origin(),
-            start: image.id(),
-            carried: losses,
-            ancestors,
-        };
-        let genesis = Genesis {
-            predecessor: Some(Box::new(predecessor)),
-            ..self.genesis().clone()
-        };
-        Some((genesis, image))
-    }
-
-    fn image_after_disaster(&self, ancestor: &Ancestor) -> Option<Image> {
-        let mut next = self.clone();
-        next.forget_old_windows();
-        // The old cluster may have cleared a void round, and so have spent its pads.
-        next.state.awaits_seeds = true;
-        let epoch = next.epoch();
-        let state = &mut next.state;
-        for deployment in &mut state.deployments {
-            let round = ancestor.first_void_round(deployment.id);
-            if !(deployment.first_remembered.round..=deployment.first_open.round).contains(&round) {
-                return None;
-            }
-            deployment.void_from(round, epoch);
-            state
-                .additions
-                .later_key_seals
-                .void_from(deployment.first_open);
-        }
-        // The log and the folders begin anew. A shard's incarnations count on, since they name the
-        // books of the windows that are yet to be computed.
-        state.checkpoints = 0;
-        state.worker_seats.clear();
-        state
-            .incarnations
-            .retain(|(scope, _), _| *scope != Scope::Control);
-        Some(Image::new(codec::encode(state)))
-    }
-}
-
-impl Deployment {
-    /// Opens this round again, under another epoch and with no bids.
-    fn void_from(&mut self, round: u64, epoch: SeedEpoch) {
-        // The windows that are kept have their old seeds, and may have been computed under circuits
-        // that we were not shown.
-        let mut circuits = self.circuits();
-        circuits.serial = CircuitsSerial(circuits.serial.0.saturating_add(SERIALS_SKIPPED));
-        self.circuits.move_all_rounds(circuits);
-        let first = Window {
-            deployment: self.id,
-            round,
-            stage: 0,
-        };
-        self.first_open = first;
-        self.first_remembered = self.first_remembered.min(first);
-        self.first_future_round = self.first_future_round.min(round + OPEN_ROUNDS);
-        self.epochs.retain(|from, _| *from < round);
-        self.epochs.insert(round, epoch);
-        self.seals.retain(|shard, _| shard.window < first);
-        self.party_seals.retain(|shard, _| shard.window < first);
-        self.continuations.clear();
-        let last_kept = first.previous(self.program.form.stages);
-        self.vouched.retain(|_, window| {
-            *window = last_kept.unwrap_or(first).min(*window);
-            last_kept.is_some()
-        });
-        if let Some(refounded) = &mut self.refounded {
-            refounded.first_open = refounded.first_open.min(first);
-        }
-        // A key that is revoked or replaced stays only in the rounds in which it may have saved bids.
-        let barred = self.admissions.iter().filter(|(_, it)| it.is_barred(round));
-        for party in Vec::from_iter(barred.map(|(party, _)| *party)) {
-            self.admissions.amend(party, |admission| {
-                admission.until_round = admission.until_round.map(|until| until.min(round));
-                for former in &mut admission.former_keys {
-                    former.until_round = former.until_round.min(round);
-                    former.until_window = former.until_window.min(first);
-                }
-            });
-        }
-
-        // A posted auction must not run without its poster's terms, which were in a void round.
-        self.groups.retain(|of, _| *of < round);
-        for (of, listing) in self.listings.split_off(&round) {
-            let posted = self.posted_auctions(of);
-            let listed = (0..).zip(listing.iter());
-            let stays = listed.filter(|(auction, _)| !posted.contains(auction));
-            self.list(of, &Vec::from_iter(stays.map(|(_, words)| words.clone())));
-        }
-        self.void_postings_from(round);
-
-        // Nothing closes until the administrators say so, since bidders must have time to bid again.
-        self.schedule = Schedule::BY_HAND;
-        self.moves = Moves::default();
-    }
-}
 
 /// What a refounding keeps of a ledger of format 11. Incarnations and seats begin anew, as the log does.
 pub struct CarriedLedger {

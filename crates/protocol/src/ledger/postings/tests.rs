@@ -522,19 +522,3 @@ fn terms_count_only_for_the_very_posting_that_they_name() {
     deployment.forget_before(shard(2, 0).window);
     assert!(deployment.listed_postings(window).is_none());
 }
-
-#[test]
-fn no_posted_auction_outlasts_the_terms_that_a_refounding_voids() {
-    let mut old = postable(1, None);
-    agree(&mut old, 0);
-    submit(&mut old, shard(0, 0), &[posting(1, 7, 1, Some(3))]);
-    list(&mut old, 1, vec![load(2, 4)]).unwrap();
-    assert_eq!(old.deployments()[1].auctions(1), [load(1, 3), load(2, 4)]);
-
-    let mut new = refounded(&old, &[0, 1]);
-    assert_eq!(new.deployments()[1].auctions(1), [load(2, 4)]);
-    assert_eq!(fates(&new, 1), []);
-    agree(&mut new, 1);
-    submit(&mut new, shard(1, 0), &[posting(1, 7, 1, Some(3))]);
-    assert_eq!(fates(&new, 2), [(1, 7, PostingFate::Listed(0))]);
-}

@@ -95,10 +95,13 @@ fn new_seeds(ledger: &Ledger) -> Entry {
     };
     let digest = statement.digest(&ledger.roster().id());
     let signatures = makers().map(|it| operator_key(it).sign(&digest)).collect();
-    Entry::Epoch(SignedEpoch {
-        statement,
-        signatures,
-    })
+    Entry::Epoch(
+        SignedEpoch {
+            statement,
+            signatures,
+        },
+        Default::default(),
+    )
 }
 
 fn close_round(ledger: &mut Ledger) {

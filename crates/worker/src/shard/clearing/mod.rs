@@ -245,11 +245,13 @@ impl Clearing {
             tracing::info!(path = "stock-continued", shard = %server.shard(*window), founder = %cursor.founder);
             leftovers = stock::inherit(&self.live);
         }
+        let ledger = &worker.view().ledger;
         let config = bulkhead_mpc_net::Config {
             host: self.host.clone(),
             roster: worker.roster.clone(),
             key: worker.key.clone(),
-            seeds,
+            seeds: Arc::new(seeds.in_branch(ledger.branch())),
+            window_seeds: Arc::new(seeds.in_branch(ledger.branch_of(*window))),
             shard: server.shard(*window),
             serial,
             shape: server.program.shape,

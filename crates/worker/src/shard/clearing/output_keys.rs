@@ -96,11 +96,13 @@ impl OutputKeys {
             keys.of(&reader)
         };
         let roster = view.ledger.roster().clone();
+        let branch = view.ledger.branch_of(window);
         move |party| {
-            by_identity(party).unwrap_or_else(|| {
+            let keys = by_identity(party).unwrap_or_else(|| {
                 let early = seeds.early_output_keys(window.deployment, party);
                 early.in_window(window, &roster)
-            })
+            });
+            keys.in_branch(branch)
         }
     }
 

@@ -74,7 +74,11 @@ pub async fn inherit(
         .view
         .find(|view| view.seeds_of(previous))
         .await;
-    Ok(Some((seeds.carry_pads(previous), dormant)))
+    let branch = server.worker.view().ledger.branch_of(previous);
+    Ok(Some((
+        seeds.in_branch(branch).carry_pads(previous),
+        dormant,
+    )))
 }
 
 /// The state that no auction of this round takes, of those shards that have just ended and fall to us.

@@ -10,6 +10,7 @@
 //! - Five peers have seen its incarnation. Any quorum with a predecessor in it then has an honest
 //!   one of those, whose answer shows the bidder that the predecessor has ended.
 //! - Its siblings have handed over every incarnation that it missed, so they have let the shard go.
+//! - This is its first incarnation since a disaster, and every survivor has seen it. Any quorum has an honest one.
 //!
 //! Recovery asks for the same, but it also ends once the log has fixed the window.
 
@@ -46,9 +47,20 @@ impl ShardServer {
     pub(in crate::shard) async fn await_succession(&self, incarnation: Incarnation) {
         let worker = &self.worker;
         let committee = worker.roster.committee();
+        let view = worker.view();
+        let survivors = view
+            .ledger
+            .survivors_for(self.scope(), worker.me, incarnation)
+            .cloned();
+        drop(view);
         let is_safe = |state: &State| {
-            let informed = state.seen_by.values().filter(|seen| **seen >= incarnation);
-            state.is_handed_over || informed.count() >= committee.quorum()
+            let has_seen = |peer: &OperatorId| state.seen_by.get(peer) >= Some(&incarnation);
+            let informed = committee.peers(worker.me).filter(has_seen);
+            state.is_handed_over
+                || informed.count() >= committee.quorum()
+                || survivors
+                    .as_ref()
+                    .is_some_and(|all| all.iter().all(has_seen))
         };
         loop {
             for peer in committee.peers(worker.me) {

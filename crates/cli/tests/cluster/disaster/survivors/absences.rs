@@ -1,7 +1,7 @@
-//! Refoundings with an operator that has been away.
+//! Disasters with an operator that has been away.
 
 use super::{ALL, Exchange, once};
-use crate::{Expect, formats::contents, processes::until};
+use crate::{Expect, agent::Agent, processes::until};
 use std::fs;
 
 /// Every gift goes to a member who need not be admitted yet.
@@ -62,16 +62,19 @@ impl Exchange {
 }
 
 impl Exchange {
-    /// Operator 2 stays away from here on.
-    fn renew_without_a_survivor(&mut self) {
+    /// The operator stays away from here on.
+    fn renew_without(&mut self, operator: u8, epoch: u32) {
         self.ok("keygen --out new.key");
-        self.ok("roster sign 2 --root root-2.key --key new.key --out rotation.json");
-        self.ok("roster rotate rotation.json");
-        self.nodes.remove(&2);
-        fs::rename(self.path("new.key"), self.path("operator-2/identity.key")).unwrap();
+        self.ok(&format!(
+            "roster sign {operator} --root root-{operator}.key --key new.key --out {operator}.json"
+        ));
+        self.ok(&format!("roster rotate {operator}.json"));
+        self.nodes.remove(&operator);
+        let identity = self.path(&format!("operator-{operator}/identity.key"));
+        fs::rename(self.path("new.key"), identity).unwrap();
         until(|| {
             let status = self.run("status --admin-key 0=admin.key").output();
-            String::from_utf8_lossy(&status.unwrap().stdout).contains("epoch 1,")
+            String::from_utf8_lossy(&status.unwrap().stdout).contains(&format!("epoch {epoch},"))
         });
     }
 }
@@ -79,7 +82,7 @@ impl Exchange {
 /// The buyer has just read round 2.
 fn with_a_budget_under_seeds_that_a_survivor_missed() -> Exchange {
     let mut exchange = Exchange::new();
-    exchange.renew_without_a_survivor();
+    exchange.renew_without(2, 1);
     for round in 0..3 {
         exchange.list(round + 1);
         exchange.offer(0, round, 100);
@@ -91,7 +94,7 @@ fn with_a_budget_under_seeds_that_a_survivor_missed() -> Exchange {
 
 fn with_a_survivor_that_missed_the_seeds_of_round_2() -> Exchange {
     let mut exchange = Exchange::of_gifts();
-    exchange.renew_without_a_survivor();
+    exchange.renew_without(2, 1);
     // Only the last of these opens under the new seeds.
     for round in 0..3 {
         exchange.give(round, 10 + round as u32);
@@ -108,10 +111,7 @@ fn a_published_round_that_nobody_can_finish_does_not_run_again() {
         fs::remove_dir_all(exchange.path(&record)).unwrap();
     }
     let plan = exchange.refound(3, once);
-    assert!(
-        plan.contains("CUT: round 2 from stage 0") && plan.contains("VOID: round 3 and"),
-        "{plan}"
-    );
+    assert!(plan.contains("LOST: records of rounds 2\n"), "{plan}");
     let refusal = exchange.run("bidder member-0 --round 2 results").fails();
     assert!(refusal.contains("may have had awards"), "{refusal}");
     exchange.admit_member(1);
@@ -131,48 +131,76 @@ fn a_result_under_a_rule_with_state_is_kept_from_the_moment_that_it_can_be_read(
 }
 
 #[test]
-fn a_rule_with_state_stops_at_a_published_round_whose_records_are_destroyed() {
+fn a_plan_says_so_if_damage_has_destroyed_a_rules_state() {
     let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
+    for (operator, shard) in (0..2).flat_map(|it| [(it, 0), (it, 1)]) {
+        until(|| {
+            exchange
+                .journal(operator, 0, &format!("voucher-d0-r2-s0-{shard}"))
+                .exists()
+        });
+    }
     exchange.nodes.clear();
-    for operator in 0..2 {
-        fs::remove_dir_all(exchange.journal(operator, 0, "record-d0-r2-s0-0")).ok();
+    for (operator, shard) in (0..3).flat_map(|it| [(it, 0), (it, 1)]) {
+        for kind in ["record", "intake"] {
+            let journal = format!("{kind}-d0-r2-s0-{shard}");
+            fs::remove_dir_all(exchange.journal(operator, 0, &journal)).ok();
+        }
     }
-    let plan = exchange.refound(3, once);
-    assert!(
-        plan.contains("CUT: round 2 ") && plan.contains("STOPPED"),
-        "{plan}"
-    );
-    for round in [2, 3] {
-        let bid = format!(r#"bidder carrier-1 --round {round} bid offers 0 {{"price":1}}"#);
-        exchange.run(&bid).fails();
+    let plan = exchange.finish_plan(3, once);
+    for line in [
+        "LOST: records of rounds 2\n",
+        "STUCK: ",
+        "that round 3 needs",
+    ] {
+        assert!(plan.contains(line), "{plan}");
     }
+    exchange.spawn(ALL);
     let refusal = exchange.run("bidder carrier-1 --round 2 results").fails();
     assert!(refusal.contains("may have had awards"), "{refusal}");
-
-    // It stays stopped, and its rounds stay readable.
-    let plan = exchange.refound(3, once);
-    assert!(
-        !plan.contains("VOID") && !plan.contains("STOPPED"),
-        "{plan}"
-    );
     exchange.assert_bought(1, 100, 800);
 }
 
 #[test]
-#[should_panic(expected = "a refounding has stopped a rule with state")]
 fn a_rule_with_state_goes_on_although_a_survivor_has_missed_the_last_seeds() {
     let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
-    let plan = exchange.found_successor(3, once);
-    assert!(
-        !plan.contains("STOPPED"),
-        "a refounding has stopped a rule with state"
-    );
+    exchange.offer(0, 3, 50);
+    exchange.refound(3, once);
+    exchange.close(3);
+    exchange.assert_bought(3, 50, 650);
+}
+
+#[test]
+fn a_round_without_a_voucher_is_read_and_proved_although_two_ceremonies_were_missed() {
+    let mut exchange = Exchange::new();
+    exchange.renew_without(6, 1);
+    exchange.ok("roster update");
+    (0..2).for_each(|round| exchange.close(round));
+    exchange.renew_without(2, 2);
+    exchange.ok("roster update");
+    (2..4).for_each(|round| exchange.close(round));
+    // This round is under epoch 2, and the state that it starts from is under epoch 1.
+    exchange.list(4);
+    exchange.offer(0, 4, 100);
+    exchange.close(4);
+    exchange.assert_bought(4, 100, 900);
+    exchange.nodes.clear();
+    for (operator, shard) in (0..2).flat_map(|it| [(it, 0), (it, 1)]) {
+        fs::remove_dir_all(exchange.journal(operator, 0, &format!("voucher-d0-r4-s0-{shard}")))
+            .ok();
+    }
+    exchange.refound(3, once);
+    let agent = Agent::at(exchange.path("carrier-0"));
+    let running = agent.start();
+    agent.until("/v1/awards", |it| it[0]["round"] == 4);
+    drop(running);
+    exchange.ok("bidder carrier-0 --round 4 prove award 0");
 }
 
 #[test]
 fn an_award_can_be_proved_although_the_disaster_comes_as_soon_as_it_is_read() {
     let mut exchange = Exchange::of_gifts();
-    exchange.renew_without_a_survivor();
+    exchange.renew_without(2, 1);
     (0..2).for_each(|round| exchange.give(round, 10));
     exchange.ok("bidder member-0 --round 2 bid gift 0 12");
     exchange.ok("admin close gifts --round 2");
@@ -190,54 +218,36 @@ fn a_rule_without_state_goes_on_although_a_survivor_has_missed_the_last_seeds() 
     let mut exchange = with_a_survivor_that_missed_the_seeds_of_round_2();
     let plan = exchange.refound(3, once);
     assert!(
-        plan.contains("kept: rounds 0 to 2") && plan.contains("LOST: a seed"),
+        plan.contains("kept: rounds 0 to 2") && !plan.contains("LOST"),
         "{plan}"
     );
     exchange.give(3, 13);
     exchange.admit_member(1);
-    for round in [0, 1, 3] {
+    for round in 0..4 {
         exchange.assert_given(round, 10 + round as u32);
     }
-    let refusal = exchange.run("bidder member-1 --round 2 results").fails();
-    assert!(refusal.contains("the keys to round 2"), "{refusal}");
 }
 
 #[test]
-fn an_operator_that_has_missed_two_refoundings_keeps_nothing_that_the_first_has_voided() {
+fn an_operator_that_has_missed_two_resumptions_joins_with_its_old_disks() {
     let mut exchange = Exchange::of_gifts();
     exchange.admit_member(1);
-    // The survivors hide round 0, so that it is void.
-    exchange.nodes.clear();
-    let copy_survivors = |exchange: &Exchange, from, to| {
-        for operator in 0..3 {
-            exchange.copy(&format!("{from}-{operator}"), &format!("{to}-{operator}"));
-        }
-    };
-    copy_survivors(&exchange, "operator", "early");
-    exchange.start(ALL);
     exchange.give(0, 111);
     exchange.nodes.clear();
     exchange.copy("operator-6", "away");
-    copy_survivors(&exchange, "early", "operator");
-    assert!(exchange.refound(3, once).contains("VOID: round 0"));
-    exchange.give(0, 222);
+    exchange.refound(3, once);
+    exchange.give(1, 222);
 
-    let plan = exchange.found_successor(3, once);
+    let plan = exchange.finish_plan(3, once);
     exchange.copy("away", "operator-6");
     let hash = plan.split_whitespace().last().unwrap();
     once(&mut exchange.at(6, &format!("refound finish {hash}")));
+    // Its worker's seat has gone to another folder meanwhile.
+    exchange.at(6, "folder --index 0 --replaces 2").succeeds();
     exchange.start(ALL);
-    let mut void = contents(&exchange.path("away"));
-    let kinds = ["journal-record-", "journal-voucher-", "journal-results-"];
-    void.retain(|file, _| kinds.iter().any(|it| file.to_string_lossy().contains(it)));
-    assert!(void.len() >= 2);
-    for (file, bytes) in void {
-        let name = file.strip_prefix(exchange.path("away")).unwrap();
-        let now = fs::read(exchange.path("operator-6").join(name)).ok();
-        assert!(now != Some(bytes), "{name:?} is still the void one");
-    }
     exchange.nodes.retain(|operator, _| *operator >= 2);
-    exchange.give(1, 333);
-    exchange.assert_given(0, 222);
-    exchange.assert_given(1, 333);
+    exchange.give(2, 333);
+    for (round, gift) in [(0, 111), (1, 222), (2, 333)] {
+        exchange.assert_given(round, gift);
+    }
 }

@@ -1,12 +1,8 @@
-//! What `finish` makes of an operator's several folders.
+//! What a survivor has on one worker counts for a shard that another one serves.
 
 use super::{Exchange, SURVIVORS, every_shard, once};
-use crate::{files_in, formats::contents, processes::until};
-use std::{fs, path::Path};
-
-fn bytes_in(folder: &Path) -> Vec<Vec<u8>> {
-    contents(folder).into_values().collect()
-}
+use crate::{files_in, processes::until};
+use std::fs;
 
 #[test]
 fn a_whole_copy_takes_the_place_of_one_that_is_bare_or_damaged() {
@@ -22,12 +18,8 @@ fn a_whole_copy_takes_the_place_of_one_that_is_bare_or_damaged() {
             fs::write(home.join(file.file_name().unwrap()), [7; 999]).unwrap();
         }
     }
-    exchange.found_successor(3, once);
-    for (operator, shard) in every_shard() {
-        let [home, spare] =
-            [0, 1].map(|it| exchange.journal(operator, it, &format!("voucher-d0-r0-s0-{shard}")));
-        assert!(bytes_in(&home) == bytes_in(&spare));
-    }
+    let plan = exchange.refound(3, once);
+    exchange.assert_all_kept(&plan, 2);
 }
 
 #[test]
@@ -57,14 +49,16 @@ fn the_note_of_a_cold_store_that_was_given_up_strands_no_record() {
         )
         .unwrap();
     }
-    exchange.found_successor(3, once);
+    exchange.finish_plan(3, once);
+    exchange.spawn(super::ALL);
     for (operator, shard) in every_shard() {
-        assert!(
+        until(|| {
             exchange
                 .journal(operator, 0, &format!("record-d0-r0-s0-{shard}"))
                 .exists()
-        );
+        });
     }
+    exchange.assert_bought(0, 100, 900);
 }
 
 #[test]
@@ -73,14 +67,9 @@ fn a_repeated_finish_takes_in_a_disk_that_was_not_mounted() {
     exchange.trade(0..1);
     exchange.nodes.clear();
     exchange.copy("operator-6/worker-0", "unmounted");
-    let plan = exchange.found_successor(3, once);
+    let plan = exchange.finish_plan(3, once);
     exchange.copy("unmounted", "operator-6/worker-0");
     let hash = plan.split_whitespace().last().unwrap();
     once(&mut exchange.at(6, &format!("refound finish {hash}")));
-    assert!(
-        exchange
-            .path(&format!("operator-6/worker-0/predecessor-of-{hash:.16}"))
-            .exists()
-    );
     exchange.start(super::ALL);
 }
