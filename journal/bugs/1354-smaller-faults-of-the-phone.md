@@ -10,6 +10,9 @@
 | Stored awards could not be opened with no operator in reach | No view started before the rule had been fetched | The awards are shown without it | "Stored awards can be read with no operator in reach" |
 | Their dates were cut off | A third of 320 px is too narrow | Two columns there | The same |
 
-## Still open
-**With closes by hand, an award is dated when the agent reads it.** Neither the log nor a result has the time of such a close, so a bidder that was away has nothing to go by. A mend would put a time into each seal and head, which changes their signed bytes and the format. It was not built.
-`an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close` (cli) is expected to fail.
+## With closes by hand, an award was dated when the agent read it
+
+Neither the log nor a result had the time of such a close. Now each seal states its signer's clock, and the head has the median of five. Two cheaters can only choose among times that lie between honest clocks.
+Seals and heads from before keep their bytes, since a bit in a count says whether the time follows. It costs about 12 bytes in each seal, ack and head.
+
+**Tests.** `an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close` (cli), and `two_false_clocks_do_not_date_a_close` (protocol).

@@ -278,9 +278,12 @@ class Roster:
         reader = Reader(signed)
         _deployment, round_, stage = (reader.number() for _ in range(3))
         previous = reader.block()
-        has_branch, auctions = divmod(reader.number(), 1 << 32)
+        flags, auctions = divmod(reader.number(), 1 << 32)
+        has_time, has_branch = divmod(flags, 2)
         for _ in range(1 + has_branch):
             reader.block()
+        if has_time:
+            reader.number()
         head = reader.data[: reader.at]
         signatures = reader.many(lambda: (reader.number(), reader.block()))
         signers = {operator for operator, signature in signatures if self.has_signed(operator, "head", head, signature)}

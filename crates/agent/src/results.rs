@@ -23,6 +23,9 @@ pub struct Results {
     #[schema(value_type = bool, required = false)]
     #[serde(skip_serializing_if = "Option::is_none")]
     lost: Option<bool>,
+    /// When the stage closed by the operators' clocks, in milliseconds since 1970. Rounds from before format 13 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed_ms: Option<u64>,
     proof: Proof,
     /// Those in which this party bid, is a parameter, gets an output or is named by a public output or an abort, in this stage or an earlier one; or all, with `--all`.
     pub auctions: Vec<AuctionResult>,
@@ -124,6 +127,7 @@ impl Bidder {
                     round: window.round,
                     stage: window.stage,
                     lost: Some(true),
+                    closed_ms: None,
                     proof: Proof::default(),
                     auctions: Vec::new(),
                 };
@@ -206,6 +210,11 @@ impl Bidder {
             round,
             stage,
             lost: Some(false),
+            closed_ms: published
+                .head
+                .statement
+                .closed
+                .map(|it| it.unix_micros / 1_000),
             proof,
             auctions,
         })

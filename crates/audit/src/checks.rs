@@ -170,6 +170,15 @@ impl Auditor {
             "{} does not follow from the window before it",
             head.window
         );
+        ensure!(
+            (head.branch, head.closed)
+                == (
+                    ledger.branch_of(head.window),
+                    deployment.closed_at(head.window)
+                ),
+            "{} has another branch or time of its close than the log gives it",
+            head.window
+        );
         for shard in window {
             ensure!(
                 shard.publication.head.statement == *head,

@@ -649,6 +649,7 @@ mod tests {
             auctions: AUCTIONS,
             shards: Digest::ZERO,
             branch: None,
+            closed: None,
         };
         let answer = Answer {
             question: Interest::NamingMe.name(),

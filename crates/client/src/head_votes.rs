@@ -117,6 +117,7 @@ mod tests {
             auctions,
             shards: Digest::ZERO,
             branch: None,
+            closed: None,
         }
     }
 

@@ -433,6 +433,7 @@ mod tests {
             auctions: 0,
             shards: Digest::ZERO,
             branch: None,
+            closed: None,
         };
         Published {
             head: Certificate {

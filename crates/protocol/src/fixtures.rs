@@ -210,7 +210,13 @@ pub fn held_book(
         incarnation: incarnation(signer),
         moves,
         book,
+        clock: None,
     };
+    held_as(ledger, signer, seal)
+}
+
+pub fn held_as(ledger: &Ledger, signer: OperatorId, seal: Seal) -> CertifiedSeal {
+    let incarnation = |operator| ledger.incarnation(Scope::of(seal.shard), operator);
     let ack = |holder| {
         sign(
             ledger,

@@ -32,6 +32,7 @@ pub mod feed;
 pub mod filter;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
+mod flagged;
 pub mod folder;
 pub mod genesis;
 #[cfg(test)]

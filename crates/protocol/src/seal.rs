@@ -8,7 +8,7 @@
 //! the set. A revoked party's later sheets are [struck](crate::party_seal) out of it.
 
 use crate::{incarnation::Incarnation, sheet::SheetId};
-use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement, Window};
+use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement, Time, Window};
 use serde::{Deserialize, Serialize};
 
 /// The start of a book, named by its content.
@@ -28,7 +28,7 @@ impl BookPrefix {
 }
 
 /// "I give no more receipts for this shard, and I hold this book, which has all that I gave."
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Seal {
     pub shard: Shard,
     pub incarnation: Incarnation,
@@ -36,6 +36,8 @@ pub struct Seal {
     /// seal void, and only then may its signer give receipts again.
     pub moves: u64,
     pub book: BookPrefix,
+    /// The signer's, as it seals. Seals from before format 13 have none.
+    pub clock: Option<Time>,
 }
 
 impl Statement for Seal {
@@ -69,6 +71,13 @@ pub struct CertifiedSeal {
     pub seal: Signed<Seal>,
     /// From enough other operators to make a quorum with the seal's signer, in rising order.
     pub acks: Vec<Signed<AvailabilityAck>>,
+}
+
+/// The median of the clocks of a full shard's seals. Cheaters are fewer than half, so it lies between honest clocks.
+pub fn median_clock(seals: &[Signed<Seal>]) -> Option<Time> {
+    let mut clocks = Vec::from_iter(seals.iter().map(|it| it.statement.clock));
+    clocks.sort_unstable();
+    *clocks.get(seals.len() / 2)?
 }
 
 /// Names the agreed set that these seals make, in the order of the log, without the

@@ -438,6 +438,7 @@ mod tests {
                     auctions: 0,
                     shards: Digest::ZERO,
                     branch: None,
+                    closed: None,
                 },
                 signatures: Vec::new(),
             },

@@ -68,6 +68,7 @@ fn result(results: Results) -> ShardResult {
 fn publication(results: Results) -> Publication {
     let statement = Head {
         branch: None,
+        closed: None,
         window: Window::first(0),
         previous: Digest::ZERO,
         auctions: 0,

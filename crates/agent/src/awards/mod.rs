@@ -306,7 +306,8 @@ impl Bidder {
             return Ok(Vec::new());
         }
         let references = self.references(window, results).await;
-        let seconds = self.time_of(window).unix_micros / 1_000_000;
+        let due_ms = || self.time_of(window).unix_micros / 1_000;
+        let seconds = results.closed_ms.unwrap_or_else(due_ms) / 1_000;
         let time = jiff::Timestamp::from_second(seconds as i64)?.to_string();
         let units = export::units_of(&self.description);
         let mut awards = Vec::new();
@@ -357,7 +358,7 @@ impl Bidder {
         self.batch_name(window) != name && clusters.any(|it| batch_name_in(it, window) == name)
     }
 
-    /// A result carries no time. An agent that was away for days must not date all by its return.
+    /// The close by the schedule, for want of the head's.
     pub fn time_of(&self, window: Window) -> Time {
         let schedule = self.calendar().schedule;
         let now = self.client.exchange_time();

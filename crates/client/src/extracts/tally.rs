@@ -218,6 +218,7 @@ mod tests {
             auctions: 0,
             shards: Digest::of(name, &()),
             branch: None,
+            closed: None,
         }
     }
 

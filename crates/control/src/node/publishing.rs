@@ -340,6 +340,7 @@ impl ControlNode {
             auctions: deployment.auctions(window.round).len() as u32,
             shards: tree(series.shards(window)).root(),
             branch: self.ledger.branch_of(window),
+            closed: deployment.closed_at(window),
         });
         let series = self.series.get_mut(&id)?;
         series

@@ -13,6 +13,7 @@ fn show_book(bench: &mut Bench, sheets: &[Sheet]) {
         incarnation: 0,
         moves: 0,
         book: BookPrefix::of(&ids),
+        clock: None,
     };
     let book = BookName {
         author: AUTHOR,
@@ -65,6 +66,7 @@ fn empty_seal() -> Seal {
         incarnation: 0,
         moves: 0,
         book: BookPrefix::of(&[]),
+        clock: Some(Default::default()),
     }
 }
 

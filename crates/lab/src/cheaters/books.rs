@@ -46,6 +46,7 @@ impl Book {
             incarnation,
             moves,
             book: BookPrefix::of(&ids),
+            clock: None,
         })?;
         Some(Self {
             seal,

@@ -104,6 +104,7 @@ pub fn seal(old: old::seal::Seal) -> Seal {
         incarnation: old.incarnation,
         moves: old.moves,
         book: same(&old.book),
+        clock: None,
     }
 }
 

@@ -68,6 +68,7 @@ pub fn receipts(old: Vec<old::receipt::Receipt>) -> Vec<Receipt> {
 pub fn head(old: old::results::Head) -> Head {
     Head {
         branch: None,
+        closed: None,
         window: old.window,
         previous: old.previous,
         auctions: old.auctions,

@@ -305,6 +305,7 @@ fn published_windows(
                 auctions,
                 shards: tree(shards).root(),
                 branch: None,
+                closed: None,
             };
             previous = head.link();
             windows.insert(window, (head, shards.clone()));

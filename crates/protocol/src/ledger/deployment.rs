@@ -17,7 +17,7 @@ use crate::{
     limits::Capacity,
     motion::{Program, Schedule, Serials, Successor},
     party_seal::PartySeals,
-    seal::Seal,
+    seal::{Seal, median_clock},
     shards::ShardPlan,
     stock::{Continuation, Continuations},
 };
@@ -348,6 +348,15 @@ impl Deployment {
     pub fn listed_ahead_max(&self, capacity: Capacity) -> u64 {
         let factor = LISTED_AHEAD_FACTOR.max(2 * u64::from(self.next_sharding().count()));
         capacity.auctions.saturating_mul(factor)
+    }
+
+    /// When the last shard of an agreed window closed, by the operators' clocks. `None` once the window is forgotten.
+    pub fn closed_at(&self, window: Window) -> Option<Time> {
+        if self.stand(window) != WindowState::Agreed {
+            return None;
+        }
+        let shards = self.sharding(window.round).shards_of(window);
+        shards.map(|it| median_clock(self.seals(it))).max()?
     }
 
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {

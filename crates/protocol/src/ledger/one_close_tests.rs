@@ -252,3 +252,23 @@ fn a_revocation_is_settled_only_once_the_key_is_sealed_in_the_successor_too() {
     seal_party(&mut ledger, 1, party(11), &[]);
     assert!(ledger.is_party_sealed(0, party(0)));
 }
+
+#[test]
+fn two_false_clocks_do_not_date_a_close() {
+    use crate::fixtures::{held_as, held_seal};
+    let at = |unix_micros| Some(bulkhead_primitives::Time { unix_micros });
+    let window = bulkhead_primitives::Window::first(0);
+    for (lie, expected) in [(None, 10), (at(0), 10), (at(u64::MAX), 30)] {
+        let mut ledger = crate::fixtures::ledger(1);
+        for (signer, clock) in (0..).zip([lie, at(30), at(10), lie, at(20)]) {
+            assert_eq!(ledger.deployments()[0].closed_at(window), None);
+            let signer = bulkhead_primitives::OperatorId(signer);
+            let mut seal = held_seal(&ledger, window.shard(0), signer).seal.statement;
+            seal.clock = clock;
+            ledger
+                .apply(&Entry::Seal(held_as(&ledger, signer, seal)))
+                .unwrap();
+        }
+        assert_eq!(ledger.deployments()[0].closed_at(window), at(expected));
+    }
+}

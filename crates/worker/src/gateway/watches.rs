@@ -464,6 +464,7 @@ mod tests {
                 auctions,
                 shards: Digest::ZERO,
                 branch: None,
+                closed: None,
             },
             signatures: (0..signers).map(sign).collect(),
         }

@@ -195,6 +195,7 @@ fn empty_list(ledger: &Ledger, signer: OperatorId, incarnation: Incarnation) -> 
 /// With all the acks that it needs.
 fn empty_seal(ledger: &Ledger, signer: OperatorId, incarnation: Incarnation, moves: u64) -> Entry {
     let seal = Seal {
+        clock: None,
         shard: SHARD,
         incarnation,
         moves,

@@ -337,6 +337,7 @@ impl Driver {
                 for peer in COMMITTEE.peers(self.me) {
                     let incarnation = self.view.incarnations[peer.index()];
                     let seal = Seal {
+                        clock: None,
                         shard: SHARD,
                         incarnation,
                         moves: self.view.moves(),
@@ -398,6 +399,7 @@ impl Driver {
         }
         self.give(&Input::Sighting);
         let seal = Seal {
+            clock: None,
             shard: SHARD,
             incarnation: 0,
             moves: self.view.moves(),

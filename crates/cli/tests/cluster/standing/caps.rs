@@ -347,7 +347,6 @@ fn a_bid_by_hand_in_the_next_round_counts_against_the_cap() {
 }
 
 #[test]
-#[should_panic(expected = "is dated by its reading")]
 fn an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close() {
     let board = Board::new("freight");
     board.post(1, &[NORFOLK]);

@@ -185,6 +185,7 @@ fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
         incarnation: incarnation(insider.me),
         moves,
         book: BookPrefix::of(&[]),
+        clock: None,
     };
     let mut acks = Vec::new();
     for holder in insider

@@ -166,6 +166,7 @@ pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes
                     auctions,
                     shards: Digest::ZERO,
                     branch: None,
+                    closed: None,
                 };
                 frames.push(Message::Control(ControlMessage::Head(insider.sign(head)?)).encode());
             }
@@ -239,6 +240,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
                 incarnation: book_of(peer).incarnation,
                 moves,
                 book: BookPrefix::of(&[]),
+                clock: None,
             };
             let mut ack = insider.sign(AvailabilityAck {
                 author: peer,
