@@ -138,6 +138,7 @@ impl Opener {
     ) -> Result<Opened, Error> {
         let ExtractedResult {
             auction,
+            load,
             parameters,
             guilty,
             public,
@@ -164,6 +165,7 @@ impl Opener {
         };
         Ok(Opened {
             auction,
+            load,
             parameters,
             ending,
             blamed,

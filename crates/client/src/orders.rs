@@ -9,7 +9,6 @@ use crate::{
         BidDraft, Call, Content, LIGHT_ORDERS, NameMark, Naming, Patience, Submission, Value,
         WindowKeys,
     },
-    driver::Returned,
     sheet::Subject,
 };
 use bulkhead_engine::Participant;
@@ -177,15 +176,15 @@ impl Client {
         }
         let client = self.for_request();
         let content = client.draft_orders(window, orders).await?;
-        Ok(client.sign_and_send(window, naming, content).await?.tickets)
+        client.sign_and_send(window, naming, content).await
     }
 
     /// Gives a [submission](Self::submit) up after so long, with [`Error::Unanswered`]. It has then signed nothing.
-    pub async fn unless_unanswered(
+    pub async fn unless_unanswered<T>(
         &self,
         patience: Duration,
-        submission: impl Future<Output = Result<Vec<Ticket>, Error>>,
-    ) -> Result<Vec<Ticket>, Error> {
+        submission: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
         let mut submission = pin!(submission);
         // Many bids are signed on another thread, which would go on without its caller.
         let giving_up = async {
@@ -207,7 +206,7 @@ impl Client {
             return self.submit(window, orders).await;
         }
         let content = self.draft_orders(window, orders).await?;
-        Ok(self.sign_and_send(window, None, content).await?.tickets)
+        self.sign_and_send(window, None, content).await
     }
 
     pub(crate) async fn draft_orders(
@@ -244,7 +243,6 @@ impl Client {
         }
         self.unless_key_replaced(self.check_key_signs_in(window.round))
             .await??;
-        // Terms go into a sheet of another round than their call names.
         self.sharding(window.round).await;
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();
         let reserving = async {
@@ -268,16 +266,15 @@ impl Client {
         window: Window,
         naming: Option<Naming>,
         content: Content,
-    ) -> Result<Returned, Error> {
+    ) -> Result<Vec<Ticket>, Error> {
         let submission = self.submission(window, naming, content);
-        let mut returned = self
+        let mut tickets = self
             .0
             .driver
             .call(Call::Submit(Arc::new(submission)))
             .await?;
-        self.look_for_rivals(window.round, &mut returned.tickets)
-            .await?;
-        Ok(returned)
+        self.look_for_rivals(window.round, &mut tickets).await?;
+        Ok(tickets)
     }
 
     pub(crate) fn submission(

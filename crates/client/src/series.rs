@@ -130,8 +130,8 @@ impl Client {
             return Err(Error::KeyReplaced);
         }
         let content = Content::Notice(epoch, notice);
-        let mut returned = self.sign_and_send(window, None, content).await?;
-        returned.tickets.pop().ok_or(Error::Stopped)
+        let mut tickets = self.sign_and_send(window, None, content).await?;
+        tickets.pop().ok_or(Error::Stopped)
     }
 
     /// By what this folder has. To have all that is saved, [take stock](Self::take_stock) and then
@@ -167,7 +167,7 @@ impl Client {
             ..self.submission(counted.window, None, content)
         };
         let call = Call::Submit(Arc::new(submission));
-        Ok(self.0.driver.call(call).await?.tickets)
+        self.0.driver.call(call).await
     }
 
     /// Sets [`Progress::is_replaced`] among all the sheets of a round.

@@ -97,7 +97,7 @@ fn scattered_parts_of_a_ciphertext_turn_into_shares_of_those_parts() {
     let share = |seeds: &Seeds, rows: &mut Rows| {
         let ciphertexts = parts.iter().map(|part| (part.start, &sealed[part.clone()]));
         let pads = seeds.pad_shares(0, PARTY);
-        pads.share_parts(&Digest::ZERO, ciphertexts, rows);
+        pads.share_parts(crate::PadStart::of(&Digest::ZERO), ciphertexts, rows);
     };
     let expected = parts.clone().map(|part| &plain[part]).concat();
     assert_eq!(reveal_rows(&everyone, share), expected);
@@ -237,6 +237,13 @@ fn no_two_uses_share_a_mask() {
                     &[0; 400],
                     &mut rows,
                 );
+                let name = Digest::of("row", &(window.round, window.stage, index));
+                let name = crate::RestingName::of(&name);
+                let resting =
+                    crate::PadCache::for_resting(std::sync::Arc::clone(&seeds), window.deployment);
+                resting.mask_resting(party, &name, crate::CircuitsSerial(0), rows.grow(400));
+                // The party has its pad keys, and those must not give it this pad.
+                pads.share_resting(&name, &[0; 400], &mut rows);
             }
             note(&rows.planes[0]);
         }

@@ -13,13 +13,14 @@ use crate::{
     genesis::{FORMAT, Genesis, NewEpoch},
     incarnation::NewIncarnation,
     ledger::{Entry, Snapshot},
+    load::{LoadsPage, LoadsVote},
     log,
     motion::{Approval, Motion},
     party_seal::PartySeal,
-    posting::{PostingsPage, PostingsVote, Resolved},
     receipt::Promise,
     record::{Carry, Record},
     registry,
+    resting::{HandOver, LoadRecord, RestingLoad},
     results::{AuctionResult, Head, ShardResult},
     roster::{KeyChange, RosterReply, RosterRequest, Rotation},
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
@@ -55,7 +56,6 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<Snapshot>("snapshot of the ledger");
     vectors.encodings::<ExtractedResult>("result in an extract");
     vectors.encodings::<Record>("record of a shard");
-    vectors.encodings::<Vec<Resolved>>("resolved postings");
     vectors.encodings::<VoucherPage>("page of a voucher");
     vectors.encodings::<RosterRequest>("request about the roster");
     vectors.encodings::<RosterReply>("reply about the roster");
@@ -81,7 +81,7 @@ fn golden_vectors_are_unchanged() {
     vectors.statement::<PartySeal>();
     vectors.statement::<crate::party_seal::LaterKeySeal>();
     vectors.statement::<Continuation>();
-    vectors.statement::<PostingsVote>();
+    vectors.statement::<LoadsVote>();
     vectors.statement::<ShardResult>();
     vectors.statement::<Head>();
     vectors.statement::<Checkpoint>();
@@ -129,8 +129,11 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("calendar", sample::<bidder::Calendar>().digest());
     let held = sample::<bulkhead_mpc_core::HeldPadKeys>();
     vectors.value("hashes of pad keys", &held.hashes(&GENESIS));
-    vectors.digest("page of postings", sample::<PostingsPage>().digest());
-    vectors.digest("carry", sample::<Carry>().digest());
+    vectors.digest("page of loads", sample::<LoadsPage>().digest());
+    let handed_over = |loads| HandOver::of(&sample::<Carry>(), &loads).digest();
+    vectors.digest("carry", handed_over(LoadRecord::default()));
+    vectors.digest("carry and loads", handed_over(sample()));
+    vectors.encodings::<RestingLoad>("resting terms");
     vectors.digest("leaf of a shard result", sample::<ShardResult>().leaf());
     vectors.digest("link to a head", sample::<Head>().link());
     vectors.digest("vouched program", voucher::program_digest(&sample()));
@@ -138,6 +141,8 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("recipient's pads", voucher::leaf(sample(), &[sample()]));
 
     let mut result = sample::<AuctionResult>();
+    vectors.digest("run of a load", result.digest());
+    result.load = None;
     result.openings_bytes = 1;
     // Up to four private outputs are hashed as they are, and more as a tree.
     for recipients in [4, 5] {

@@ -14,7 +14,7 @@ impl Agent {
         bulkhead_migrate::bidder::convert(&host)
             .await
             .map_err(thrown)?;
-        let agent = PageAgent::open(host, store, config).await;
+        let agent = PageAgent::open(host, config).await;
         Ok(Self(agent.map_err(thrown)?))
     }
 }

@@ -16,7 +16,6 @@ use bulkhead_protocol::{
 use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 pub use bulkhead_records::watch::{Packed, ShardReport, Ticket, Watch};
 
@@ -28,11 +27,6 @@ pub const COUNTERPART_LIMITS: Limits = Limits {
 pub const CARRY_LIMITS: Limits = Limits {
     kind: LinkKind::Carry,
     frame_bytes: 4 << 20,
-    queue_bytes: 1 << 10,
-};
-pub const NEW_SHARD_LIMITS: Limits = Limits {
-    kind: LinkKind::Archive,
-    frame_bytes: 1 << 8,
     queue_bytes: 1 << 10,
 };
 pub const MPC_LIMITS: Limits = Limits {
@@ -71,6 +65,8 @@ pub enum Greeting {
     /// From any operator's worker for another shard, which wants the persistent state that this one
     /// left.
     Carry(Shard),
+    /// The same for the terms that rest there.
+    Resting(Shard),
     /// From a sibling that served this shard before, and offers its records.
     Records {
         deployment: DeploymentId,
@@ -91,9 +87,6 @@ pub enum Greeting {
     },
     /// From a sibling that serves a shard, and keeps its mirror here.
     Mirror(MirrorName),
-    /// From another operator's worker for a shard that the round before lacks. Each frame after it is the
-    /// [`Duration`] for which that worker has known of no quorum that is able to take a sheet.
-    NewShard(Shard),
 }
 
 impl Greeting {
@@ -117,7 +110,6 @@ impl Greeting {
             | Self::Mpc { .. }
             | Self::Sibling
             | Self::Mirror(_)
-            | Self::NewShard(_)
             | Self::Bequest { .. } => roster.link_mark(),
             _ => &[],
         }
@@ -127,14 +119,13 @@ impl Greeting {
     pub fn fits(self, kind: LinkKind) -> bool {
         match self {
             Self::Counterpart { .. } => matches!(kind, LinkKind::Counterpart | LinkKind::Archive),
-            Self::NewShard(_) => kind == LinkKind::Archive,
             Self::Mpc { .. } => kind == LinkKind::Mpc,
             Self::Sibling
             | Self::Bequest { .. }
             | Self::Records { .. }
             | Self::Stream { .. }
             | Self::Mirror(_) => kind == LinkKind::Sibling,
-            Self::Carry(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
+            Self::Carry(_) | Self::Resting(_) | Self::Rescue { .. } => kind == LinkKind::Carry,
         }
     }
 }
@@ -157,8 +148,6 @@ pub enum Note {
         nonce: u64,
         page: GrantPage,
     },
-    /// Passes on the sender's siblings' [`SiblingMessage::NewShardUnableFor`], by the shards' indices.
-    NewShardsUnableFor(Window, Vec<(u16, Duration)>),
 }
 
 /// Names one process's fragments of one shard of one window. The numbers of sheets and pages mean
@@ -210,8 +199,6 @@ pub enum SiblingMessage {
     Certified(SignedHead),
     /// From the shard that takes some parties' sheets, to one that may have outputs for them.
     OutputKeys(PassedKeys),
-    /// From a shard that the round before lacks: for how long it has known of no quorum that is able to take a sheet.
-    NewShardUnableFor(Shard, Duration),
     /// For this shard, from one that took some of its parties' sheets before the number of shards changed.
     Leases(Shard, bulkhead_intake::Leases),
 }

@@ -4,8 +4,7 @@ use super::{
     exchange::{self, Setup},
     *,
 };
-use crate::{Agent, SOCKET_FILE, files};
-use bulkhead_client::Config;
+use crate::{Agent, SOCKET_FILE, model::state};
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::Committee;
 use bulkhead_protocol::{
@@ -18,7 +17,6 @@ use std::{
     collections::BTreeSet,
     io::{self, Write},
     os::unix::net::UnixStream,
-    path::PathBuf,
 };
 
 /// Starts an agent of the carrier that has one standing bid, and hears only what `hearing` leaves of each reply.
@@ -26,28 +24,22 @@ use std::{
 async fn standing_on(
     exchange: &Exchange,
     machine: &Machine,
-    home: &Path,
     terms: Value,
     hearing: fn(Reply) -> Option<Reply>,
 ) -> Arc<Bidder> {
-    let boot = || start_hearing(exchange, machine, home, hearing);
+    let boot = || start_hearing(exchange, machine, hearing);
     let standing = |(name, mut terms): (u32, Value)| {
         if terms["limits"].is_null() {
             terms["limits"] = json!({});
         }
         terms["expires"] = "2999-01-01T00:00:00Z".into();
-        json!({"name": name.to_string(), "terms": terms, "won": 0, "uncounted_round": 0, "refoundings": 0, "edition": 0})
+        json!({"name": name.to_string(), "terms": terms, "won": 0, "uncounted_round": 0, "edition": 0})
     };
     let all = terms.as_array().cloned().unwrap_or(vec![terms]);
     let all = Value::from_iter((0..).zip(all).map(standing));
-    write(boot().await.archive.standing_bids_file(), &all);
+    let change = state::Change::Standing(0, serde_json::from_value(all).unwrap());
+    boot().await.store.make(change).await.unwrap();
     boot().await
-}
-
-fn write(file: PathBuf, content: &Value) {
-    let real_disk = tokio::runtime::Builder::new_current_thread().build();
-    let writing = files::write_checked(file, content);
-    real_disk.unwrap().block_on(writing).unwrap();
 }
 
 fn offers(wins_max: u32) -> Value {
@@ -83,13 +75,17 @@ fn wins_of_blind_folders(folders: Vec<(Value, Option<[u64; 2]>)>) -> usize {
                 Some(reply)
             };
             for (number, (terms, followed)) in folders.into_iter().enumerate() {
-                let home = tempfile::tempdir().unwrap();
                 let machine = exchange.world.machine(&format!("folder-{number}"));
                 if let Some(miles) = followed {
-                    let agent = start_hearing(&exchange, &machine, home.path(), Some).await;
-                    write(agent.archive.following_file(), &json!({"miles": miles}));
+                    let agent = start_hearing(&exchange, &machine, Some).await;
+                    let followed = serde_json::from_value(json!({"miles": miles})).unwrap();
+                    agent
+                        .store
+                        .make(state::Change::Following(0, followed))
+                        .await
+                        .unwrap();
                 }
-                let agent = standing_on(&exchange, &machine, home.path(), terms, hide_sheets);
+                let agent = standing_on(&exchange, &machine, terms, hide_sheets);
                 let agent = agent.await;
                 exchange.world.sleep(TIMEOUT).await;
                 assert_eq!(saved_auctions(&agent).await.len(), 2);
@@ -146,8 +142,7 @@ fn an_agent_whose_clock_is_a_window_fast_places_its_standing_bids() {
             exchange.admin.change(change).await.unwrap();
             let machine = exchange.machine(CARRIER);
             machine.set_skew_millis(130_000);
-            let home = tempfile::tempdir().unwrap();
-            let agent = standing_on(&exchange, &machine, home.path(), offers(9), no_time).await;
+            let agent = standing_on(&exchange, &machine, offers(9), no_time).await;
             exchange.world.sleep(TIMEOUT).await;
             assert_eq!(saved_auctions(&agent).await, [0, 1, 2].into());
         });
@@ -176,14 +171,13 @@ fn a_window_that_opens_wakes_the_standing_bids() {
                 ..Setup::default()
             };
             let exchange = Exchange::set_up(world, setup).await;
-            let home = tempfile::tempdir().unwrap();
             let terms = json!({"input": "second", "value": 7, "wins_max": 1});
             let no_results = |reply| {
                 let is_result = matches!(reply, Reply::Results(_) | Reply::Extracts(_));
                 (!is_result).then_some(reply)
             };
             let machine = exchange.machine(CARRIER);
-            let agent = standing_on(&exchange, &machine, home.path(), terms, no_results).await;
+            let agent = standing_on(&exchange, &machine, terms, no_results).await;
             exchange.admin.close(WINDOW).await;
             exchange.world.sleep(Duration::from_secs(3)).await;
             assert_eq!(saved_auctions(&agent).await, [0].into());

@@ -161,17 +161,20 @@ fn a_token_gives_only_what_it_was_made_for() {
 
     drop(running);
     fs::write(&key, own_key).unwrap();
-    let file = files_in(home.path())
-        .into_iter()
-        .find(|it| it.ends_with("tokens.json"))
-        .unwrap();
-    fs::write(
-        &file,
-        fs::read_to_string(&file).unwrap().replace("true", "false"),
-    )
-    .unwrap();
+    let mut files = files_in(home.path());
+    files.retain(|it| {
+        fs::read(it).is_ok_and(|it| String::from_utf8_lossy(&it).contains("read_only"))
+    });
+    crate::agent::edit(&files[0], r#""read_only":true"#, r#""read_only":null"#);
     let refusal = bulkhead("agent {}", &[&agent.home]).fails();
-    assert!(refusal.contains("tokens.json is damaged"), "{refusal}");
+    assert!(
+        refusal.contains("-state-") && refusal.contains("damaged"),
+        "{refusal}"
+    );
+}
+
+fn is_of_tokens(file: &std::path::Path) -> bool {
+    file.to_string_lossy().contains("-state-") || file.ends_with("tokens-in-force.json")
 }
 
 #[test]
@@ -182,11 +185,11 @@ fn no_backup_brings_a_revoked_token_back() {
     let both = ["stays", "leaves"].map(|name| Colleague::new(&agent, name, false));
     let statuses = || both.each_ref().map(|it| it.ask("GET /v1/status", b"").0);
     let mut files = files_in(home.path());
-    files.retain(|it| it.extension().is_some_and(|ending| ending == "json"));
+    files.retain(|it| is_of_tokens(it));
     let backup = Vec::from_iter(files.iter().map(|it| (it, fs::read(it).unwrap())));
-    let restore = |ending: &str| {
+    let restore = |part: &str| {
         for (file, bytes) in &backup {
-            if file.to_str().unwrap().ends_with(ending) {
+            if file.to_str().unwrap().contains(part) {
                 fs::write(file, bytes).unwrap();
             }
         }
@@ -195,21 +198,20 @@ fn no_backup_brings_a_revoked_token_back() {
     assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
 
     drop(running);
-    restore("tokens.json");
+    restore("-state-");
     let running = share(&agent);
     assert_eq!(statuses(), [200, 401]);
 
     drop(running);
-    restore(".json");
+    restore("");
     let running = share(&agent);
     assert_eq!(statuses(), [401, 401]);
     assert_eq!(agent.ask("POST /v1/tokens/stays/resume", "").0, 200);
     drop(running);
-    let running = share(&agent);
+    let _running = share(&agent);
     assert_eq!(statuses(), [200, 401]);
     let held = &agent.ask("GET /v1/tokens", "").1["held"];
     assert_eq!(*held, json!([{"name": "leaves", "read_only": false}]));
-    drop(running);
 }
 
 /// Finding 2111. A snapshot of the file system keeps each file's identity, so the folder cannot notice it.
@@ -228,26 +230,25 @@ fn no_snapshot_brings_a_revoked_token_back() {
     drop(running);
 
     // The files are put aside and come back as they were, while copies serve in their place.
-    let party_folder = files_in(&agent.home)
-        .into_iter()
-        .find(|it| it.ends_with("tokens.json"));
-    let party_folder = party_folder.unwrap().parent().unwrap().to_owned();
     let snapshot = folder.path().join("snapshot");
-    fs::rename(&party_folder, &snapshot).unwrap();
+    fs::rename(&agent.home, &snapshot).unwrap();
     let mut copy = Command::new("cp");
-    copy.arg("-a").args([&snapshot, &party_folder]).succeeds();
+    copy.arg("-a").args([&snapshot, &agent.home]).succeeds();
     let running = share(&agent);
     assert_eq!(agent.ask("DELETE /v1/tokens/leaves", "").0, 200);
-    let tombstones = party_folder.join("tombstones.json");
-    agent.until("/v1/status", |_| {
-        !fs::read_to_string(&tombstones).unwrap().contains("token ")
-    });
+    // A tombstone that is late for one round goes into the next.
+    for round in 1..3 {
+        close(folder.path(), "lane");
+        agent.until(&format!("/v1/rounds/{round}/results"), |it| {
+            it[0].is_object()
+        });
+    }
     drop(running);
-    for _ in 0..5 {
+    for _ in 0..3 {
         close(folder.path(), "lane");
     }
-    fs::remove_dir_all(&party_folder).unwrap();
-    fs::rename(&snapshot, &party_folder).unwrap();
+    fs::remove_dir_all(&agent.home).unwrap();
+    fs::rename(&snapshot, &agent.home).unwrap();
 
     // The first that the agent hears may be from the colleague who has left.
     let _running = share(&agent);
@@ -271,7 +272,7 @@ fn assert_stays_revoked(options: &str, is_of_previous_release: bool) {
     let running = share(&agent);
     assert_eq!(status(), 200);
     let mut files = files_in(home.path());
-    files.retain(|it| it.ends_with("tokens.json") || it.ends_with("tokens-in-force.json"));
+    files.retain(|it| is_of_tokens(it));
     Command::new("cp")
         .arg(options)
         .args(&files)
@@ -344,9 +345,10 @@ fn colleagues_requests_keep_their_order_too() {
     let agent = Agent::at(cluster.path().join("bidders/shipper-0"));
     let _running = share(&agent);
     let colleague = Colleague::new(&agent, "desk", false);
-    let place = "/v1/rounds/1/postings/7?wait_ms=300000";
+    let place = "/v1/loads/7?wait_ms=300000";
     let load = r#"{"parameters": {"miles": 5}}"#;
-    let withdraw = || assert_eq!(agent.ask(&format!("DELETE {place}"), "").0, 200);
+    let withdraw = || assert_eq!(agent.ask(&format!("DELETE {place}"), "").0, 202);
+    assert_eq!(agent.ask(&format!("PUT {place}"), load).0, 200);
 
     // A program's body comes after the owner's withdrawal.
     let options = ["-D", "-", "-N", "-T", "-", "-H", "Expect: 100-continue"];
@@ -368,9 +370,6 @@ fn colleagues_requests_keep_their_order_too() {
     let heard = hear();
     withdraw();
     assert_eq!(click(heard), 409);
-    assert_eq!(
-        agent.ask("GET /v1/rounds/1/postings", "").1[0]["withdrawn"],
-        true
-    );
+    assert_eq!(agent.ask("GET /v1/loads/7", "").1["cancel_requested"], true);
     assert_eq!(click(hear()), 200);
 }

@@ -1,9 +1,6 @@
 //! What every part of the machine may know of the world, and may ask of it.
 
-use super::{
-    names::{OrdersBySheet, SentTerms},
-    records::JournalRecord,
-};
+use super::{names::OrdersBySheet, records::JournalRecord};
 use crate::{
     known_shards::KnownShards,
     later_key::{FormerPadKeys, is_of_present_key},
@@ -66,7 +63,6 @@ impl Identity {
             .in_window(window)
     }
 
-    /// For terms this may be another shard than the one that takes their sheet.
     pub fn scope_of(&self, range: VersionRange) -> Scope {
         Scope::Shard {
             deployment: self.deployment,
@@ -129,8 +125,6 @@ pub(crate) const OWN_CALL: CallId = 0;
 pub(crate) struct Outcome {
     pub orders_by_sheet: OrdersBySheet,
     pub is_repeat: bool,
-    /// If the sheets have terms, the postings that wait for them.
-    pub sent_terms: Option<Arc<SentTerms>>,
 }
 
 /// Why a call has sent nothing.

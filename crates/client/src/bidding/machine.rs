@@ -5,7 +5,7 @@ use super::{
     context::{CallId, Context, Durable, Effect, Job, JobId, OWN_CALL},
     fates::{Fates, Milestone, Outlook, Status},
     merging::{Merging, is_mergeable},
-    names::{NamedRequest, Names, SentTerms},
+    names::{NamedRequest, Names},
     outgoing::Outgoing,
     ranges::Ranges,
     records::{JournalRecord, Rivalry},
@@ -39,8 +39,6 @@ pub(crate) enum Input {
     Call(CallId, Call),
     /// The caller waits no more. What has not been signed by now never is.
     Cancel(CallId),
-    /// The terms of a named request will not be saved, so its name is free again.
-    Abandon(Arc<SentTerms>),
     /// Another folder has signed this request in this round, in sheets that we have taken back.
     Adopt(u64, Arc<NamedRequest>),
     /// The next sync must make every sheet durable, even those that are held.
@@ -120,7 +118,6 @@ impl Bidding {
         match input {
             Input::Call(id, call) => self.calls.add(id, call),
             Input::Cancel(id) => self.calls.cancel(id),
-            Input::Abandon(sent) => self.register.names.abandon(&sent),
             Input::Adopt(round, request) => {
                 self.register.names.remember(round, &request);
                 context.append(round, JournalRecord::Named(request));
@@ -428,8 +425,6 @@ impl Bidding {
             // An attempt that is under way may be older than these sheets.
             self.reservations.begin_anew();
         }
-        // A posting must be known before its withdrawal, or both would count against the quota.
-        sheets.sort_by_cached_key(|sheet| sheet.versions().map(|(_, version)| version).min());
         // Some may have been signed by this very process, while it was asking.
         sheets.retain(|sheet| self.register.remember(sheet));
         if sheets.is_empty() {
@@ -585,5 +580,9 @@ impl Bidding {
     /// How many bids count against the window's strict quota.
     pub fn spent_bids(&self, window: Window) -> u64 {
         self.register.of(window).spent().bids
+    }
+
+    pub fn spent_postings(&self, window: Window) -> u64 {
+        self.register.of(window).spent().postings
     }
 }

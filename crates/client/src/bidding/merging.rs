@@ -19,7 +19,7 @@ use bulkhead_protocol::{
     bidder::Calendar,
     limits::LAST_RESORT_SHEETS,
     series::Series,
-    sheet::{Bid, SHEET_BYTES_MAX, SheetId},
+    sheet::{SHEET_BYTES_MAX, SheetId},
     timing,
     versions::VersionRange,
 };
@@ -33,8 +33,6 @@ use std::{
 const UNPACED: u64 = LAST_RESORT_SHEETS / 2;
 /// Where administrators close by hand, the pause after each further one begins with this, and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
-/// They fill half of the largest sheet.
-const ROWS_MAX: usize = SHEET_BYTES_MAX as usize / 2 / size_of::<Bid>();
 
 #[derive(Default, Clone)]
 pub(super) struct Merging {
@@ -55,6 +53,8 @@ struct Backlog {
 pub(super) struct Merger {
     /// Those that it stands in for.
     pub sheets: Vec<Arc<SheetWithValues>>,
+    /// Theirs together, which is no less than its own.
+    weight_bytes: u64,
     subjects: BTreeSet<Subject>,
     series: Series,
 }
@@ -191,9 +191,11 @@ impl Merger {
             return Some(sheet.id);
         }
         let has_tombstones = !series.tombstones.is_empty() || !self.series.tombstones.is_empty();
-        let is_full = has_tombstones || self.subjects.len() + subjects.len() > ROWS_MAX;
+        let weight_bytes = self.weight_bytes + sheet.sheet.weight_bytes();
+        let is_full = has_tombstones || weight_bytes > SHEET_BYTES_MAX;
         if self.sheets.is_empty() || !is_full {
             self.sheets.push(sheet.clone());
+            self.weight_bytes = weight_bytes;
             self.subjects.extend(subjects);
             self.series.floor = series.floor.max(self.series.floor);
             self.series.disowns |= series.disowns;

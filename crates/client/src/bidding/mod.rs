@@ -1,4 +1,4 @@
-//! Bidding, as one state machine without I/O: rules R1, R5, V1 to V7, A1, D7, Q1 and Q4 of
+//! Bidding, as one state machine without I/O: rules R1, R5, V1 to V7, A1, D1, Q1 and Q4 of
 //! `docs/protocol/inputs.md`.
 //!
 //! Its driver hands it each [`Input`], and then has it [advance](Bidding::advance). The machine asks for
@@ -49,13 +49,12 @@ pub(crate) use context::{
 pub(crate) use fates::Status;
 pub(crate) use machine::{Bidding, Input};
 pub use names::RequestName;
-pub(crate) use names::{NameMark, NamedRequest, Naming, OrdersBySheet, SentTerms};
+pub(crate) use names::{NameMark, NamedRequest, Naming, OrdersBySheet};
 pub(crate) use precedence::is_outranked_unawares;
 pub(crate) use records::{JournalRecord, drop_torn_requests};
-pub(crate) use register::running_window;
 pub(crate) use signing::{
     bids::BidDraft,
-    postings::PostDraft,
+    loads::PostDraft,
     signer::{Value, WindowKeys},
     withdrawals::Notice,
 };

@@ -1,6 +1,6 @@
 //! The records in the journal of one round.
 
-use super::names::{NamedRequest, Naming, SentTerms};
+use super::names::NamedRequest;
 use crate::sheet::{Fate, SheetWithValues};
 use bulkhead_protocol::{
     receipt::Receipt,
@@ -29,8 +29,6 @@ pub enum JournalRecord {
     Rivalry(SheetId, Rivalry),
     /// Comes before the request's fresh sheets, and is synced with them.
     Named(Arc<NamedRequest>),
-    /// Comes before the terms of a named request, and is synced with them.
-    Begun(Naming, Arc<SentTerms>),
     /// The second sheet stands in for the first. It comes after both.
     Successor(SheetId, SheetId),
 }
@@ -62,7 +60,6 @@ pub(crate) fn drop_torn_requests(records: &mut Vec<JournalRecord>) {
             }
             is_whole
         }
-        JournalRecord::Begun(_, sent) => sent.posts_by_sheet.keys().all(|id| kept.contains(id)),
         JournalRecord::Sheet(sheet) => !unsent.contains(&sheet.id),
         _ => true,
     });

@@ -9,7 +9,7 @@ use super::{
     context::{Context, Identity, Job, JobId, Work},
     ranges::Ranges,
 };
-use crate::sheet::{SheetWithValues, Subject};
+use crate::sheet::SheetWithValues;
 use bulkhead_primitives::{Instant, Window};
 use bulkhead_protocol::{sheet::SheetId, timing, versions};
 use std::{
@@ -154,15 +154,8 @@ impl Recovery {
 pub(super) fn passed_floor(sheets: &[Arc<SheetWithValues>], ranges: &Ranges) -> Option<u64> {
     let mut passed = None;
     for sheet in sheets {
-        for (subject, version) in sheet.versions() {
-            // This is the round whose range would have given the version.
-            let round = match subject {
-                Subject::Terms(_) => sheet.window().round.saturating_sub(1),
-                Subject::Slot(..) | Subject::Posting(_) | Subject::Floor | Subject::Plan => {
-                    sheet.window().round
-                }
-            };
-            let floor = ranges.floor(round);
+        let floor = ranges.floor(sheet.window().round);
+        for (_, version) in sheet.versions() {
             if version.saturating_sub(floor) > versions::RANGE {
                 passed = passed.max(Some(floor));
             }

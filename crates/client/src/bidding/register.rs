@@ -1,16 +1,12 @@
 //! All that this party is known to have signed in the rounds that matter.
 
-use super::{
-    names::{Names, Versioned},
-    records::JournalRecord,
-};
+use super::{names::Names, records::JournalRecord};
 use crate::sheet::{Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
     draws::Rows,
-    posting::Posting,
+    load::{LoadRow, Reference},
     sheet::{Header, SheetId},
-    terms::Terms,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +15,7 @@ use std::{
 
 /// An auction, an input, and one of the party's slots for that input.
 pub(super) type SlotId = (AuctionId, u8, u8);
-/// A sheet, and an index among its bids or among its terms.
+/// A sheet, and an index among its bids.
 type InSheet = (Arc<SheetWithValues>, usize);
 
 #[derive(Default, Clone)]
@@ -48,21 +44,15 @@ pub(super) struct Signed {
     pub highest_bid_version: u64,
     pub last_resorts: Vec<Arc<SheetWithValues>>,
     bids: BTreeMap<SlotId, Vec<InSheet>>,
-    /// By reference.
-    postings: BTreeMap<u64, Vec<(Posting, SheetId)>>,
-    /// By the reference of their posting.
-    terms: BTreeMap<u64, Vec<InSheet>>,
-    /// By reference, the highest version that has been given to a post which waits for its terms.
-    promised: BTreeMap<u64, u64>,
+    loads: BTreeMap<Subject, Vec<SignedRow>>,
 }
 
-/// The first window of the round in which the auctions that are posted in this one run.
-pub(crate) fn running_window(posted_in: Window) -> Window {
-    Window {
-        round: posted_in.round.saturating_add(1),
-        stage: 0,
-        ..posted_in
-    }
+#[derive(Clone)]
+pub(super) struct SignedRow {
+    pub row: LoadRow,
+    /// Of its terms, as [`SheetWithValues::values`] has them.
+    pub values: Vec<Option<String>>,
+    pub sheet: SheetId,
 }
 
 impl Register {
@@ -77,10 +67,6 @@ impl Register {
                 self.remember(sheet);
             }
             JournalRecord::Named(request) => self.names.remember(round, request),
-            JournalRecord::Begun(naming, sent) => {
-                self.promise(&sent.versioned);
-                self.names.begin(*naming, sent);
-            }
             _ => {}
         }
     }
@@ -95,7 +81,7 @@ impl Register {
             signed.taken_back.push(sheet.clone());
         }
         let header = &sheet.sheet.header;
-        let rows = signed.rows_of(header);
+        let rows = rows_of(header);
         let spent = signed.spent_like(header);
         *spent = spent.saturating_add(rows);
         let series = header.series();
@@ -117,13 +103,17 @@ impl Register {
             let versions = slot.or_insert_with(|| Vec::with_capacity(1));
             versions.push((sheet.clone(), index));
         }
-        for posting in &header.postings {
-            let versions = signed.postings.entry(posting.reference).or_default();
-            versions.push((posting.clone(), sheet.id));
-        }
-        for (index, terms) in header.terms.iter().enumerate() {
-            let versions = signed.terms.entry(terms.posting.reference).or_default();
-            versions.push((sheet.clone(), index));
+        let mut values = sheet.values.iter().skip(header.bids.len());
+        for row in header.load_rows().iter() {
+            let versions = signed
+                .loads
+                .entry(Subject::load(&row.reference))
+                .or_default();
+            versions.push(SignedRow {
+                row: row.clone(),
+                values: values.by_ref().take(row.inputs().len()).cloned().collect(),
+                sheet: sheet.id,
+            });
         }
         true
     }
@@ -131,7 +121,7 @@ impl Register {
     /// Its successor has the same rows, which count only once.
     pub fn note_followed(&mut self, sheet: &SheetWithValues) {
         if let Some(signed) = self.windows.get_mut(&sheet.window()) {
-            let rows = signed.rows_of(&sheet.sheet.header);
+            let rows = rows_of(&sheet.sheet.header);
             let spent = signed.spent_like(&sheet.sheet.header);
             *spent = spent.saturating_sub(rows);
         }
@@ -141,29 +131,6 @@ impl Register {
         if let Some(signed) = self.windows.get_mut(&window) {
             signed.is_disowned = true;
         }
-    }
-
-    /// Other posts go on while these wait for their terms, and must take higher versions.
-    pub fn promise(&mut self, versioned: &Versioned) {
-        let promised = &mut self.windows.entry(versioned.window).or_default().promised;
-        for posting in &versioned.postings {
-            let highest = promised.entry(posting.reference).or_default();
-            *highest = posting.version.max(*highest);
-        }
-    }
-
-    /// The highest version that a reference has had in the window, or 0.
-    pub fn highest_posting_version(&self, window: Window, reference: u64) -> u64 {
-        let signed = self.of(window);
-        let mut highest = signed.promised.get(&reference).copied().unwrap_or(0);
-        for (posting, _) in signed.postings(reference) {
-            highest = highest.max(posting.version);
-        }
-        // An earlier process may have died between terms and their posting.
-        for (terms, ..) in self.of(running_window(window)).terms(reference) {
-            highest = highest.max(terms.posting.version);
-        }
-        highest
     }
 
     pub fn forget_before(&mut self, window: Window) {
@@ -191,7 +158,7 @@ impl Signed {
         self.bids.keys().copied()
     }
 
-    /// The sheets that have a higher version of a slot or a posting.
+    /// The sheets that have a higher version of a slot or a load.
     pub fn above(&self, subject: Subject, version: u64) -> Vec<SheetId> {
         match subject {
             Subject::Slot(auction, input, slot) => {
@@ -199,12 +166,12 @@ impl Signed {
                 let higher = rows.filter(|(it, row)| it.sheet.header.bids[*row].version > version);
                 higher.map(|(it, _)| it.id).collect()
             }
-            Subject::Posting(reference) => {
-                let rows = self.postings(reference).iter();
-                let higher = rows.filter(|(it, _)| it.version > version);
-                higher.map(|(_, id)| *id).collect()
+            Subject::Load(_) => {
+                let rows = self.rows_about(subject).iter();
+                let higher = rows.filter(|it| it.row.version > version);
+                higher.map(|it| it.sheet).collect()
             }
-            Subject::Terms(_) | Subject::Floor | Subject::Plan => Vec::new(),
+            Subject::Floor | Subject::Plan => Vec::new(),
         }
     }
 
@@ -214,30 +181,21 @@ impl Signed {
     }
 
     /// Each version under one reference.
-    pub fn postings(&self, reference: u64) -> &[(Posting, SheetId)] {
-        self.postings.get(&reference).map_or(&[], Vec::as_slice)
+    pub fn load_rows(&self, reference: &Reference) -> &[SignedRow] {
+        self.rows_about(Subject::load(reference))
     }
 
-    /// Those for any version of one posting, each with its sheet and its value.
-    pub fn terms(&self, reference: u64) -> impl Iterator<Item = (Terms, SheetId, Option<&str>)> {
-        let signed = self.terms.get(&reference).into_iter().flatten();
-        signed.map(|(sheet, index)| {
-            let header = &sheet.sheet.header;
-            let value = sheet.values[header.bids.len() + index].as_deref();
-            (header.terms[*index], sheet.id, value)
-        })
+    pub fn rows_about(&self, load: Subject) -> &[SignedRow] {
+        self.loads.get(&load).map_or(&[], Vec::as_slice)
     }
+}
 
-    /// What a new sheet adds to the counts by which a party can overdraw. A withdrawal adds nothing,
-    /// unless it is the first row to name its reference.
-    pub fn rows_of(&self, header: &Header) -> Rows {
-        let bids = header.bids.iter().filter(|bid| !bid.withdrawn).count();
-        let postings = header.postings.iter().filter(|posting| {
-            posting.parameters.is_some() || !self.postings.contains_key(&posting.reference)
-        });
-        Rows {
-            bids: (bids + header.terms.len()) as u64,
-            postings: postings.count() as u64,
-        }
+/// What a sheet adds to the counts by which a party can overdraw. Withdrawals and cancellations add nothing.
+pub(super) fn rows_of(header: &Header) -> Rows {
+    let bids = header.bids.iter().filter(|bid| !bid.withdrawn).count();
+    let rows = header.load_rows();
+    Rows {
+        bids: (bids + header.carried_terms().len()) as u64,
+        postings: rows.iter().filter(|row| row.offer.is_some()).count() as u64,
     }
 }

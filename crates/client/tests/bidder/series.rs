@@ -1,10 +1,11 @@
 //! Floors, plans and merged withdrawals, against operators that have no spare sheet.
 
 use crate::{A_WHILE, accounts::private_outputs, exchange::*, set_reserves, test, test_with};
-use bulkhead_client::{Client, Error, Fate, Order, Post, PostingFate, RequestName, Ticket};
+use bulkhead_client::{Client, Error, Fate, Order, Post, RequestName, Ticket};
 use bulkhead_protocol::{
-    bidder::Reply,
+    bidder::{Interest, Reply},
     limits::{Capacity, LAST_RESORT_SHEETS, Quota},
+    load::Ending,
     motion::{Change, Schedule},
 };
 use futures::future::join_all;
@@ -87,9 +88,10 @@ fn a_floor_spares_a_load_and_revives_none_of_its_terms() {
         assert_eq!(post(&shipper, load(7, 100, Some(900))).await, Fate::Saved);
         assert_saved(shipper.withdraw_all(0).await).await;
         exchange.admin.close(WINDOW).await;
-        let PostingFate::Listed(auction) = shipper.postings(1).await.unwrap()[0].fate else {
-            panic!("the floor has withdrawn a load");
-        };
+        let listed = shipper.auctions(1, Interest::All).await;
+        let mut auctions = listed.iter().map(|it| *it.0);
+        let auction = auctions.find(|it| shipper.load_of(1, *it).is_some());
+        let auction = auction.expect("the floor has withdrawn a load");
         assert_saved(shipper.submit(NEXT, vec![terms(auction, 300)]).await).await;
         assert_saved(shipper.withdraw_all(1).await).await;
         let carrier = exchange.client(CARRIER).await;
@@ -278,19 +280,24 @@ fn a_merged_withdrawal_undoes_no_later_bid() {
 }
 
 #[test]
-fn postings_are_withdrawn_with_no_room_left() {
+fn loads_are_cancelled_with_no_room_left() {
     after_a_flood(async |exchange, _| {
         exchange.admin.close(WINDOW).await;
         let shipper = exchange.client(SHIPPER).await;
-        let loads = (0..10).map(|it| load(it, 100, None)).collect();
-        assert_saved(shipper.post(NEXT, loads).await).await;
-        for reference in 0..10 {
-            assert_saved(shipper.post(NEXT, vec![Post::withdrawal(reference)]).await).await;
-        }
+        let lasting = |reference| {
+            let mut post = load(reference, 100, None);
+            post.load.as_mut().unwrap().first_round = Some(9);
+            post
+        };
+        assert_saved(sign_posts(&shipper, (0..10).map(lasting).collect()).await).await;
         exchange.admin.close(NEXT).await;
-        let postings = shipper.postings(2).await.unwrap();
-        let fates = Vec::from_iter(postings.iter().map(|it| it.fate));
-        assert_eq!(fates, [PostingFate::Withdrawn; 10]);
+        shipper.await_listing(2).await;
+        for reference in 0..10 {
+            assert_saved(sign_posts(&shipper, vec![Post::cancel(reference)]).await).await;
+        }
+        crate::away::close(exchange, 2).await;
+        let endings = Vec::from_iter(ends(&shipper, 3).await.into_iter().map(|it| it.1));
+        assert_eq!(endings, [Ending::Cancelled; 10]);
     });
 }
 

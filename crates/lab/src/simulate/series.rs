@@ -29,7 +29,7 @@ pub async fn submit(
 
 /// Whether a sheet of the agreed set counts for nothing. `with_series` are all those in the set that have one.
 pub fn is_replaced(sheet: &Header, with_series: &[&Arc<SheetWithValues>]) -> bool {
-    let has_loads = !sheet.postings.is_empty() || !sheet.terms.is_empty();
+    let has_loads = !sheet.loads.is_empty();
     if has_loads || sheet.bids.iter().all(|it| it.withdrawn) {
         return false;
     }

@@ -4,13 +4,13 @@ use super::{
     certified_head, each, genesis, head, program, receipt, receipts, roster_history, same,
     shard_result, sheet,
 };
-use crate::twelve::{journals::BidderRecord, proof as old};
+use crate::twelve::{self, journals::BidderRecord, proof as old};
 use bulkhead_client::{
     SheetWithValues,
     migration::JournalRecord,
     proof::{Claim, Proof, VouchedResult},
 };
-use bulkhead_protocol::{bidder::Welcome, results::ProvedResults};
+use bulkhead_protocol::{bidder::Welcome, result_view::ResultView, results::ProvedResults};
 use std::sync::Arc;
 
 /// `None` for a record that today's client has no use for.
@@ -29,7 +29,8 @@ pub fn bidder_record(old: BidderRecord) -> Option<JournalRecord> {
         BidderRecord::Awaited => JournalRecord::Awaited,
         BidderRecord::Rivalry(id, rivalry) => JournalRecord::Rivalry(id, same(&rivalry)),
         BidderRecord::Named(request) => JournalRecord::Named(same(&request)),
-        BidderRecord::Begun(naming, terms) => JournalRecord::Begun(same(&naming), same(&terms)),
+        // Terms that were sent ahead of their posting do nothing without it.
+        BidderRecord::Begun(_naming, _terms) => return None,
     })
 }
 
@@ -69,7 +70,7 @@ fn vouched_result(old: old::VouchedResult) -> Box<VouchedResult> {
     let proved = ProvedResults {
         cleared: shard_result(old.proved.cleared),
         shard_proof: old.proved.shard_proof,
-        results: same(&old.proved.results),
+        results: each(old.proved.results, result_view),
         places: old.proved.places,
         proof: old.proved.proof,
     };
@@ -78,4 +79,16 @@ fn vouched_result(old: old::VouchedResult) -> Box<VouchedResult> {
         voucher: same(&old.voucher),
         proved,
     })
+}
+
+fn result_view(old: twelve::protocol::result_view::ResultView) -> ResultView {
+    ResultView {
+        auction: old.auction,
+        load: None,
+        parameters: old.parameters,
+        outcome: old.outcome,
+        blamed: old.blamed,
+        openings: old.openings,
+        stretch: same(&old.stretch),
+    }
 }

@@ -1,7 +1,7 @@
 //! The ledger. Today's fields are private, so each struct is written as the tuple of its fields, in today's
 //! order. The tuples are nested only because serde knows none of over 16 fields.
 
-use super::{each, program, signed_seal};
+use super::{each, loads::loads, program, signed_seal};
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;
 use bulkhead_primitives::{Window, codec};
@@ -64,6 +64,7 @@ fn deployment(mut old: old::ledger::Deployment) -> impl Serialize {
     let latest = old.circuits.latest;
     old.circuits
         .move_all_rounds(latest.next(this_release().circuits, latest.network));
+    let loads = loads(&old);
     let old::ledger::Deployment {
         id,
         program: old_program,
@@ -79,7 +80,7 @@ fn deployment(mut old: old::ledger::Deployment) -> impl Serialize {
         registrar,
         listings,
         groups,
-        postings,
+        postings: _,
         state_keys,
         seals,
         party_seals,
@@ -95,17 +96,18 @@ fn deployment(mut old: old::ledger::Deployment) -> impl Serialize {
         refounded,
     } = old;
     let first_since_disaster = Window::first(id);
+    let last_round = retired.then(|| first_future_round - 1);
     let seals = seals.into_iter();
     let seals = BTreeMap::from_iter(seals.map(|(shard, it)| (shard, each(it, signed_seal))));
     (
         (id, program(&old_program), schedule, serials, circuits),
         (auction_bids_max, moves, shard_plan),
         (capacity, former_capacities, admissions, registrar),
-        (listings, groups, postings, state_keys),
+        (listings, groups, loads, state_keys),
         (seals, party_seals, continuations, vouched, epochs),
         (first_remembered, first_open, first_future_round),
         first_since_disaster,
-        (replaced_before, retired, successor, refounded),
+        (replaced_before, last_round, successor, refounded),
     )
 }
 

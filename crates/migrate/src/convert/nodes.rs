@@ -95,6 +95,7 @@ pub fn record(old: old::record::Record) -> Record {
         results: each(old.results, auction_result),
         carry: carry(old.carry),
         participation: same(&old.participation),
+        loads: Default::default(),
     }
 }
 
@@ -119,6 +120,7 @@ pub fn signed_seal(old: Signed<old::seal::Seal>) -> Signed<Seal> {
 pub fn auction_result(old: old::results::AuctionResult) -> AuctionResult {
     AuctionResult {
         auction: old.auction,
+        load: None,
         parameters: old.parameters,
         outcome: old.outcome,
         openings_bytes: old.openings_bytes,

@@ -42,6 +42,7 @@ pub fn sheet(old: old::sheet::Sheet) -> Sheet {
 }
 
 fn header(old: old::sheet::Header) -> Header {
+    let has_rows = !old.postings.is_empty() || !old.terms.is_empty();
     Header {
         program: old.program,
         epoch: old.epoch,
@@ -50,8 +51,8 @@ fn header(old: old::sheet::Header) -> Header {
         salt: old.salt,
         bids: same(&old.bids),
         clear: old.clear,
-        postings: same(&old.postings),
-        terms: same(&old.terms),
+        loads: Vec::new(),
+        carried_rows: has_rows.then(|| same(&(&old.postings, &old.terms))),
         carried: same(&old.carried),
         series: None,
     }

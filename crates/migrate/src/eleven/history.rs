@@ -9,6 +9,7 @@ use crate::{convert, twelve::protocol as old};
 use bulkhead_primitives::{Digest, OperatorId, Shard, Signature, Signed, Window, codec};
 use bulkhead_protocol::{
     record::{Carry, Record, RecordSize},
+    resting::{HandOver, LoadRecord},
     results::{AuctionResult, Publication, ShardResult, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
     shards::IntakeShard,
@@ -46,7 +47,7 @@ impl Draft {
             let results = Vec::from_iter(old.results.into_iter().map(convert::auction_result));
             let carry = convert::carry(old.carry);
             if results_tree(&results).root() != old.results_root
-                || carry.digest() != old.carry_digest
+                || HandOver::of(&carry, &LoadRecord::default()).digest() != old.carry_digest
             {
                 return None;
             }
@@ -95,7 +96,7 @@ impl Draft {
             shard: self.shard,
             agreed_set: agreed_set_digest(&self.seals(), BookPrefix::of(&[])),
             results: results_tree(&self.results).root(),
-            carry: self.carry.digest(),
+            carry: HandOver::of(&self.carry, &LoadRecord::default()).digest(),
             participation: self.participation.digest(),
             record: RecordSize {
                 sheets: self.sheets.len() as u64,
@@ -124,6 +125,7 @@ impl Draft {
             results: self.results,
             carry: self.carry,
             participation: self.participation,
+            loads: LoadRecord::default(),
         }
     }
 }

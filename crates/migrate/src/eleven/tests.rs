@@ -5,8 +5,8 @@ use anyhow::Result;
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{OperatorId, SecretKey, Signed};
 use bulkhead_protocol::{
+    load::LoadRow,
     operator::Operator,
-    posting::Posting,
     sheet::{Refusal, Sheet},
 };
 use std::{
@@ -264,10 +264,10 @@ fn an_old_signature_counts_for_nothing_but_its_own_bids_in_its_own_cluster() {
     assert_eq!(sheet.clone().inspect(&plan.ledger).unwrap().id(), *id);
 
     let mut with_posting = sheet.clone();
-    with_posting.header.postings.push(Posting {
-        reference: 0,
+    with_posting.header.loads.push(LoadRow {
+        reference: 0.into(),
         version: 0,
-        parameters: None,
+        offer: None,
     });
     assert_ne!(with_posting.id(&plan.id()), *id);
 

@@ -218,7 +218,7 @@ impl Deployment {
         let postings = total(|it| it.postings);
 
         let mut auctions = listed;
-        if !self.has_postings_for(round) {
+        if !self.has_loads_for(round) {
             // The round gets those of the round before, and stands for later ones, which get its own.
             auctions = listed.saturating_add(postings.max(self.postings_quota(round - 1)));
         }
@@ -235,8 +235,11 @@ impl Deployment {
             }
             slots.push((kind.role, quota.slots, count));
         }
+        // Terms take no quota of bids. Where only the poster gives an input, once, it has no more than the auctions.
+        let shares_input = form.terms().any(|input| !input.is_once_an_auction());
+        let with_terms = bids.saturating_add(if shares_input { auctions } else { 0 });
         let largest_auction = match form.group_key {
-            Some(_) => bids.max(auctions).saturating_mul(QUOTAS_MAX),
+            Some(_) => with_terms.max(auctions).saturating_mul(QUOTAS_MAX),
             None => form
                 .largest_auction_among(&slots)
                 .saturating_add(pool.slots),

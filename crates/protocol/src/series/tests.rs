@@ -65,10 +65,10 @@ fn replaced(sheets: &[(usize, Header)]) -> Vec<usize> {
 #[test]
 fn a_floor_withdraws_the_bids_below_it_and_nothing_else() {
     let mut with_load = plain(0, 1);
-    with_load.1.postings.push(crate::posting::Posting {
-        reference: 1,
+    with_load.1.loads.push(crate::load::LoadRow {
+        reference: "1".parse().unwrap(),
         version: 1,
-        parameters: Some(Vec::new()),
+        offer: None,
     });
     let sheets = [
         plain(0, 8),

@@ -1,4 +1,4 @@
-//! What bids, postings and terms have in common: the next version, the pad and the signature.
+//! What bids and loads have in common: the next version, the pad and the signature.
 
 use crate::{
     bidding::{
@@ -90,7 +90,7 @@ impl<'a> Signer<'a> {
         self.version_after(highest, signed)
     }
 
-    /// The next version of a slot or a posting that has had this one. The highest version counts, and a
+    /// The next version of a slot or a reference that has had this one. The highest version counts, and a
     /// second row under a used one would be equivocation. `signed` are the versions in known sheets.
     pub(super) fn version_after(
         &mut self,
@@ -121,7 +121,7 @@ impl<'a> Signer<'a> {
         (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Entry>())).max(1)
     }
 
-    pub(super) fn salt(&mut self) -> [u8; 16] {
+    fn salt(&mut self) -> [u8; 16] {
         let salt = self.random.random();
         self.mark.map_or(salt, |mark| mark.put_on(salt))
     }
@@ -136,8 +136,8 @@ impl<'a> Signer<'a> {
             salt: self.salt(),
             bids: Vec::new(),
             clear: Bytes::new(),
-            postings: Vec::new(),
-            terms: Vec::new(),
+            loads: Vec::new(),
+            carried_rows: None,
             carried: None,
             series: None,
         };

@@ -7,7 +7,7 @@ use crate::{
 };
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{
-    posting::Posting,
+    load::LoadRow,
     series::{Series, Tombstone},
     sheet::{Bid, Header},
 };
@@ -81,19 +81,21 @@ pub(in crate::bidding) fn sign(
                     withdrawn: true,
                 }));
             }
-            Subject::Posting(reference) => {
-                let highest = register.highest_posting_version(window, reference);
-                let signed = register.of(window).postings(reference).iter();
-                let version = signer.version_after(highest, signed.map(|(it, _)| it.version));
-                header.postings.extend(version.map(|version| Posting {
-                    reference,
+            Subject::Load(_) => {
+                let signed = register.of(window).rows_about(*subject);
+                let versions = signed.iter().map(|it| it.row.version);
+                let version = signer.version_after(versions.clone().max().unwrap_or(0), versions);
+                let cancellation = signed.first().zip(version).map(|(it, version)| LoadRow {
+                    reference: it.row.reference.clone(),
                     version,
-                    parameters: None,
-                }));
+                    offer: None,
+                });
+                header.loads.extend(cancellation);
             }
-            Subject::Terms(_) | Subject::Floor | Subject::Plan => {}
+            Subject::Floor | Subject::Plan => {}
         }
     }
+    (header.loads).sort_by(|one, other| one.reference.cmp(&other.reference));
     signer.name_key_if_later(&mut header);
     let values = vec![None; header.bids.len()];
     signer.sign(header, Bytes::new(), values, origin)

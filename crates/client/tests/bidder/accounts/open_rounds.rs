@@ -400,9 +400,8 @@ fn disowning_lists_none_of_a_thiefs_postings() {
             let host = exchange.world.machine(device).boot();
             Client::start(host, config).await.unwrap()
         };
-        let load_of = |client: &Client, reference| Post {
-            parameters: Some(vec![client.party().to_word(), 100]),
-            ..load(reference, 100, None)
+        let load_of = |client: &Client, reference: u64| {
+            Post::new(reference, vec![client.party().to_word(), 100])
         };
         let thief = client_of("phone", &record).await;
         assert_eq!(post(&thief, load_of(&thief, 1)).await, Fate::Saved);
@@ -414,8 +413,9 @@ fn disowning_lists_none_of_a_thiefs_postings() {
         disown(&laptop).await;
         assert_eq!(post(&laptop, load_of(&laptop, 2)).await, Fate::Saved);
         exchange.admin.close(WINDOW).await;
-        let listed = laptop.postings(1).await.unwrap();
-        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.reference)), [2]);
+        crate::away::close(&exchange, 1).await;
+        let ended = ends(&laptop, 2).await;
+        assert_eq!(Vec::from_iter(ended.iter().map(|it| &it.0)), ["2"]);
     });
 }
 

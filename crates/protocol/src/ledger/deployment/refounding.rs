@@ -94,7 +94,7 @@ impl Deployment {
             epochs: old.epochs,
             first_open: old.first_open,
             first_future_round: old.first_future_round,
-            retired: old.is_retired,
+            last_round: old.is_retired.then(|| old.first_future_round - 1),
             refounded: Some(Refounded {
                 former_hash: old.former_hash,
                 first_open: old.first_to_vouch_for,
@@ -117,6 +117,7 @@ impl Deployment {
         }
         for (round, auctions) in &old.listings {
             new.list(*round, auctions);
+            new.loads.note_unchained(*round);
         }
         for round in old.first_open.round..=old.first_future_round {
             let sheets = new.load(round, &[]).sheets.saturating_add(old.spare_sheets);

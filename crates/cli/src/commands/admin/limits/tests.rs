@@ -16,8 +16,8 @@ use bulkhead_language::Source;
 use bulkhead_protocol::{
     fixtures,
     ledger::{Entry, Ledger},
+    load::LoadsVote,
     motion::Schedule,
-    posting::PostingsVote,
 };
 use bulkhead_workload::Tidewater;
 use clap::Parser;
@@ -69,10 +69,10 @@ fn close_a_round(ledger: &mut Ledger) -> u64 {
             .apply(&Entry::Seal(fixtures::held_seal(ledger, shard, signer)))
             .unwrap();
     }
-    if ledger.deployments()[1].lacks_postings_of(shard) {
+    if ledger.deployments()[1].lacks_report_of(shard) {
         for signer in (0..3).map(OperatorId) {
-            let vote = fixtures::sign(ledger, signer, PostingsVote::on(shard, &[]));
-            ledger.apply(&Entry::PostingsVote(vote)).unwrap();
+            let vote = fixtures::sign(ledger, signer, LoadsVote::on(shard, &[]));
+            ledger.apply(&Entry::LoadsVote(vote)).unwrap();
         }
     }
     shard.window.round

@@ -1,0 +1,149 @@
+//! The versions of a market's rule: a [`Bidder`] for each, and the offer of the next.
+//!
+//! The calendar names a version only on the word of t + 1 operators. The agent then fetches its source, compiles it,
+//! and works out the differences itself. Until the owner has accepted it, the client signs nothing in its rounds.
+
+use super::{Bidder, Membership, Version, standing::StandingBids};
+use crate::driver::one_version::OneVersion;
+use crate::model::{
+    problem::{Kind, Problem},
+    program::Description,
+    successor::{Acceptance, Offer},
+};
+use anyhow::{Context, Result, anyhow};
+use bulkhead_client::Client;
+use bulkhead_host::Host;
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc};
+use tokio::sync::Notify;
+
+/// The version that waits for the owner's acceptance, if one does.
+#[derive(Default)]
+pub struct Upgrade {
+    offer: Mutex<Option<(Client, Arc<Offer>)>>,
+    /// The coming versions that the owner has accepted.
+    accepted: Mutex<Vec<Client>>,
+    changed: Notify,
+}
+
+impl Upgrade {
+    pub fn offer(&self) -> Option<Arc<Offer>> {
+        self.offer.lock().as_ref().map(|(_, offer)| offer.clone())
+    }
+
+    pub fn has_accepted(&self, name: &str) -> bool {
+        self.accepted
+            .lock()
+            .iter()
+            .any(|it| it.program().name == name)
+    }
+}
+
+impl Membership {
+    /// It waits for the operators only to fetch a version for the first time. Of a round that has not opened,
+    /// it gives the latest that is known.
+    pub(super) async fn under(
+        self: &Arc<Self>,
+        client: &Client,
+        round: u64,
+    ) -> Result<Arc<Bidder>> {
+        let rule = client.rules().of(round);
+        let known = self.versions.lock().get(&rule.first_round).cloned();
+        let version = match known {
+            Some(version) => version,
+            None => {
+                let client = client.under_program(rule.program).await?;
+                let description = Arc::new(describe(&self.host, &client).await?);
+                let mut versions = self.versions.lock();
+                let followed = self
+                    .store
+                    .state()
+                    .market
+                    .orders(rule.first_round)
+                    .following
+                    .clone();
+                let filter = client.filter(&followed);
+                client.follow(filter.map_err(|problem| anyhow!("in what is followed: {problem}"))?);
+                let version = Version {
+                    client,
+                    description,
+                    standing: Arc::new(StandingBids::new(self.store.clone(), rule.first_round)),
+                };
+                versions.entry(rule.first_round).or_insert(version).clone()
+            }
+        };
+        Ok(Arc::new(Bidder {
+            client: version.client,
+            description: version.description,
+            standing: version.standing,
+            first_round: rule.first_round,
+            membership: self.clone(),
+        }))
+    }
+}
+
+async fn describe(host: &Host, client: &Client) -> Result<Description> {
+    let client = client.clone();
+    let describing =
+        host.compute(move || Description::of(client.program(), client.engine(), client.party()));
+    describing
+        .await
+        .context("cannot describe the rule; it may need a newer release")
+}
+
+impl Bidder {
+    pub async fn offer_successors(&self) -> Result<Infallible> {
+        std::future::pending().await
+    }
+    pub async fn await_next_version(&self) -> u64 {
+        std::future::pending().await
+    }
+    /// The same under the version of this round.
+    pub async fn under(&self, round: u64) -> Result<Arc<Self>> {
+        Box::pin(self.membership.under(&self.client, round)).await
+    }
+
+    /// The same, once that is certain. This waits for the round to open.
+    pub(super) async fn under_opened(&self, round: u64) -> Result<Arc<Self>> {
+        self.client.sharding(round).await;
+        self.under(round).await
+    }
+
+    /// It is safe to repeat.
+    pub async fn accept(&self, acceptance: &Acceptance) -> Result<(), Problem> {
+        let upgrade = &self.upgrade;
+        let offered = upgrade
+            .offer
+            .lock()
+            .as_ref()
+            .map(|(client, _)| client.clone());
+        let mut candidates = Vec::from_iter(offered.clone());
+        candidates.extend(upgrade.accepted.lock().iter().cloned());
+        candidates.push(self.client.clone());
+        let Some(client) = candidates
+            .into_iter()
+            .find(|it| acceptance.is_of(it.program()))
+        else {
+            let other = Problem::new(Kind::Conflict, "another version is on offer");
+            return Err(offered.map_or_else(none_offered, |_| other));
+        };
+        // With no offer, the owner has been shown nothing that the name alone could stand for.
+        if acceptance.hash.is_none() && offered.is_none() && client.check_rule_accepted().is_err() {
+            let reason = "nothing was accepted: give the program's `hash` too";
+            return Err(Problem::new(Kind::Conflict, reason));
+        }
+        client.accept_rule().await.map_err(anyhow::Error::from)?;
+        upgrade
+            .offer
+            .lock()
+            .take_if(|(it, _)| acceptance.is_of(it.program()));
+        upgrade.accepted.lock().push(client);
+        upgrade.changed.notify_one();
+        self.standing.look_again();
+        Ok(())
+    }
+}
+
+pub fn none_offered() -> Problem {
+    Problem::new(Kind::NotFound, "no new version is on offer")
+}

@@ -1,0 +1,133 @@
+use super::{awards::Award, *};
+use bulkhead_compiler::{Options, compile};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+fn award(origin: &str) -> Award {
+    let award = json!({
+        "id": 0, "time": "2027-01-05T10:00:00Z", "deployment": "lane", "round": 1, "stage": 0, "auction": 7,
+        "parameters": {"origin": origin}, "outputs": {"deal": {"price": "-2.50"}, "backup": null},
+    });
+    serde_json::from_value(award).unwrap()
+}
+
+#[test]
+fn a_search_finds_names_and_amounts_as_the_page_shows_them() {
+    let names = [("Reno".into(), "Alder Paper".into())].into();
+    let words = ["alder".into(), "$2.5".into()];
+    assert!(award("Reno").has_words(&words, &names));
+    assert!(!award("Boise").has_words(&words, &names));
+}
+
+#[test]
+fn a_spreadsheet_gets_no_formula_from_another_party() {
+    let file = export::to_csv(&[award("=1+1, \"x\"")], &BTreeMap::new()).unwrap();
+    let expected = "\u{feff}id,time,deployment,round,stage,auction,parameters.origin,outputs.deal.price\n\
+        0,2027-01-05T10:00:00Z,lane,1,0,7,\"'=1+1, \"\"x\"\"\",-2.50\n";
+    assert_eq!(String::from_utf8(file).unwrap(), expected);
+}
+
+#[test]
+fn nor_where_it_parts_cells_at_semicolons_or_tabs() {
+    let names = [("shipper-3".into(), " @SUM(A1)".into())].into();
+    let file = export::to_csv(&[award("A;=1+1\t\"-2"), award("shipper-3")], &names).unwrap();
+    let file = String::from_utf8(file).unwrap();
+    assert!(
+        file.contains(",\"A;'=1+1\t'\"\"-2\",") && file.contains(",' @SUM(A1)\n"),
+        "{file}"
+    );
+}
+
+#[test]
+fn a_spreadsheet_has_names_and_never_two_units_in_one_column() {
+    let priced_in = |unit: &str| Award {
+        units: [("outputs.deal.price".into(), unit.into())].into(),
+        ..award("shipper-3")
+    };
+    let names = [("shipper-3".into(), "Dunmarsh Mills".into())].into();
+    let file = export::to_csv(&[priced_in("dollars"), priced_in("euros")], &names).unwrap();
+    let expected = "\u{feff}id,time,deployment,round,stage,auction,parameters.origin,parameters.origin (name),\
+        outputs.deal.price (dollars),outputs.deal.price (euros)\n\
+        0,2027-01-05T10:00:00Z,lane,1,0,7,shipper-3,Dunmarsh Mills,-2.50,\n\
+        0,2027-01-05T10:00:00Z,lane,1,0,7,shipper-3,Dunmarsh Mills,,-2.50\n";
+    assert_eq!(String::from_utf8(file).unwrap(), expected);
+}
+
+#[test]
+fn an_award_is_told_by_types_and_not_by_what_a_string_says() {
+    let source = include_str!("../../../../examples/freight.bh");
+    let compiled = compile(source, Options::default()).ok().unwrap();
+    let is_award = |party: &str, winner: Value, private: Value| {
+        let result = json!({
+            "auction": 0, "parameters": {"shipper": "shipper-0", "origin": "carrier-2"},
+            "public": {"winner": winner}, "private": private, "named": [],
+        });
+        let result = serde_json::from_value(result).unwrap();
+        recognition::is_award(compiled.interface(), party, &result)
+    };
+    assert!(is_award("carrier-1", json!("carrier-1"), json!(null)));
+    assert!(is_award("shipper-0", json!("carrier-1"), json!(null)));
+    assert!(is_award("carrier-1", json!(null), json!({"price": "0.01"})));
+    assert!(!is_award(
+        "carrier-1",
+        json!(null),
+        json!({"price": "0.00"})
+    ));
+    assert!(!is_award("shipper-0", json!(null), json!(null)));
+    assert!(!is_award("carrier-2", json!("carrier-1"), json!(null)));
+}
+
+/// Whether a result of one of the examples is an award, for `shipper-0` and for the first two carriers.
+fn awarded(source: &str, invited: Value, public: Value, private: Value) -> [bool; 3] {
+    let interface = bulkhead_language::lower(source).unwrap().interface;
+    let result = json!({
+        "auction": 0, "parameters": {"shipper": "shipper-0", "invited": invited},
+        "public": public, "private": private, "named": [],
+    });
+    let result = serde_json::from_value(result).unwrap();
+    ["shipper-0", "carrier-0", "carrier-1"].map(|it| recognition::is_award(&interface, it, &result))
+}
+
+#[test]
+fn only_the_final_winner_has_an_award() {
+    let source = include_str!("../../../../examples/freight_confirmed.bh");
+    let awarded = |public| awarded(source, Value::Null, public, Value::Null);
+    assert_eq!(awarded(json!({"offered": "carrier-0"})), [false; 3]);
+    assert_eq!(
+        awarded(json!({"dropped": "carrier-0", "winner": null})),
+        [false; 3]
+    );
+    assert_eq!(
+        awarded(json!({"dropped": "carrier-0", "winner": "carrier-1"})),
+        [true, false, true]
+    );
+}
+
+#[test]
+fn an_invitation_is_no_award() {
+    let source = include_str!("../../../../examples/business/multi_stop.bh");
+    let both = json!(["carrier-0", "carrier-1"]);
+    let public = json!({"winner": "carrier-1"});
+    assert_eq!(
+        awarded(source, both, public, Value::Null),
+        [true, false, true]
+    );
+    let source = include_str!("../../../../examples/business/private_load.bh");
+    let shown = json!({"load": {"stops": ["Reno"], "pickup": "2027-03-01"}});
+    assert_eq!(awarded(source, Value::Null, json!({}), shown), [false; 3]);
+}
+
+#[test]
+fn an_auction_without_a_winner_is_no_award_whatever_else_it_tells() {
+    let source = include_str!("../../../../examples/business/volume_share.bh");
+    let numbered = |winner: Value| {
+        awarded(
+            source,
+            Value::Null,
+            json!({"number": 2, "winner": winner}),
+            Value::Null,
+        )
+    };
+    assert_eq!(numbered(Value::Null), [false; 3]);
+    assert_eq!(numbered(json!("carrier-1")), [true, false, true]);
+}
