@@ -72,4 +72,5 @@ The client no longer rebuilds old listings from records (1327). Format 12's rows
 ## Left open
 - A posting that is listed in a round whose first window was agreed at the migration becomes no load, since its results may be signed already. Its award has no reference.
 - A party that has overdrawn is not told. An honest client never overdraws.
-- If a record is lost for good, a reader of news waits at its round.
+- A worker reads a whole piece of a record, up to 1 MiB, for each round of a party's news, and a party may cost it 32 MiB a second. In a market whose records fill a piece, a year with news in every round
+  therefore takes about half an hour, by that arithmetic. An index by party would mend it.

@@ -12,10 +12,7 @@ use bulkhead_protocol::{
     timing,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 /// How many questions for news are open at once.
 const QUESTIONS_AT_ONCE: usize = 4;
@@ -31,6 +28,9 @@ pub struct LoadUpdate {
     pub runs: Vec<(LoadId, Run)>,
     /// By rising round.
     pub news: Vec<News>,
+    /// The rounds whose news a disaster may have lost, rising. If there are any, `began` has every live
+    /// load, and any other may have ended there in whatever way.
+    pub lost: Vec<u64>,
     /// Outside these rounds, every award that the party has made or won is in its news.
     pub unchained: Option<RangeInclusive<u64>>,
     /// How many loads with more than one round the party may hold, if the pool has room.
@@ -42,12 +42,18 @@ impl Client {
     /// round `seen`. With 0 that is everything. This waits until round `at_least` is listed.
     pub async fn loads_since(&self, seen: u64, at_least: u64) -> Result<LoadUpdate, Error> {
         let reading = async {
-            let live = self.live_loads(seen, at_least.max(seen)).await;
+            let mut live = self.live_loads(seen, at_least.max(seen)).await;
+            let mut found = self.news_since(seen, &live.news_head).await;
+            if !found.lost.is_empty() {
+                live = self.live_loads(0, live.round).await;
+                found = self.news_since(seen, &live.news_head).await;
+            }
             LoadUpdate {
                 round: live.round,
                 began: live.began,
                 runs: live.runs,
-                news: self.news_since(seen, live.news_head).await,
+                news: found.news,
+                lost: found.lost,
                 unchained: live.unchained.map(|(first, last)| first..=last),
                 loads_max: live.loads_max,
             }
@@ -89,23 +95,27 @@ impl Client {
     }
 
     /// Follows the links from the head of the party's news, back to this round.
-    async fn news_since(&self, seen: u64, head: Vec<u64>) -> Vec<News> {
-        let mut known = BTreeSet::from_iter(head.into_iter().filter(|round| *round > seen));
+    async fn news_since(&self, seen: u64, head: &[u64]) -> NewsPart {
+        let mut known = BTreeSet::from_iter(head.iter().copied().filter(|round| *round > seen));
         let mut wanted = known.clone();
-        let mut found = BTreeMap::new();
+        let mut found = NewsPart::default();
         let mut asking = FuturesUnordered::new();
         loop {
             while asking.len() < QUESTIONS_AT_ONCE && !wanted.is_empty() {
                 asking.push(self.news_in(self.next_question(&mut wanted).await));
             }
-            let Some((news, unanswered)) = asking.next().await else {
-                return found.into_values().collect();
+            let Some((part, unanswered)) = asking.next().await else {
+                found.news.retain(|news| !news.is_empty());
+                found.news.sort_by_key(|news| news.round);
+                found.lost.sort_unstable();
+                return found;
             };
+            found.lost.extend(part.lost);
             wanted.extend(unanswered);
-            for news in news {
+            for news in part.news {
                 let earlier = news.earlier.iter().copied();
                 wanted.extend(earlier.filter(|round| *round > seen && known.insert(*round)));
-                found.insert(news.round, news);
+                found.news.push(news);
             }
         }
     }
@@ -133,7 +143,7 @@ impl Client {
     }
 
     /// The whole news of the question's first few rounds, and the other rounds.
-    async fn news_in(&self, mut question: NewsQuestion) -> (Vec<News>, Vec<u64>) {
+    async fn news_in(&self, mut question: NewsQuestion) -> (NewsPart, Vec<u64>) {
         let mut part = self.news_part(&question).await;
         let unanswered = question.rounds.split_off(part.news.len());
         while part.is_cut
@@ -148,7 +158,7 @@ impl Client {
             }
             part.is_cut = rest.is_cut;
         }
-        (part.news, unanswered)
+        (part, unanswered)
     }
 
     async fn news_part(&self, question: &NewsQuestion) -> NewsPart {

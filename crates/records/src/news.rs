@@ -20,8 +20,8 @@ use tokio::sync::oneshot;
 impl Archive {
     /// The party's news in a round's first window, of which this must be its intake shard.
     ///
-    /// `None` if it has none there, or if we cannot tell now: the record is not here, or the party is
-    /// in debt or has too many questions waiting.
+    /// It is empty if the party has none there. `None` if we cannot tell now: the record is not here, or
+    /// the party is in debt or has too many questions waiting.
     pub async fn news(&self, window: Window, account: Arc<dyn Account>) -> Option<News> {
         let party = account.party();
         if let Some(announcement) = self.recent(window) {
@@ -34,9 +34,9 @@ impl Archive {
 }
 
 fn find(news: &[(Party, Bytes)], party: Party) -> Option<News> {
-    let own = news
-        .binary_search_by_key(&party, |(party, _)| *party)
-        .ok()?;
+    let Ok(own) = news.binary_search_by_key(&party, |(party, _)| *party) else {
+        return Some(News::default());
+    };
     let (_, encoded) = &news[own];
     codec::decode_within(encoded, list_bytes_max(encoded.len())).ok()
 }

@@ -382,3 +382,34 @@ fn a_saved_load_can_be_proved_as_a_bid_can() {
         assert!(matches!(unknown, Err(Error::NoSavedLoad(_))));
     });
 }
+
+/// Every operator answers as it does once a disaster has lost the record of round 4.
+#[test]
+fn a_reader_goes_on_past_lost_news_and_is_told_of_all_its_live_loads() {
+    test_with(only_loads(), async |exchange| {
+        let shipper = exchange.client(SHIPPER).await;
+        save(&shipper, 0, vec![lasting(500), load(0, 100, None)]).await;
+        // So there is news in rounds 2 and 4, and the ledger's head links only to the latter.
+        for round in 0..4 + 2 * REMEMBERED_ROUNDS {
+            if round == 2 {
+                save(&shipper, round, vec![load(round, 100, None)]).await;
+            }
+            close(&exchange, round).await;
+        }
+        let losing: Flood = Arc::new(|_, mut reply| {
+            if let Reply::News { part, .. } = &mut reply
+                && let Some(news) = part.news.iter_mut().find(|news| news.round == 4)
+            {
+                news.ends.clear();
+                news.earlier = vec![3];
+                part.lost.push(4);
+            }
+            vec![reply]
+        });
+        let phone = other_device(&exchange, "phone", losing).await;
+        let update = phone.loads_since(1, 4).await.unwrap();
+        assert_eq!(Vec::from_iter(update.news.iter().map(|it| it.round)), [2]);
+        assert_eq!(update.lost, [4]);
+        assert_eq!(update.began[0].load.reference, order_number());
+    });
+}

@@ -88,6 +88,13 @@ pub struct News {
     pub wins: Vec<Win>,
 }
 
+impl News {
+    /// No listing makes such news.
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty() && self.wins.is_empty()
+    }
+}
+
 /// The head of a party's news, which form a skip list.
 ///
 /// The n-th links to those 1, 2, 4 and so on before it, up to the lowest set bit of n. So they have two

@@ -64,7 +64,7 @@ pub struct NewsQuestion {
     /// The party's intake shard in the first of the rounds. It has the same index in the others, and its
     /// records have the news.
     pub shard: Shard,
-    /// Rounds in which the party has news, and [`Self::ROUNDS_MAX`] at most.
+    /// Rounds that the party's news links to, and [`Self::ROUNDS_MAX`] at most.
     pub rounds: Vec<u64>,
     /// How many of the first round's ends and wins it has already.
     pub skip: u32,
@@ -85,6 +85,9 @@ pub struct NewsPart {
     pub news: Vec<News>,
     /// Whether the last of them has more ends or wins.
     pub is_cut: bool,
+    /// Those of their rounds whose records a disaster has lost. Their links are lost too. So for such a
+    /// round, as for one in which the party has no news, there is empty news that links to the round before.
+    pub lost: Vec<u64>,
 }
 
 impl NewsPart {

@@ -22,12 +22,21 @@ impl ShardServer {
         let telling = async move {
             let _room = room;
             let mut all = Vec::new();
+            let mut lost = Vec::new();
             let mut bytes = 0;
             for &round in question.rounds.iter().take(NewsQuestion::ROUNDS_MAX) {
-                // A shorter answer would differ from those of the operators that have the record.
-                let Some(news) = server.news_of(&account, round).await else {
+                let mut news = News::default();
+                if server.records.is_lost(server.first_window(round)) {
+                    lost.push(round);
+                } else if let Some(kept) = server.news_of(&account, round).await {
+                    news = kept;
+                } else {
+                    // A shorter answer would differ from those of the operators that have the record.
                     return;
-                };
+                }
+                if news.is_empty() {
+                    news = server.link_to_round_before(&account, round);
+                }
                 account.charge(LOOKUP_BYTES);
                 bytes += codec::encoded_bytes(&news);
                 all.push(news);
@@ -35,9 +44,11 @@ impl ShardServer {
                     break;
                 }
             }
+            let part = NewsPart::of(&all, question.skip);
+            lost.retain(|round| part.news.iter().any(|news| news.round == *round));
             account.tell(&Reply::News {
                 question: question.name(),
-                part: NewsPart::of(&all, question.skip),
+                part: NewsPart { lost, ..part },
             });
         };
         self.worker.host.spawn(telling).detach();
@@ -50,14 +61,29 @@ impl ShardServer {
             .deployment(self.deployment)
             .loads_of(round)
         {
-            return loads.news.get(&account.party).cloned();
+            return Some(loads.news.get(&account.party).cloned().unwrap_or_default());
         }
         // A question in debt is dropped, and one about many long records would then never be answered.
         self.worker.host.sleep(account.debt()).await;
-        let window = Window {
+        let window = self.first_window(round);
+        self.archive.news(window, account.clone()).await
+    }
+
+    fn link_to_round_before(&self, account: &Account, round: u64) -> News {
+        let view = self.worker.view();
+        let admission = view.deployment(self.deployment).admission(account.party);
+        let could_have_earlier = admission.is_some_and(|it| it.since.round < round);
+        News {
+            round,
+            earlier: Vec::from_iter(could_have_earlier.then(|| round - 1)),
+            ..News::default()
+        }
+    }
+
+    fn first_window(&self, round: u64) -> Window {
+        Window {
             round,
             ..Window::first(self.deployment)
-        };
-        self.archive.news(window, account.clone()).await
+        }
     }
 }
