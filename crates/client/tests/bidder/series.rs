@@ -88,6 +88,7 @@ fn a_floor_spares_a_load_and_revives_none_of_its_terms() {
         assert_eq!(post(&shipper, load(7, 100, Some(900))).await, Fate::Saved);
         assert_saved(shipper.withdraw_all(0).await).await;
         exchange.admin.close(WINDOW).await;
+        shipper.await_listing(1).await;
         let listed = shipper.auctions(1, Interest::All).await;
         let mut auctions = listed.iter().map(|it| *it.0);
         let auction = auctions.find(|it| shipper.load_of(1, *it).is_some());

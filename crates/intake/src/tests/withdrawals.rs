@@ -199,7 +199,8 @@ fn a_party_has_no_more_sheets_of_last_resort_than_it_can_have_rows() {
         ..Series::default()
     };
     let sheet = summary(&bench, newcomer.number, None, true, last_resort);
-    assert_eq!(fill(&mut Usage::default(), &sheet, &bench), 5);
+    // Its bids, and the loads that may rest for one posting a window.
+    assert_eq!(fill(&mut Usage::default(), &sheet, &bench), 4 + 16);
 }
 
 fn summary(
