@@ -39,5 +39,13 @@ Devices of 8ac24a05 still read the record, where the new key passes for a device
 
 **Cost.** A thief who has the code can now replace it first. Before, it could remove the owner's devices again and again, so the remedy is the same: the administrators revoke the parties.
 A *lost* code cannot be replaced while P125 holds, since a stolen device could then do the same.
+To the ledger, an owner without the code looks just like a thief with a device, and neither can sign for the code.
+
+| way out | what it would give away |
+| --- | --- |
+| Administrators pass a motion, a device signs the new record, and the old code can veto for some weeks | Administrators with one stolen device take the account from an owner who does not look in time. P125 would have to say so |
+| A second code, made beforehand | Nothing, but it is no better than a second copy of the first |
+
+The first needs a pending record in the ledger, a clock for it, and a warning on every device. It is not built.
 
 **Tests.** `accounts::tests::new_codes` (protocol), `a_replaced_recovery_code_opens_nothing_and_the_devices_go_on` (cli), and the phone's `trading.test.js`.

@@ -16,3 +16,6 @@ After two quotas were signed and lost with their disks, the operators show no sh
 - an entry in which a party asks for its sheets below a range to be sealed, and seals for each such request. A party may ask at will, so the log needs a bound on those, and the quota would again hold only for so many losses;
 - lists that count only with their sheets. Today a list has only ids, so a cheater could name a sheet that nobody can count;
 - draws that begin anew, which workers and clients of protocol 12 take for clashes.
+
+**A floor does not mend it.** A new process could [withdraw all that is below its range](../2300-a-sheet-can-replace-a-series.md), and sign again what it sees. But a sheet of another device may be saved between its reading and its floor, and would be lost though it was called saved.
+An exact mend has two steps. A first sheet makes operators refuse receipts below it. The process then reads from those that gave it a receipt, and a second sheet names what stays and begins the draws anew.
