@@ -648,6 +648,8 @@ mod tests {
             previous: Digest::ZERO,
             auctions: AUCTIONS,
             shards: Digest::ZERO,
+            branch: None,
+            closed: None,
         };
         let answer = Answer {
             question: Interest::NamingMe.name(),

@@ -2,7 +2,10 @@
 //!
 //! It proves nothing about the window. That may have had awards, and whoever read them in time holds them.
 
-use crate::quorum_rpc::{Answers, QuorumRpc};
+use crate::{
+    quorum_rpc::{Answers, QuorumRpc},
+    subscription::Subscription,
+};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Roster, Shard, Window};
 use bulkhead_protocol::{
@@ -10,17 +13,21 @@ use bulkhead_protocol::{
     record::LOSS_PROBE,
     timing,
 };
-use std::{future::pending, sync::Arc};
+use std::sync::Arc;
 
 /// Ends only if a quorum say that the shard's record is lost.
 pub(crate) async fn until_lost(
     host: &Host,
     rpc: &Arc<QuorumRpc<Reply>>,
     roster: &Roster,
+    subscription: &Subscription,
     shard: Shard,
 ) {
+    // Without a disaster, some honest operator has every record.
     if roster.lineage().genesis_of(shard.window).is_none() {
-        return pending().await;
+        subscription
+            .until(|it| shard.window < it.first_since_disaster)
+            .await;
     }
     // By then most readers have what they came for.
     host.sleep(timing::HEDGE).await;
@@ -41,8 +48,10 @@ impl crate::Client {
     /// Whether a refounding has lost the record with all that this party sent in an agreed window. Another of its
     /// folders may then have sent anything there.
     pub async fn are_sheets_lost(&self, window: Window) -> bool {
-        let is_of_ancestor = self.roster().lineage().genesis_of(window).is_some();
-        if !is_of_ancestor || window < self.welcome().since {
+        let calendar = self.0.subscription.until(|_| true).await;
+        let can_be_lost = window < calendar.first_since_disaster
+            || self.roster().lineage().genesis_of(window).is_some();
+        if !can_be_lost || window < self.welcome().since {
             return false;
         }
         let shard = self.intake_shard(window);

@@ -432,6 +432,8 @@ mod tests {
             previous: Digest::ZERO,
             auctions: 0,
             shards: Digest::ZERO,
+            branch: None,
+            closed: None,
         };
         Published {
             head: Certificate {

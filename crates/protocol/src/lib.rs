@@ -32,10 +32,12 @@ pub mod feed;
 pub mod filter;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
+mod flagged;
 pub mod folder;
 pub mod genesis;
 #[cfg(test)]
 mod golden;
+pub mod inbox;
 pub mod incarnation;
 pub mod input_schema;
 pub mod later_key;
@@ -54,6 +56,7 @@ pub mod release;
 pub mod resting;
 pub mod result_view;
 pub mod results;
+pub mod resumption;
 pub mod roster;
 pub mod seal;
 pub mod series;

@@ -438,6 +438,8 @@ mod tests {
                     previous: Digest::ZERO,
                     auctions: 0,
                     shards: Digest::ZERO,
+                    branch: None,
+                    closed: None,
                 },
                 signatures: Vec::new(),
             },

@@ -4,16 +4,15 @@
 
 mod checkpoints;
 mod consensus_epochs;
-mod disaster;
 mod disowning;
 mod extracts;
 mod first_raise;
+mod inboxes;
 mod key_change;
 mod later_keys;
 mod lines;
 mod loads;
 mod mirror;
-mod missed_seeds;
 mod one_close;
 mod open_rounds;
 mod plans;
@@ -22,6 +21,7 @@ mod receipts;
 mod refounding;
 mod resharding;
 mod resting_terms;
+mod resumption;
 mod rosters;
 mod seats;
 mod tails;

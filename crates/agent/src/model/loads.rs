@@ -222,12 +222,6 @@ impl Load {
             Ending::Retired => expired("the rule is retired"),
             Ending::NewVersion => expired("a new version of the rule has begun; post it again"),
             Ending::Revoked => expired("the exchange has revoked this party"),
-            Ending::Lost => (
-                LoadState::Unknown,
-                Some(
-                    "the operators have lost its terms, and maybe the results of its last auction",
-                ),
-            ),
             Ending::Refused(RowRefusal::Stale) => refused(
                 "its reference had just ended, or may have; look at that load, and post it again if you mean to",
             ),

@@ -18,6 +18,9 @@ pub struct Results {
     /// True if the operators have lost these results in a disaster. The proof and the auctions are then empty, **but there may have been awards**.
     #[serde(default)]
     lost: bool,
+    /// When the stage closed by the operators' clocks, in milliseconds since 1970. Rounds from before format 13 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed_ms: Option<u64>,
     proof: Proof,
     /// Those in which this party bid, is a parameter, gets an output or is named by a public output or an abort, in this stage or an earlier one; or all, with `--all`.
     pub auctions: Vec<AuctionResult>,
@@ -75,6 +78,11 @@ impl Results {
             round,
             stage,
             lost: false,
+            closed_ms: published
+                .head
+                .statement
+                .closed
+                .map(|it| it.unix_micros / 1_000),
             proof,
             auctions,
         })
@@ -85,6 +93,7 @@ impl Results {
             round,
             stage,
             lost: true,
+            closed_ms: None,
             proof: Proof::default(),
             auctions: Vec::new(),
         }

@@ -289,8 +289,9 @@ fn assert_stays_revoked(options: &str, is_of_previous_release: bool) {
     }
     let _running = share(&agent);
     assert_eq!(status(), 401, "the revoked token works");
-    assert_eq!(agent.ask("POST /v1/tokens/leaves/resume", "").0, 200);
-    assert_eq!(status(), 200);
+    // A hard link to a journal has had the revocation too, so nothing is left to resume.
+    let expected = if options == "-l" { (404, 401) } else { (200, 200) };
+    assert_eq!((agent.ask("POST /v1/tokens/leaves/resume", "").0, status()), expected);
 }
 
 #[test]

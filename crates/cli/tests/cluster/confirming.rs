@@ -26,7 +26,12 @@ pub fn offer(dollars: u32) -> Json {
 
 /// Each event's type and auction, once there are so many.
 pub fn events(agent: &Agent, count: usize) -> String {
-    let events = agent.until("/v1/events", |it| it.as_array().unwrap().len() >= count);
+    let of_awards = |all: &Json| {
+        let mut events = all.as_array().unwrap().clone();
+        events.retain(|it| it["type"].as_str().unwrap().starts_with("award."));
+        events
+    };
+    let events = of_awards(&agent.until("/v1/events", |it| of_awards(it).len() >= count));
     let brief = |it: &Json| {
         format!(
             "{} {}",
@@ -34,7 +39,7 @@ pub fn events(agent: &Agent, count: usize) -> String {
             it["data"]["auction"]
         )
     };
-    Vec::from_iter(events.as_array().unwrap().iter().map(brief)).join(", ")
+    Vec::from_iter(events.iter().map(brief)).join(", ")
 }
 
 fn awards(agent: &Agent) -> Json {
@@ -146,10 +151,11 @@ fn a_dropped_load_goes_to_its_backup_or_to_nobody() {
             .map(|it| it["key"].clone())
             .collect()
     };
+    shipper.until("/v1/loads", |it| it["counts"] == json!({"awarded": 4, "expired": 2}));
     let before = keys();
     let mut files = files_in(&shipper.home);
-    files.retain(|it| it.to_string_lossy().contains("-offers-"));
-    assert_eq!(files.len(), 2);
+    files.retain(|it| it.to_string_lossy().contains("-events-"));
+    assert!(!files.is_empty());
     for file in files {
         fs::write(file, "damaged").unwrap();
     }

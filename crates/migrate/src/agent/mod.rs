@@ -32,8 +32,13 @@ pub fn import_folder(
     deployment: &str,
 ) -> Result<()> {
     use bulkhead_host::{Runtime, Threads};
-    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-    runtime.block_on(import(&runtime.host(folder), folder, first_key, deployment))
+    let work = || {
+        let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+        runtime.block_on(import(&runtime.host(folder), folder, first_key, deployment))
+    };
+    // The caller's thread may belong to another runtime.
+    let outcome = std::thread::scope(|scope| scope.spawn(work).join());
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Call it before an agent starts on this disk, and hold its lock. `deployment` is the name in the folder's settings.

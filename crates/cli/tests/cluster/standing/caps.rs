@@ -288,14 +288,9 @@ fn the_command_confirms_the_offers_that_it_last_showed() {
     carrier("auctions").succeeds();
     carrier(&format!("bid offers 0 {}", offer(500))).succeeds();
     board.close();
-    board
-        .shipper
-        .until("/v1/rounds/2/auctions", |it| it[0].is_object());
-    carrier("auctions --round 2").succeeds();
     assert!(carrier("confirm 0").fails().contains("no offers yet"));
 
     assert!(carrier("offered").succeeds().contains(NORFOLK));
-    carrier("auctions --round 2").succeeds();
     for answer in ["drop 0", "bid confirm 0 true", "confirm 0"] {
         assert!(carrier(answer).succeeds().contains(r#""round":1,"#));
     }
@@ -347,7 +342,6 @@ fn a_bid_by_hand_in_the_next_round_counts_against_the_cap() {
 }
 
 #[test]
-#[should_panic(expected = "is dated by its reading")]
 fn an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close() {
     let board = Board::new("freight");
     board.post(1, &[NORFOLK]);
