@@ -290,8 +290,15 @@ fn assert_stays_revoked(options: &str, is_of_previous_release: bool) {
     let _running = share(&agent);
     assert_eq!(status(), 401, "the revoked token works");
     // A hard link to a journal has had the revocation too, so nothing is left to resume.
-    let expected = if options == "-l" { (404, 401) } else { (200, 200) };
-    assert_eq!((agent.ask("POST /v1/tokens/leaves/resume", "").0, status()), expected);
+    let expected = if options == "-l" {
+        (404, 401)
+    } else {
+        (200, 200)
+    };
+    assert_eq!(
+        (agent.ask("POST /v1/tokens/leaves/resume", "").0, status()),
+        expected
+    );
 }
 
 #[test]
@@ -316,7 +323,7 @@ fn silent_connections_close_no_colleagues_stream() {
     let agent = without_a_cluster(home.path());
     let _running = share(&agent);
     let colleague = Colleague::new(&agent, "desk", true);
-    let mut stream = colleague.curl("GET /v1/awards/stream", &["-N", "-D", "-"]);
+    let mut stream = colleague.curl("GET /v1/awards/stream?after=0", &["-N", "-D", "-"]);
     await_head(&mut stream, "HTTP/1.1 200");
 
     let address = colleague.url().replace("https://", "");

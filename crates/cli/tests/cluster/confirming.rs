@@ -151,7 +151,9 @@ fn a_dropped_load_goes_to_its_backup_or_to_nobody() {
             .map(|it| it["key"].clone())
             .collect()
     };
-    shipper.until("/v1/loads", |it| it["counts"] == json!({"awarded": 4, "expired": 2}));
+    shipper.until("/v1/loads", |it| {
+        it["counts"] == json!({"awarded": 4, "expired": 2})
+    });
     let before = keys();
     let mut files = files_in(&shipper.home);
     files.retain(|it| it.to_string_lossy().contains("-events-"));

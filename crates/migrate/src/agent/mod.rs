@@ -32,11 +32,10 @@ pub fn import_folder(
     deployment: &str,
 ) -> Result<()> {
     use bulkhead_host::{Runtime, Threads};
-    let work = || {
-        let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-        runtime.block_on(import(&runtime.host(folder), folder, first_key, deployment))
-    };
-    // The caller's thread may belong to another runtime.
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+    let work =
+        move || runtime.block_on(import(&runtime.host(folder), folder, first_key, deployment));
+    // The caller may be on another runtime's thread, which must not start this one.
     let outcome = std::thread::scope(|scope| scope.spawn(work).join());
     outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
