@@ -112,6 +112,7 @@ impl Bidder {
             replaced: Vec::new(),
             began: Vec::new(),
             runs: Vec::from_iter(update.runs.iter().map(|(id, run)| (*id, (*run).into()))),
+            lost_in: update.lost.last().copied(),
         };
         for news in &update.news {
             let ended = self.ended_loads(news).await?;
@@ -156,6 +157,10 @@ impl Bidder {
         let mut busy = RangeSet::new();
         if let Some(rounds) = update.unchained.as_ref().filter(|it| !it.is_empty()) {
             busy.insert(*rounds.start()..rounds.end().saturating_add(1));
+        }
+        // A listing's news has the awards of the round before.
+        for round in &update.lost {
+            busy.insert(round - 1..round + 1);
         }
         for news in &update.news {
             let may_be_award = |it: &&load::End| {

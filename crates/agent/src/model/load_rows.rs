@@ -336,6 +336,9 @@ impl Request {
                     );
                     continue;
                 }
+            } else if let Some(doubt) = loads.doubt_by_loss(&row.reference, &self.intent.again) {
+                let message = format!("nothing was sent: {doubt}");
+                return Err(Problem::new(Kind::Conflict, message));
             } else if let Some(load) = loads.get(&row.reference, unlisted) {
                 let is_undone = self.intent.is_single && load.state.is_live();
                 match load.effect_of_posting(&self.intent.again) {

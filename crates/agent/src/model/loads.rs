@@ -130,12 +130,16 @@ pub struct Listings {
     pub began: Vec<Load>,
     /// The latest runs of those that began earlier, by id.
     pub runs: Vec<(u64, Run)>,
+    /// The last of those rounds whose ends a disaster has lost. `began` then has every live load.
+    pub lost_in: Option<u64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Loads {
     /// The last round whose listing has been read.
     pub listed: u64,
+    /// The last round whose ends were lost before this folder had read them.
+    lost_in: Option<u64>,
     /// The latest under each reference.
     latest: BTreeMap<Reference, Load>,
     /// Of every load that the party has had, by id.
@@ -316,7 +320,23 @@ impl Loads {
             }
             self.references.insert(id, reference);
         }
-        for load in listings.ended.into_iter().chain(listings.began) {
+        for load in listings.ended {
+            self.put(load);
+        }
+        if let Some(round) = listings.lost_in {
+            self.lost_in = Some(round);
+            let still_live = BTreeSet::from_iter(listings.began.iter().map(|it| it.id));
+            let is_gone = |load: &&Load| load.state.is_live() && !still_live.contains(&load.id);
+            for load in Vec::from_iter(self.latest.values().filter(is_gone).cloned()) {
+                self.put(Load {
+                    state: LoadState::Unknown,
+                    reason: Some("the operators have lost the record of its end".into()),
+                    ended_in: Some(round),
+                    ..load
+                });
+            }
+        }
+        for load in listings.began {
             self.put(load);
         }
         for (id, run) in listings.runs {
@@ -333,6 +353,18 @@ impl Loads {
                 LoadState::Waiting
             };
         }
+    }
+
+    /// Why a reference that seems free is posted only on the owner's word, which is 0 among the ids of `again`.
+    pub fn doubt_by_loss(&self, reference: &Reference, again: &BTreeSet<u64>) -> Option<String> {
+        let round = self.lost_in.filter(|_| !again.contains(&0))?;
+        let is_known = |load: &Load| !load.state.is_unsold() || load.ended_in > Some(round);
+        (!self.latest.get(reference).is_some_and(is_known)).then(|| {
+            format!(
+                "the operators have lost how your loads ended in round {round}; \
+                 if {reference} was not awarded or cancelled then, give `again=0`"
+            )
+        })
     }
 
     /// Takes a load as it is now.
@@ -457,5 +489,37 @@ impl Loads {
             ..draft.load.clone()
         };
         self.drafts.values().filter(is_like).map(unknown).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_lost_ends_no_reference_is_taken_for_free_unasked() {
+        let live = |id: u64| Load {
+            id: Some(id),
+            ..Load::new(id.into(), "lane".into(), Value::Null, Span::default())
+        };
+        let listings = |round, began, lost_in| Listings {
+            round,
+            ended: Vec::new(),
+            replaced: Vec::new(),
+            began,
+            runs: Vec::new(),
+            lost_in,
+        };
+        let mut loads = Loads::default();
+        let no_word = BTreeSet::new();
+        loads.take_in(listings(1, vec![live(1), live(2)], None));
+        assert_eq!(loads.doubt_by_loss(&3.into(), &no_word), None);
+
+        loads.take_in(listings(9, vec![live(2)], Some(4)));
+        let states = Vec::from_iter(loads.all(&UnlistedRows::new()).map(|it| it.state));
+        assert_eq!(states, [LoadState::Unknown, LoadState::Waiting]);
+        assert_eq!(loads.doubt_by_loss(&2.into(), &no_word), None);
+        assert!(loads.doubt_by_loss(&3.into(), &no_word).is_some());
+        assert_eq!(loads.doubt_by_loss(&3.into(), &[0].into()), None);
     }
 }
