@@ -3,7 +3,8 @@
 
 A load's miles are its reference, so the carrier's results show which loads were awarded, whatever a shipper believes.
 Every state that any folder has shown is held against those, and so is all that each folder says in the end. Shippers send
-old orders again, as one would whose backup has forgotten them. One is switched off as soon as its loads are saved. Exits with 1 if a promise is broken, and then keeps its folder.
+old orders again, as one would whose backup has forgotten them. One is switched off as soon as its loads are saved.
+Exits with 1 if a promise is broken, and then keeps its folder.
 """
 import itertools
 import json
