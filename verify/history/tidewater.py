@@ -66,14 +66,17 @@ class Round:
         self.workload = workload
         self.breaches: list[str] = []
         self.loads = read_rows(workload / "auctions.csv")
-        self.loads += [{"round": "0", "auction": "0", "shipper": party, "miles": "1"} for party in (REVOKED, FULL_POSTER)]
-        # A load's number in the workload is its reference. The documents say which number it is then listed under.
-        self.loads.sort(key=lambda load: (oracle.number(load["shipper"]), int(load["auction"])))
-        self.numbers = {load["auction"]: str(number) for number, load in enumerate(self.loads[:-2])}
+        self.loads += [{"round": "0", "auction": party, "shipper": party, "miles": "1"} for party in (REVOKED, FULL_POSTER)]
+        # A load's number in the workload is its reference. No listing shows that, so its miles must tell it from its shipper's others.
+        taken = set()
+        for load in self.loads:
+            while (load["shipper"], load["miles"]) in taken:
+                load["miles"] = str(int(load["miles"]) + 1)
+            taken.add((load["shipper"], load["miles"]))
         self.bids: dict[str, list[Row]] = defaultdict(list)
         for name in FIELDS:
             for row in read_rows(workload / f"{name}.csv"):
-                self.bids[row["party"]].append(row | {"round": "1", "auction": self.numbers[row["auction"]]})
+                self.bids[row["party"]].append(row | {"round": "1"})
         self.shippers = sorted({load["shipper"] for load in self.loads} - {REVOKED, FULL_POSTER})
         self.carriers = sorted(party for party in self.bids if party.startswith("carrier"))
         self.heard: dict[str, list[Json]] = {}
@@ -128,7 +131,7 @@ class Round:
         rows = []
         for load in self.loads:
             if load["shipper"] == party:
-                given = terms.get(self.numbers[load["auction"]], {})
+                given = terms.get(load["auction"], {})
                 cells = {f"terms.{field}": given.get(field, "") for field in FIELDS["terms"]}
                 rows.append({"reference": load["auction"], "miles": load["miles"]} | cells)
         self.save(party, "post-file", self.file(party, "loads", rows))
@@ -174,10 +177,17 @@ class Round:
         self.fail(FULL_BIDDER, *offer)
         self.save(FULL_BIDDER, "withdraw", "offers", auction)
 
-    def check_listing(self) -> None:
-        listed = [line["parameters"] for line in self.lines(self.carriers[0], "auctions")]
-        posted = [{"shipper": load["shipper"], "miles": int(load["miles"])} for load in self.loads]
-        self.demand(listed == posted, f"the {len(listed)} auctions are not the {len(posted)} postings")
+    def follow_listing(self) -> None:
+        """Gives the loads and their bids the numbers that they are listed under."""
+        listed = [(line["parameters"]["shipper"], line["parameters"]["miles"]) for line in self.lines(self.carriers[0], "auctions")]
+        posted = {(load["shipper"], int(load["miles"])): load for load in self.loads}
+        self.demand(sorted(listed) == sorted(posted), f"the {len(listed)} auctions are not the {len(posted)} loads")
+        shippers = [oracle.number(shipper) for shipper, _ in listed]
+        self.demand(shippers == sorted(shippers), "the loads are not listed in order of their shippers")
+        self.loads = [posted[it] for it in listed if it in posted]
+        numbers = {load["auction"]: str(number) for number, load in enumerate(self.loads)}
+        for party, bids in self.bids.items():
+            self.bids[party] = [bid | {"auction": numbers[bid["auction"]]} for bid in bids if bid["auction"] in numbers]
 
     def hear(self, party: str) -> None:
         self.heard[party] = self.lines(party, "results", *["--all"] * (party == self.carriers[0]))
@@ -240,7 +250,7 @@ class Round:
             self.each(self.shippers[1::2], self.post)
             self.post_too_much()
             site.bulkhead("admin", "close", "lane", "--round", 0)
-            self.check_listing()
+            self.follow_listing()
             self.each(self.carriers + self.shippers, self.bid)
             self.withdraw_at_the_quota()
             site.bulkhead("admin", "close", "lane", "--round", 1)
