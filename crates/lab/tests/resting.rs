@@ -277,7 +277,8 @@ fn the_audit_finds_any_change_to_terms_ends_or_news() {
     let (record, _) = play(0, scenario, async |_| {}).audits.remove(0);
     record.check_loads(&engine).unwrap();
 
-    let changes: [(&str, fn(&mut Record)); 9] = [
+    type Change = fn(&mut Record);
+    let changes: [(&str, Change); 9] = [
         ("other terms", |it| drop(it.loads.resting.0.pop())),
         ("other terms", |it| {
             edit_terms(&mut it.loads, |load| load.changes ^= 1)

@@ -147,7 +147,7 @@ impl Exchange {
                     value: self
                         .workload
                         .json(row)
-                        .filter(|_| !is_fickle || turn % 5 > 0),
+                        .filter(|_| !is_fickle || !turn.is_multiple_of(5)),
                 });
             }
         }
