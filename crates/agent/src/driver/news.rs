@@ -158,9 +158,8 @@ impl Bidder {
             busy.insert(*rounds.start()..rounds.end().saturating_add(1));
         }
         for news in &update.news {
-            let may_be_award = |it: &&load::End| {
-                matches!(it.ending, Ending::Awarded(_) | Ending::Ran | Ending::Lost)
-            };
+            let may_be_award =
+                |it: &&load::End| matches!(it.ending, Ending::Awarded(_) | Ending::Ran);
             let runs = news
                 .ends
                 .iter()

@@ -217,6 +217,8 @@ mod tests {
             previous: Digest::ZERO,
             auctions: 0,
             shards: Digest::of(name, &()),
+            branch: None,
+            closed: None,
         }
     }
 

@@ -304,6 +304,8 @@ fn published_windows(
                 previous,
                 auctions,
                 shards: tree(shards).root(),
+                branch: None,
+                closed: None,
             };
             previous = head.link();
             windows.insert(window, (head, shards.clone()));

@@ -33,8 +33,6 @@ pub enum Ending {
     NewVersion,
     /// Its poster's admission has been revoked.
     Revoked,
-    /// The operators have lost its terms, and maybe the results of its last auction.
-    Lost,
     /// It never became live, and any load that had its reference goes on.
     Refused(RowRefusal),
 }
@@ -86,6 +84,13 @@ pub struct News {
     pub ends: Vec<End>,
     /// By rising id.
     pub wins: Vec<Win>,
+}
+
+impl News {
+    /// No listing makes such news.
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty() && self.wins.is_empty()
+    }
 }
 
 /// The head of a party's news, which form a skip list.

@@ -463,6 +463,8 @@ mod tests {
                 previous: Digest::ZERO,
                 auctions,
                 shards: Digest::ZERO,
+                branch: None,
+                closed: None,
             },
             signatures: (0..signers).map(sign).collect(),
         }

@@ -134,18 +134,6 @@ impl Deployment {
         self.finish_listing(listing);
     }
 
-    /// After a disaster, which has taken the loads' terms. This round goes without runs.
-    pub(in crate::ledger) fn lose_loads_from(&mut self, round: u64) {
-        if self.program.form.poster.is_none() {
-            return;
-        }
-        self.loads.reports = Arc::default();
-        self.loads.rounds.retain(|of, _| *of < round);
-        let mut listing = self.begin_listing(round);
-        listing.end_where(|_| Some(Ending::Lost));
-        self.finish_listing(listing);
-    }
-
     fn begin_listing(&mut self, round: u64) -> Listing {
         Listing {
             round,
@@ -325,7 +313,12 @@ impl Deployment {
             round,
             stage: 0,
         });
-        close != Time::NEVER && close > time
+        if close != Time::NEVER {
+            return close > time;
+        }
+        // With closes by hand, it closes after the latest window that is agreed.
+        let latest = self.first_open().previous(self.program.form.stages);
+        latest.and_then(|it| self.closed_at(it)) > Some(time)
     }
 
     /// `shares` has the [share of runs](Self::share_of_runs) of each party that has sent rows.

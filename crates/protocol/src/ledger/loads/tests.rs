@@ -573,19 +573,3 @@ fn a_row_needs_a_reference_a_round_to_run_in_and_news_that_exists() {
         assert_eq!(refusal(&ledger, party(1), 0, &[good]), None);
     }
 }
-
-#[test]
-fn no_load_outlasts_the_terms_that_a_refounding_voids() {
-    let mut old = postable(1, None);
-    agree(&mut old, 0);
-    submit(&mut old, shard(0, 0), &[posting(1, 7, 1, Some(3))]);
-    list(&mut old, 1, vec![load(2, 4)]).unwrap();
-    assert_eq!(old.deployments()[1].auctions(1), [load(1, 3), load(2, 4)]);
-
-    let mut new = refounded(&old, &[0, 1]);
-    assert_eq!(new.deployments()[1].auctions(1), [load(2, 4)]);
-    assert_eq!(fates(&new, 1), [(1, 7, Ended(Ending::Lost))]);
-    agree(&mut new, 1);
-    submit(&mut new, shard(1, 0), &[posting(1, 7, 1, Some(3))]);
-    assert_eq!(fates(&new, 2), [(1, 7, Listed(0))]);
-}
