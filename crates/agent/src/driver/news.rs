@@ -163,9 +163,8 @@ impl Bidder {
             busy.insert(round - 1..round + 1);
         }
         for news in &update.news {
-            let may_be_award = |it: &&load::End| {
-                matches!(it.ending, Ending::Awarded(_) | Ending::Ran | Ending::Lost)
-            };
+            let may_be_award =
+                |it: &&load::End| matches!(it.ending, Ending::Awarded(_) | Ending::Ran);
             let runs = news
                 .ends
                 .iter()

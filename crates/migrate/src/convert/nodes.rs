@@ -33,6 +33,7 @@ pub fn vault(old: journals::Vault, genesis: SignedGenesis) -> VaultContents {
         worker_rooms: old.worker_rooms,
         served: old.served,
         closed: old.closed,
+        inboxes: Vec::new(),
     }
 }
 
@@ -104,6 +105,7 @@ pub fn seal(old: old::seal::Seal) -> Seal {
         incarnation: old.incarnation,
         moves: old.moves,
         book: same(&old.book),
+        clock: None,
     }
 }
 

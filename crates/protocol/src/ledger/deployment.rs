@@ -3,6 +3,7 @@
 mod circuits;
 mod cut_rounds;
 mod refounding;
+mod resuming;
 mod retirement;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
@@ -17,7 +18,7 @@ use crate::{
     limits::Capacity,
     motion::{Program, Schedule, Serials, Successor},
     party_seal::PartySeals,
-    seal::Seal,
+    seal::{Seal, median_clock},
     shards::ShardPlan,
     stock::{Continuation, Continuations},
 };
@@ -77,6 +78,7 @@ pub struct Deployment {
     first_remembered: Window,
     first_open: Window,
     first_future_round: u64,
+    first_since_disaster: Window,
     /// For each operator, the first round that was not open when it last replaced a node's folder.
     replaced_before: BTreeMap<OperatorId, u64>,
     last_round: Option<u64>,
@@ -129,6 +131,7 @@ impl Deployment {
             first_remembered: Window::first(id),
             first_open: Window::first(id),
             first_future_round: OPEN_ROUNDS,
+            first_since_disaster: Window::first(id),
             replaced_before: BTreeMap::new(),
             last_round: None,
             successor: None,
@@ -332,6 +335,15 @@ impl Deployment {
     pub fn listed_ahead_max(&self, capacity: Capacity) -> u64 {
         let factor = LISTED_AHEAD_FACTOR.max(2 * u64::from(self.next_sharding().count()));
         capacity.auctions.saturating_mul(factor)
+    }
+
+    /// When the last shard of an agreed window closed, by the operators' clocks. `None` once the window is forgotten.
+    pub fn closed_at(&self, window: Window) -> Option<Time> {
+        if self.stand(window) != WindowState::Agreed {
+            return None;
+        }
+        let shards = self.sharding(window.round).shards_of(window);
+        shards.map(|it| median_clock(self.seals(it))).max()?
     }
 
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {

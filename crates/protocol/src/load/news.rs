@@ -33,8 +33,6 @@ pub enum Ending {
     NewVersion,
     /// Its poster's admission has been revoked.
     Revoked,
-    /// The operators have lost its terms, and maybe the results of its last auction.
-    Lost,
     /// It never became live, and any load that had its reference goes on.
     Refused(RowRefusal),
 }
