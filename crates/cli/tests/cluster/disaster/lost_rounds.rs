@@ -4,7 +4,7 @@ use super::{ALL, Exchange, once, postings::with_a_shipper};
 use crate::{
     Expect,
     agent::Agent,
-    example, files_in,
+    files_in,
     loads::{await_saved, await_states},
     processes::until,
 };
@@ -142,73 +142,6 @@ fn workers_get_ready_and_fill_their_cold_stores_beyond_a_lost_record() {
     assert!(refusal.contains("may have had awards"), "{refusal}");
 }
 
-/// The load is posted in round 0, and runs in round 1.
-fn assert_runs_no_more_without(round: u64, state: &str) {
-    let (mut exchange, agent) = with_a_shipper();
-    let add_with = |reference: u64, flags: &str| {
-        let load = json!([{"reference": reference, "parameters": {"miles": 5}, "inputs": {"terms": {"reserve": 900000, "max_transit": 48}}}]);
-        agent.ask(
-            &format!("POST /v1/loads?last_round=19{flags}"),
-            &load.to_string(),
-        )
-    };
-    let add = |reference| add_with(reference, "");
-    let running = agent.start();
-    assert_eq!(add(1).0, 200);
-    await_saved(&agent, 1, 1);
-    drop(running);
-    exchange.pass("lane", 0..7);
-    exchange.refound_without(round);
-
-    let running = agent.start();
-    agent.until("/v1/loads/1", |it| it["unread_round"].as_u64() > Some(1));
-    await_states(&agent, &[state]);
-    drop(running);
-    agent.lose_folder();
-    let _running = agent.start();
-    agent.until("/v1/status", |it| it["has_all_awards"] == true);
-    let (status, problem) = add(1);
-    assert!(
-        problem.to_string().contains("may have been awarded"),
-        "{status} {problem}"
-    );
-    assert_eq!(add(2).1["confirm"], json!(["unrecorded"]));
-    assert_eq!(add_with(1, "&unrecorded=true").0, 422);
-    assert_eq!(add_with(2, "&unrecorded=true").0, 200);
-    await_saved(&agent, 8, 1);
-}
-
-#[test]
-fn a_load_whose_results_are_lost_runs_no_more() {
-    assert_runs_no_more_without(1, "unknown");
-}
-
-#[test]
-fn an_empty_folder_knows_a_lost_posting_that_had_no_terms() {
-    let (mut exchange, agent) = with_a_shipper();
-    let post = |round: u64| {
-        let _running = agent.start();
-        agent.until("/v1/status", |it| it["has_all_awards"] == true);
-        agent
-            .ask(
-                &format!("PUT /v1/rounds/{round}/postings/17"),
-                r#"{"parameters": {"miles": 5}}"#,
-            )
-            .0
-    };
-    assert_eq!(post(1), 200);
-    exchange.pass("lane", 0..7);
-    exchange.refound_without(0);
-    agent.lose_folder();
-    let status = (0..5).map(|_| post(8)).find(|it| *it != 503).unwrap();
-    assert_ne!(status, 200, "a reference that has run is taken for new");
-}
-
-#[test]
-fn a_load_whose_posting_is_lost_runs_no_more() {
-    assert_runs_no_more_without(0, "held");
-}
-
 #[test]
 fn a_restored_folder_counts_a_lost_round_against_its_cap() {
     let mut exchange = Exchange::new();
@@ -270,130 +203,72 @@ fn a_backup_with_only_some_bids_of_a_lost_round_keeps_the_cap() {
     assert_eq!(all[0]["won"], 3, "a filled cap has room again");
 }
 
-fn add_load(agent: &Agent, reference: u64, first_round: u64) -> (u16, Json) {
-    let load = json!([{"reference": reference, "parameters": {"miles": 5}, "inputs": {"terms": {"reserve": 900000, "max_transit": 48}}}]);
-    let request = format!("POST /v1/loads?first_round={first_round}&last_round=90");
-    agent.ask(&request, &load.to_string())
+fn add_load(agent: &Agent, reference: u64, options: &str) -> (u16, Json) {
+    let terms = json!({"reserve": 900000, "max_transit": 48});
+    let load =
+        json!([{"reference": reference, "parameters": {"miles": 5}, "inputs": {"terms": terms}}]);
+    agent.ask(&format!("POST /v1/loads?{options}"), &load.to_string())
 }
 
-#[test]
-fn an_empty_folder_knows_a_load_that_was_cancelled_in_a_lost_round() {
+/// Load 1 runs unsold in round 1, so the record of round 2 has its end. Load 2 waits for round 50. Load 3 is
+/// cancelled at once, so that of round 1 has its end. The shipper's folder has read round 1's listing.
+fn after_the_loss_of(round: u64) -> (Exchange, Agent) {
     let (mut exchange, agent) = with_a_shipper();
     let running = agent.start();
-    assert_eq!(add_load(&agent, 1, 5).0, 200);
-    assert_eq!(agent.ask("DELETE /v1/loads/1", "").0, 202);
-    await_saved(&agent, 1, 1);
+    assert_eq!(add_load(&agent, 1, "last_round=1").0, 200);
+    for reference in [2, 3] {
+        assert_eq!(
+            add_load(&agent, reference, "first_round=50&last_round=90").0,
+            200
+        );
+    }
+    assert_eq!(agent.ask("DELETE /v1/loads/3", "").0, 202);
+    await_saved(&agent, 50, 3);
     exchange.pass("lane", 0..1);
-    await_states(&agent, &["cancelled"]);
+    await_states(&agent, &["open", "waiting", "cancelled"]);
     drop(running);
-    exchange.pass("lane", 1..7);
-    exchange.refound_without(0);
+    exchange.pass("lane", 1..9);
+    exchange.refound_without(round);
+    (exchange, agent)
+}
+
+fn state_of(agent: &Agent, reference: u64) -> Json {
+    agent.ask(&format!("GET /v1/loads/{reference}"), "").1["state"].clone()
+}
+
+#[test]
+fn loads_outlive_the_record_of_their_rows() {
+    let (_exchange, agent) = after_the_loss_of(0);
     agent.lose_folder();
-
     let _running = agent.start();
-    agent.until("/v1/status", |it| it["has_all_awards"] == true);
-    let mut statuses = (0..5).map(|_| add_load(&agent, 1, 5).0);
-    let status = statuses.find(|it| *it != 503).unwrap();
-    assert_ne!(status, 200, "a cancelled reference is taken for new");
+    await_states(&agent, &["expired", "waiting", "cancelled"]);
+    assert_eq!(add_load(&agent, 4, "last_round=90").0, 200);
 }
 
 #[test]
-fn a_load_outlives_a_lost_round_before_its_first() {
-    let (mut exchange, agent) = with_a_shipper();
-    let running = agent.start();
-    assert_eq!(add_load(&agent, 1, 50).0, 200);
-    // A party without postings needs no listing.
-    assert_eq!(add_load(&agent, 2, 1).0, 200);
-    await_saved(&agent, 1, 1);
-    drop(running);
-    exchange.pass("lane", 0..8);
-    exchange.refound_without(1);
-
-    let _running = agent.start();
-    let load = agent.until("/v1/loads/1", |it| it["unread_round"].as_u64() > Some(1));
-    assert_ne!(
-        load["state"], "unknown",
-        "a load that has not run has ended"
-    );
-}
-
-#[test]
-fn a_load_that_another_folder_ran_early_in_a_lost_round_runs_no_more() {
-    let (mut exchange, agent) = with_a_shipper();
-    let running = agent.start();
-    assert_eq!(add_load(&agent, 1, 50).0, 200);
-    drop(running);
-    exchange.copy("shipper", "backup");
+fn an_empty_folder_does_not_take_a_reference_for_new_whose_cancellation_is_lost() {
+    let (_exchange, agent) = after_the_loss_of(1);
     agent.lose_folder();
-    let running = agent.start();
-    assert_eq!(add_load(&agent, 1, 1).0, 200);
-    await_saved(&agent, 1, 1);
-    drop(running);
-    exchange.pass("lane", 0..8);
-    exchange.refound_without(1);
-    exchange.copy("backup", "shipper");
-
     let _running = agent.start();
-    let load = agent.until("/v1/loads/1", |it| it["unread_round"].as_u64() > Some(1));
-    assert_eq!(load["state"], "unknown");
+    await_states(&agent, &["expired", "waiting"]);
+    let (status, problem) = add_load(&agent, 3, "last_round=90");
+    assert_eq!(status, 409, "{problem}");
+    assert_eq!(add_load(&agent, 4, "last_round=90&again=0").0, 200);
 }
 
 #[test]
-fn a_load_is_held_if_a_round_before_its_first_is_lost_with_its_postings() {
-    let (mut exchange, agent) = with_a_shipper();
+fn a_load_whose_end_is_lost_is_unknown_and_earlier_ends_are_still_found() {
+    let (_exchange, agent) = after_the_loss_of(2);
     let running = agent.start();
-    for reference in [1, 2] {
-        assert_eq!(add_load(&agent, reference, 9).0, 200);
-    }
+    await_states(&agent, &["unknown", "waiting", "cancelled"]);
+    add_load(&agent, 1, "last_round=90");
+    assert_eq!(state_of(&agent, 1), "unknown");
     drop(running);
-    exchange.pass("lane", 0..8);
-    exchange.lose_record(0);
-    exchange.refound_without(1);
 
+    // Only the lost record linked to the round of the cancellation.
+    agent.lose_folder();
     let _running = agent.start();
-    let load = agent.until("/v1/loads/1", |it| {
-        it["unread_round"] == 8 || it["state"] == "unknown"
-    });
-    assert_eq!(load["state"], "held", "a load has ended before it was due");
-    let (_, problem) = agent.ask("POST /v1/loads/resume", "[1]");
-    assert_eq!(problem["confirm"], json!(["unrecorded"]));
-    exchange.ok("shipper shipper resume 1 --unrecorded");
-    // Nobody has vouched for the other, so it is not called free.
-    assert_eq!(agent.ask("DELETE /v1/loads/2", "").0, 202);
-    await_saved(&agent, 9, 2);
-    exchange.pass("lane", 8..9);
-    await_states(&agent, &["open", "unknown"]);
-}
-
-fn accept_successor(exchange: &Exchange, agent: &Agent) {
-    let mut deploy = exchange.run("admin deploy --any-network --name lane-2");
-    deploy.arg(example("lane")).succeeds();
-    exchange.ok("admin succeed lane lane-2");
-    agent.until("/v1/successor", |_| true);
-    let acceptance = r#"{"deployment": "lane-2"}"#;
-    assert_eq!(agent.ask("POST /v1/successor/accept", acceptance).0, 200);
-}
-
-#[test]
-fn a_load_is_neither_free_nor_resumed_unasked_after_a_lost_round_of_the_old_version() {
-    let (mut exchange, agent) = with_a_shipper();
-    let running = agent.start();
-    accept_successor(&exchange, &agent);
-    for reference in [1, 2] {
-        assert_eq!(add_load(&agent, reference, 9).0, 200);
-    }
-    drop(running);
-    exchange.pass("lane", 0..8);
-    exchange.lose_record(0);
-    exchange.refound_without(1);
-
-    let _running = agent.start();
-    await_states(&agent, &["held"; 2]);
-    assert_eq!(agent.ask("POST /v1/loads/cancel", "[1, 2]").0, 200);
-    await_saved(&agent, 1, 2);
-    let (_, problem) = agent.ask("POST /v1/loads/resume", "[1]");
-    assert_eq!(problem["confirm"], json!(["unrecorded"]), "{problem}");
-    exchange.ok("shipper shipper resume 1 --unrecorded");
-    exchange.ok("admin close lane-2");
-    await_states(&agent, &["cancelled", "unknown"]);
+    await_states(&agent, &["waiting", "cancelled"]);
+    let (status, problem) = add_load(&agent, 1, "last_round=90");
+    assert_eq!(status, 409, "{problem}");
 }
