@@ -143,7 +143,7 @@ test("a shipper's day, from the form to the backup", async (context) => {
   await type("#posting-form", { reserve: "240", max_transit: "36\n" });
   await see("dialog", "Your reserve is $240.00.");
   await press("Yes, send it");
-  await see("#posting .outcome", "Posting 1 is saved, and runs in round 2.");
+  await see("#posting .outcome", "Load 1 is saved");
 
   await upload([
     "\ufeffReference,Customer,Origin,Destination,Distance,Pickup,Equipment,Weight,Terms Reserve,Terms Max Transit",
@@ -151,24 +151,24 @@ test("a shipper's day, from the form to the backup", async (context) => {
     ",,,,,,,,,",
     '3,Acme,"Dallas, TX","Laredo, TX",430,3/2/2099,flatbed,18000,$1.00,24',
   ]);
-  await see("#posting h2", "3 postings");
+  await see("#posting h2", "3 loads");
   // The form no longer suggests a reference that the file has used.
   await page.waitForFunction(() => document.querySelector("[name=reference]").value === "4");
   await press("Cancel 2");
-  await press("Cancel the posting");
-  await see("#posting tbody", "Cancelled");
+  await press("Cancel the load");
+  await see("#posting tbody", "To be cancelled");
   await press("Change 1");
-  assert.equal(await page.inputValue("#posting-form [name=max_transit]"), "36");
-  await type("#posting-form", { reserve: "$2,400\n" });
+  await type("#posting-form", { reserve: "$2,400", max_transit: "36\n" });
   await see("dialog", "Your reserve is $2,400.00. Your others come to about");
   await press("Send it anyway");
-  await see("#posting tbody tr", /Norfolk, VA.*\$2,400\.00.*saved/);
+  await see("#posting .outcome", "Load 1 is saved");
+  await see("#posting tbody tr", /Norfolk, VA.*Saved/);
   await fitsAPhone(visit, "postings");
 
   // A change that is too late does not become a second load.
   await press("Change 3");
   await close();
-  await see("#posting .outcome", "Posting 3 has been listed, and can no longer be changed.");
+  await see("#posting .outcome", "Load 3 has no further round, and can no longer be changed.");
   await see("#posting tbody", "Open as auction");
   await visit.rivalsHaveBid(2);
   await close();
@@ -184,12 +184,10 @@ test("a shipper's day, from the form to the backup", async (context) => {
   const file = readFileSync(await (await downloading).path(), "utf8");
   assert.match(file, /parameters.distance \(miles\),.*outputs.price \(dollars\),.*outputs.backup.transit \(hours\)\n/);
   assert.match(file, new RegExp(`,shipper-0,Alderwick Paper,.*,carrier-\\d,${carrier},`));
-  await press("My postings");
+  await press("My loads");
   await press("Post again 3");
-  await type("#posting-form", { reserve: "1500\n" });
-  await see("dialog", "You have posted this before");
-  await press(/^Post again$/);
-  await see("#posting .outcome", "Posting 3 is saved, and runs in round 4.");
+  await type("#posting-form", { reserve: "1500", max_transit: "24\n" });
+  await see("#posting .outcome", "Load 3 is saved");
 });
 
 test("a carrier bids on a phone", async (context) => {
@@ -234,9 +232,9 @@ test("a shipper with many loads posts on a phone", async (context) => {
     header,
     ...Array.from({ length: 30 }, (_, it) => `${it + 1},Dallas,Laredo,430,2099-03-02,Van,18000,1500,24`),
   ]);
-  await see("#posting h2", "30 postings");
+  await see("#posting h2", "30 loads");
   await page.reload();
-  await see("#posting h2", "30 postings");
+  await see("#posting h2", "30 loads");
   await page.evaluate(() => scrollTo(0, 0));
   await picture("phone-posting");
   assert.ok(await isInSight(page.locator("#posting-form [name=origin]")), "the form is not on the first screen");
@@ -249,13 +247,13 @@ test("a shipper with many loads posts on a phone", async (context) => {
   };
   await enter("#posting-form", { ...load, weight: 42_000, reserve: "$1,900", max_transit: 36 });
   await button("Post for round 2").click();
-  await see("#posting-form .outcome", "Posting 31 is saved");
+  await see("#posting-form .outcome", "Load 31 is saved");
   assert.ok(await isInSight(page.locator("#posting-form .outcome")));
-  await button("Cancel 14").click();
+  await button("Cancel 24").click();
   await picture("phone-cancel");
-  await answer("Cancel the posting");
-  await see("#posting tbody tr", /^14round.*Cancelled/);
-  await button("Change 13").click();
+  await answer("Cancel the load");
+  await see("#posting tbody tr", /^24.*To be cancelled/);
+  await button("Change 23").click();
   assert.ok(await isInSight(page.locator("#posting-form [name=origin]")));
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
 });

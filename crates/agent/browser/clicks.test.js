@@ -39,8 +39,8 @@ async function shipper(context) {
   await visit.enter("#posting-form", { ...LOAD, ...TERMS });
   await visit.button("Post for round 2").click();
   await visit.answer("Yes, send it");
-  await visit.see("#posting-form .outcome", "Posting 1 is saved");
-  await visit.see("#posting tbody tr", "saved");
+  await visit.see("#posting-form .outcome", "Load 1 is saved");
+  await visit.see("#posting tbody tr", "Saved");
   return visit;
 }
 
@@ -374,57 +374,58 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
 describe("a shipper's clicks", { concurrency: 2 }, () => {
   test("a file that is sent again after the close posts nothing unasked", async (context) => {
     const visit = await shipper(context);
-    const { see, ask, upload, answer, picture } = visit;
+    const { see, ask, upload, offerFile, answer, picture } = visit;
     const file = [POSTINGS, postingRow(2), postingRow(3)];
     await upload(file);
-    await see("#posting h2", "3 postings");
-    await until("all are saved", async () => (await ask("rounds/2/postings")).every((it) => it.status === "saved"));
+    await see("#posting .outcome", "2 of 2 rows saved, with 2 new loads.");
+    await see("#posting h2", "3 loads");
     await closeRound(visit, 1);
-    await upload(file);
-    await see("dialog", /You have posted this before.*Line 2:.*round 2.*Line 3:/);
+    await offerFile(file);
+    await see("dialog", "2 of its rows would replace a load that is live");
     await picture("repost");
     await answer("Go back");
     await see("#posting .outcome", "Nothing was sent.");
-    assert.deepEqual(await ask("rounds/3/postings"), []);
+    assert.deepEqual(await ask("rounds/2/loads"), []);
   });
 
-  test("a cancellation that comes after the close is not called saved", async (context) => {
+  test("a load that is cancelled after the close is not called cancelled", async (context) => {
     const visit = await shipper(context);
-    const { see, ask, upload, answer } = visit;
+    const { see, upload } = visit;
     await closeRound(visit, 1);
     await upload([`${POSTINGS},withdraw`, `${postingRow(1)},TRUE`]);
-    await see("dialog", "reference 1 was posted for round 2, not 3, so this does not cancel it");
-    await answer("Go back");
-    assert.deepEqual(await ask("rounds/3/postings"), []);
+    await see("#posting .fate", "To be cancelled, unless it is awarded first");
+    await closeRound(visit, 2);
+    await see("#posting .fate", /^Awarded/);
   });
 
   test("terms of zero are not posted unasked", async (context) => {
     const { see, upload } = await shipper(context);
     await upload([POSTINGS, postingRow(2, "Dallas", 0)]);
-    await see("dialog", "in reference 2, reserve is 0 dollars");
+    await see("dialog", "in load 2, reserve is 0 dollars");
   });
 
   test("an open change undoes neither a colleague's amendment nor a cancellation", async (context) => {
-    const { see, ask, enter, button } = await shipper(context);
+    const { page, see, ask, enter, button } = await shipper(context);
     await button("Change 1").click();
-    await enter("#posting-form", { weight: 20_000 });
-    await ask("rounds/2/postings/1", "PUT", { parameters: LOAD, inputs: { terms: { ...TERMS, reserve: "1800" } } });
-    await see("#posting tbody tr", /\$1,800\.00.*saved/);
+    // The colleague's terms cannot be put back to ones that the form has kept.
+    assert.equal(await page.inputValue("#posting-form [name=reserve]"), "");
+    await enter("#posting-form", { weight: 20_000, ...TERMS });
+    await ask("loads/1", "PUT", { parameters: { ...LOAD, distance: 500 }, inputs: { terms: TERMS } });
+    await until("the form follows", async () => (await page.inputValue("#posting-form [name=distance]")) === "500");
     await button("Send the change").click();
-    await see("#posting tbody tr", /20,000.*saved/);
-    assert.equal((await ask("rounds/2/postings"))[0].inputs.terms.reserve, "1800.00");
+    await see("#posting tbody tr", /500.*20,000.*Saved/);
 
-    await see("#posting-form", "Post an auction");
+    await see("#posting-form", "Post a load");
     await button("Change 1").click();
-    await ask("rounds/2/postings/1", "DELETE");
-    await see("#posting-form", /Post an auction.*Posting 1 has been cancelled meanwhile/);
+    await ask("loads/1", "DELETE");
+    await see("#posting-form", /Post a load.*Load 1 has been cancelled meanwhile/);
   });
 
-  test("neither a file nor the form replaces a posting unasked", async (context) => {
-    const { see, ask, upload, answer, enter, button, picture } = await shipper(context);
-    const origins = async () => (await ask("rounds/2/postings")).map((it) => it.parameters.origin);
-    await upload([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
-    await see("dialog", /Replace what you have posted.*Line 2:/);
+  test("neither a file nor the form replaces a load unasked", async (context) => {
+    const { see, ask, upload, offerFile, answer, enter, button, picture } = await shipper(context);
+    const origins = async () => (await ask("loads")).loads.map((it) => it.parameters.origin);
+    await offerFile([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
+    await see("dialog", "1 of its rows would replace a load that is live");
     await picture("replace");
     await answer("Go back");
     await enter("#posting-form", { ...LOAD, ...TERMS, origin: "Waco", reference: 1 });
@@ -433,36 +434,35 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await answer("Go back");
     assert.deepEqual(await origins(), ["Dallas, TX"]);
     await upload([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
-    await answer("Replace");
-    await see("#posting h2", "2 postings");
-    assert.deepEqual(await origins(), ["Tulsa", "Dallas"]);
+    await see("#posting h2", "2 loads");
+    assert.deepEqual(await origins(), ["Dallas", "Tulsa"]);
   });
 
   test("a change that is held up does not undo its later cancellation", async (context) => {
     const { page, see, ask, answer, enter, button } = await shipper(context);
     await holdRequests(page, /"PUT"/);
     await button("Change 1").click();
-    await enter("#posting-form", { weight: 20_000 });
+    await enter("#posting-form", { weight: 20_000, ...TERMS });
     await button("Send the change").click();
     await page.waitForFunction(() => window.held > 0);
     await button("Cancel 1").click();
-    await answer("Cancel the posting");
-    await see("#posting tbody", "Cancelled");
+    await answer("Cancel the load");
+    await see("#posting tbody", "To be cancelled");
     await page.evaluate(() => window.release());
-    await see("#failures", "Your posting 1 for round 2");
-    assert.equal((await ask("rounds/2/postings"))[0].withdrawn, true);
+    await see("#failures", "Your load 1");
+    assert.equal((await ask("loads/1")).cancel_requested, true);
   });
 
   test("like loads of two rounds each give their own proof", async (context) => {
     const visit = await shipper(context);
     const { page, see, ask, tab, button, folder } = visit;
     await closeRound(visit, 1);
-    await ask("rounds/3/postings/2", "PUT", { parameters: LOAD, inputs: { terms: TERMS } });
+    await ask("loads/2", "PUT", { parameters: LOAD, inputs: { terms: TERMS } });
     // With no terms neither is awarded, so the two rows look the same.
     const results = [];
     for (const round of [2, 3]) {
-      const [{ outcome }] = await ask(`rounds/${round}/postings`);
-      await ask(`rounds/${round}/bids/terms/${outcome.auction}/0`, "DELETE");
+      const { run: listed } = await ask(`loads/${round - 1}`);
+      await ask(`rounds/${round}/bids/terms/${listed.auction}/0`, "DELETE");
       await closeRound(visit, round);
       await tab("Results");
       await see("#results h2", `Round ${round}`);
@@ -481,7 +481,7 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
   test("awards and their file have the shipper's own reference", async (context) => {
     const visit = await shipper(context);
     const { page, see, ask, tab, button } = visit;
-    await ask("rounds/2/postings/7001", "PUT", { parameters: LOAD, inputs: { terms: TERMS } });
+    await ask("loads/7001", "PUT", { parameters: LOAD, inputs: { terms: TERMS } });
     for (const round of [1, 2]) await closeRound(visit, round);
     await tab("Awards");
     await see("#awards td[data-label='Ref.']", "7001");
@@ -490,19 +490,19 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     assert.match(readFileSync(await (await downloading).path(), "utf8"), /reference.*,7001,/s);
   });
 
-  test("live terms are shown, amended and withdrawn under Auctions", async (context) => {
+  test("live terms are amended and withdrawn under Auctions", async (context) => {
     const visit = await shipper(context);
-    const { see, bid, tab, button, picture } = visit;
+    const { see, bid, tab, button, answer, picture } = visit;
     await closeRound(visit, 1);
     await button("Amend terms 1").click();
-    await see("#panel", /your reference 1.*reserve \$2,000\.00 · max.transit 48 hours.*saved/);
+    await see("#panel", "your reference 1");
     await picture("terms");
-    await bid(null, { reserve: "2100" });
+    await bid(null, { ...TERMS, reserve: "2100" });
+    await answer("Yes, send it");
     await see("#panel .held", /reserve \$2,100\.00 · max.transit 48 hours.*saved/);
     await button("Withdraw").click();
     await see("#panel .held", /withdrawn.*saved/);
-    await tab("My postings");
-    await see("#posting td[data-label=terms]", "none");
+    await tab("My loads");
     await closeRound(visit, 2);
     await see("#posting tbody tr", "winner none");
   });
@@ -520,18 +520,21 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
   });
 
   test("a cancellation is asked about, keeps its row, and can be undone", async (context) => {
-    const { page, see, ask, answer, button } = await shipper(context);
+    const { page, see, ask, answer, enter, button } = await shipper(context);
     await button("Cancel 1").click();
     await answer("Go back");
-    assert.equal((await ask("rounds/2/postings"))[0].withdrawn, false);
+    assert.equal((await ask("loads/1")).cancel_requested, false);
     await button("Cancel 1").click();
-    await answer("Cancel the posting");
-    await see("#posting tbody", "Cancelled");
+    await answer("Cancel the load");
+    await see("#posting tbody", /awarded first\s*Post again/);
     await page.reload();
-    await see("#posting tbody tr", /Dallas, TX.*\$2,000\.00.*Cancelled/);
+    await see("#posting tbody tr", /Dallas, TX.*To be cancelled/);
     await button("Post again 1").click();
+    await enter("#posting-form", TERMS);
     await button("Post for round 2").click();
-    await see("#posting tbody tr", /Dallas, TX.*\$2,000\.00.*saved/);
+    await answer("Yes, send it");
+    await answer("Bring it back");
+    await see("#posting tbody tr", /Dallas, TX.*Saved/);
   });
 
   test("half of the terms, a past pickup and no miles are not posted unasked", async (context) => {
@@ -544,16 +547,15 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await see("dialog", /pickup/);
     await see("dialog", /distance/);
     await answer("Go back");
-    assert.equal((await ask("rounds/2/postings")).length, 1);
+    assert.equal((await ask("loads")).loads.length, 1);
   });
 
-  test("a reference is not suggested again once its posting has left the list", async (context) => {
+  test("a reference is not suggested again, however long ago its load has ended", async (context) => {
     const visit = await shipper(context);
-    const { page, see, ask } = visit;
-    await until("the reference is kept", async () => (await ask("preferences")).lastReference === "1");
+    const { page, see } = visit;
     for (let round = 1; round <= 6; round += 1) await closeRound(visit, round);
     await page.reload();
-    await see("#posting h2", "0 postings");
+    await see("#posting h2", "1 load");
     await page.waitForFunction(() => document.querySelector("[name=reference]").value !== "");
     assert.equal(await page.inputValue("[name=reference]"), "2");
   });
@@ -565,9 +567,10 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     writeFileSync(join(home, "names.json"), JSON.stringify({ "shipper-0": markup }));
     await page.reload();
     await see("#identity", markup);
-    await see("#posting h2", "1 posting");
-    await enter("#posting-form", { ...LOAD, ...TERMS, origin: markup, reference: 2 });
+    await see("#posting h2", "1 load");
+    await enter("#posting-form", { ...LOAD, ...TERMS, origin: markup, reference: `${markup}/2` });
     await button("Post for round 2").click();
+    await visit.answer("Yes, send it");
     await see("#posting tbody", markup);
     await see("#posting-form .outcome", "is saved");
     await closeRound(visit, 1);

@@ -46,12 +46,12 @@ test("a shipper sees to whom its load is offered, and what it wrote stays text",
   const { page, see, tab, close, ask, restart, rivalsHaveBid } = await visitAgain(context, ...options, "--as", "shipper-0");
   const origin = "<img src=x onerror=a()>";
   const parameters = { origin, destination: "=1+1", distance: 300, pickup: "2099-03-01", equipment: "Van", weight: 9000 };
-  await ask("rounds/2/postings/1", "PUT", { parameters, inputs: { terms: { reserve: 5000, max_transit: 99 } } });
+  await ask("loads/1", "PUT", { parameters, inputs: { terms: { reserve: 5000, max_transit: 99 } } });
   await close();
   await close();
   await rivalsHaveBid(2);
   await close();
-  await tab("My postings");
+  await tab("My loads");
   await see("#posting td", /^Offered to \w+ \w+, to confirm$/);
   await restart(...options);
   await tab("To confirm");

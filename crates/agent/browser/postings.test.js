@@ -23,77 +23,90 @@ async function shipper(context, ...options) {
     repeatUntil: page.getByLabel("repeat until"),
     suggests: (reference) =>
       until(`the form suggests ${reference}`, async () => (await page.inputValue("[name=reference]")) === reference),
-    // Opens a round, once so many postings or withdrawals are saved for it.
-    async open(round, count) {
-      const saved = async () => (await ask(`rounds/${round}/postings`)).filter((it) => it.status === "saved");
-      await until(`round ${round} has ${count}`, async () => (await saved()).length === count);
+    async open(round) {
       await close();
-      await until(`round ${round} is listed`, async () => (await saved()).every((it) => it.outcome));
+      await see("#window", `Round ${round}`);
     },
-    async bidOnFirst(round) {
+    async cheapCarrier() {
       const bidder = ["bidder", join(folder, "cheap")];
       const { stdout: key } = await run([...bidder, "init", "--cluster", join(folder, "cluster.toml"), "--deployment", "freight"]);
       await admin("admit", "freight", `carrier-900=${key.trim()}`);
-      return async () => {
-        const [{ outcome }] = await ask(`rounds/${round}/postings`);
-        await run([...bidder, "--round", `${round}`, "bid", "offers", `${outcome.auction}`, JSON.stringify(TRUCK)]);
+      return async (reference) => {
+        await until(`${reference} is open`, async () => (await ask(`loads/${reference}`)).state === "open");
+        const { round, auction } = (await ask(`loads/${reference}`)).run;
+        await run([...bidder, "--round", `${round}`, "bid", "offers", `${auction}`, JSON.stringify(TRUCK)]);
       };
     },
   };
 }
 
-describe("a shipper's postings", { concurrency: 2 }, () => {
-  test("a lasting load keeps its terms, and is not called cancelled while it can be won", async (context) => {
-    const { page, ask, see, button, answer, tab, open, bid, bidOnFirst } = await shipper(context);
-    const win = await bidOnFirst(3);
+describe("a shipper's loads", { concurrency: 2 }, () => {
+  test("a lasting load is not called cancelled while it can be won", async (context) => {
+    const { ask, see, button, answer, open, cheapCarrier } = await shipper(context);
+    const win = await cheapCarrier();
     await ask("loads?first_round=3&last_round=9", "POST", [postingOf(500)]);
-    await open(2, 0);
-    await open(3, 1);
-    await button("Amend terms 500").click();
-    await bid(null, { reserve: 4 });
-    await see("#panel", "This auction is load 500, which would run again with its old terms");
-
-    await tab("My postings");
+    await open(2);
+    await open(3);
+    await button("Amend terms 500").waitFor();
     await button("Cancel 500").click();
     await answer("Cancel the load");
     await see("#posting .fate", "To be cancelled, unless it is awarded first");
-    await win();
-    await open(4, 1);
-    await see("#posting .fate", "Too late to cancel");
-    assert.equal(await page.locator("#posting .fate", { hasText: /^Cancelled|Post again/ }).count(), 0);
+    await win(500);
+    await open(4);
+    await see("#posting .fate", /^Awarded.*carrier-900/);
   });
 
-  test("a file asks before it brings a cancelled posting back, and an awarded one is called so", async (context) => {
-    const { ask, see, button, answer, upload, open, bidOnFirst } = await shipper(context);
-    const win = await bidOnFirst(3);
-    await upload([COLUMNS, rowOf(1), rowOf(2)]);
+  // Finding 2105.
+  test("a file that is sent again in the auction brings back nothing, and has nothing awarded twice", async (context) => {
+    const { ask, see, button, answer, upload, open, cheapCarrier } = await shipper(context);
+    const win = await cheapCarrier();
+    const file = [COLUMNS, rowOf(1), rowOf(2)];
+    await upload(file);
     await button("Cancel 2").click();
-    await answer("Cancel the posting");
-    await see("#posting .fate", /^Cancelled/);
-    await upload([COLUMNS, rowOf(1), rowOf(2), rowOf(3)]);
-    await see("dialog", /You have cancelled this.*Line 3: reference 2 was cancelled/);
-    await answer("Go back");
-
-    await open(2, 2);
-    await ask("rounds/3/postings?repost=true", "POST", [postingOf(1)]);
-    await open(3, 1);
-    await win();
-    await open(4, 0);
-    await see("#posting .fate", "carrier-900");
-    await button("Post again 1").last().click();
-    await button("Post for round 5").click();
-    await see("dialog", /This has been awarded already.*Reference 1 was awarded in round 3/);
-
-    await answer("Post it for a second award");
-    await button("Cancel 1").click();
-    await answer("Cancel the posting");
-    await see("#posting .fate", /^Cancelled\s*Its earlier run stands/);
-    await open(5, 1);
-    await see("#posting .fate", /^Cancelled\s*Its earlier run stands/);
+    await answer("Cancel the load");
+    await see("#posting .fate", /awarded first\s*Post again/);
+    await open(2);
+    await win(1);
+    await upload(file);
+    await see("#posting .outcome", "It passed over 1 load that had ended.");
+    await open(3);
+    await see("#posting .fate", /^Awarded/);
+    assert.deepEqual((await ask("loads")).counts, { awarded: 1, cancelled: 1 });
+    assert.ok((await ask("rounds/3/auctions")).every((it) => it.reference == null));
   });
 
-  test("the form forgets what is over, and a cancelled load runs again as a new one", async (context) => {
-    const { page, ask, see, enter, button, answer, open, repeatUntil, suggests } = await shipper(context);
+  // Finding 2104.
+  test("a cancelled load is posted again on a question, and once that is won, only on a graver one", async (context) => {
+    const { ask, see, enter, button, answer, open, cheapCarrier } = await shipper(context);
+    const win = await cheapCarrier();
+    const postAgain = async (round) => {
+      await button("Post again 7").click();
+      await enter("#posting-form", TERMS);
+      await button(`Post for round ${round}`).click();
+    };
+    await ask("loads", "POST", [postingOf(7)]);
+    await ask("loads/7", "DELETE");
+    await open(2);
+    await see("#posting .fate", /^Cancelled/);
+    await postAgain(3);
+    await answer("Yes, send it");
+    await answer("Bring it back");
+    await see("#posting-form", "Load 7 is saved");
+    await open(3);
+    await win(7);
+    await open(4);
+    await see("#posting .fate", /^Awarded/);
+    await postAgain(5);
+    await see("dialog", "This has been awarded already");
+    await answer("Go back");
+    assert.equal((await ask("loads/7")).state, "awarded");
+    await button("Post for round 5").click();
+    await answer("Tender it again");
+    await see("#posting .fate", /^Saved/);
+  });
+
+  test("the form forgets what is over", async (context) => {
+    const { page, ask, see, enter, button, answer, repeatUntil, suggests } = await shipper(context);
     await ask("loads?first_round=8&last_round=9", "POST", [postingOf(499)]);
     await suggests("500");
     await repeatUntil.first().fill(UNTIL);
@@ -101,58 +114,38 @@ describe("a shipper's postings", { concurrency: 2 }, () => {
     await enter("#posting-form", { ...LANE, ...TERMS });
     await button("Post for round 2").click();
     await answer("Yes, send it");
-    await see("#posting-form", "Posting 500 is saved");
-    await ask("rounds/2/postings/500", "DELETE");
-    await page.getByText("Posting 500 is saved").waitFor({ state: "hidden" });
-
-    await ask(`loads?expires=${new Date(UNTIL).toISOString()}`, "POST", [postingOf(501)]);
-    await button("Cancel 501").waitFor();
-    assert.equal(await button("Change 501").count(), 0);
-    await button("Cancel 501").click();
-    await answer("Cancel the load");
-    await see("#posting .fate", "To be cancelled, unless");
-    await open(2, 2);
-    await button("Post again 501").click();
-    await see("#posting-form", "Load 501 has ended, so this is a new one with the reference 502");
-    await repeatUntil.first().fill(UNTIL);
-    await enter("#posting-form", { reference: 501 });
-    await button("Post until it is awarded").click();
-    await see("#posting-form .bad", "Load 501 has ended as cancelled, and does not run again");
-    await enter("#posting-form", { reference: 502 });
-    await button("Post until it is awarded").click();
-    await open(3, 1);
-    assert.equal((await ask("rounds/3/postings"))[0].reference, 502);
+    await see("#posting-form", "Load 500 is saved");
+    await ask("loads/500", "DELETE");
+    await page.getByText("Load 500 is saved").waitFor({ state: "hidden" });
   });
 
-  test("a file of unsold postings becomes loads, and one beyond the quota is refused before its preview", async (context) => {
-    const { ask, see, button, answer, upload, offerFile, open, admin, repeatUntil } = await shipper(context);
+  test("a file of unsold loads runs again, and one beyond the quota is refused before its preview", async (context) => {
+    const { ask, see, button, upload, offerFile, open, admin, repeatUntil } = await shipper(context);
     await admin("limit", "freight", "shipper-0", "--postings", "2");
-    await ask("rounds/2/postings", "POST", [postingOf(1)]);
-    await open(2, 1);
-    await open(3, 0);
+    await ask("loads", "POST", [postingOf(1)]);
+    await open(2);
+    await open(3);
+    await see("#posting .fate", /^Expired/);
     await button("Send to round 4").waitFor();
     await offerFile([COLUMNS, ...[7, 8, 9].map(rowOf)]);
-    await see("#posting .outcome", /quota of 2 postings for the round has room for 2 more.*Line 4:/);
+    await see("#posting .outcome", /quota of 2 postings/);
 
     await repeatUntil.last().fill(UNTIL);
     await button("Post until they are awarded").waitFor();
     await upload([COLUMNS, rowOf(1)]);
-    await see("dialog", "was not awarded");
-    await answer("Post again");
-    await see("#posting .outcome", "My loads has 1 new load");
+    await see("#posting .outcome", "with 1 new load");
   });
 
-  test("while a round confirms, the next is not called open, and only loads are taken", async (context) => {
-    const { ask, see, button, open, close, repeatUntil } = await shipper(context, "--confirm");
-    await ask("rounds/2/postings", "POST", [postingOf(1)]);
-    await open(2, 1);
-    await see("#posting .fate", /^Listed as auction \d+, after this window$/);
-    assert.ok(await button("Post for round 3 after this window").isDisabled());
-    await repeatUntil.first().fill(UNTIL);
-    assert.ok(await button("Post until it is awarded").isEnabled());
+  test("a load is posted while a round confirms, and is not called open before the next", async (context) => {
+    const { see, enter, button, answer, close } = await shipper(context, "--confirm");
     await close();
-    await see("#posting .fate", /^Open as auction \d+Amend terms$/);
-    assert.ok(await button("Send to round 3").isEnabled());
+    await see("#window", /confirm/i);
+    await enter("#posting-form", { ...LANE, ...TERMS });
+    await button("Post for round 2").click();
+    await answer("Yes, send it");
+    await see("#posting .fate", /^Saved, and waiting/);
+    await close();
+    await see("#posting .fate", /^Open as auction \d+Amend termsCancel$/);
   });
 
   test("a carrier is asked before a file undoes a withdrawal, and a dropped load is not among its gains", async (context) => {

@@ -1,87 +1,59 @@
-// Loads: postings that the agent repeats until they are awarded, expire or are cancelled.
+// The list of a poster's loads, and what has become of each. The agent searches them, so the page holds one page.
 
-/** @import { Load, LoadList, Program, RecordSchema, Status } from "./types.js" */
+/** @import * as api from "./types.js" */
 
 import { call, stringify } from "./api.js";
-import { brief, cellsOf, columnsOf, count, fill, make, refill, show } from "./parts.js";
+import { inWords } from "./fields.js";
+import { brief, cellsOf, columnsOf, count, fill, make, nameOf, refill, sentence, show, withUnits } from "./parts.js";
 import { ask } from "./questions.js";
 import { outcomeBox, saveFile, send } from "./sending.js";
 
-// The status does not tell of a hindrance.
-const RECHECK_MS = 15_000;
 const ROWS_IN_A_PAGE = 14;
 
 const STATES = {
-  waiting: ["wait", "Waiting for its next round"],
+  waiting: ["good", "Saved, and waiting for its round"],
   open: ["good", "Open"],
-  held: ["bad", "Held until you resume it"],
   awarded: ["good", "Awarded"],
   expired: ["faint", "Expired"],
   cancelled: ["faint", "Cancelled"],
+  refused: ["bad", "Refused"],
+  ran: ["faint", "It has run"],
   unknown: ["bad", "It may be awarded: look among your awards"],
+  draft: ["bad", "A draft, until you resume it"],
 };
-const WHY_HELD = "Their terms were changed by hand, or the exchange has lost a round in which they may have been cancelled.";
-export const TO_BE_CANCELLED = "To be cancelled, unless it is awarded first";
+const WHY_DRAFTS = "An earlier release left them in this folder.";
 
-/** @param {Load["state"]} state */
-export const isLive = (state) => ["waiting", "open", "held"].includes(state);
+/** @param {api.Load} load */
+export const isLive = ({ state }) => state === "waiting" || state === "open";
+
+/** @param {string} reference */
+export const pathOfLoad = (reference) => `loads/${encodeURIComponent(reference)}`;
 
 /**
- * Asks first.
- * @param {{reference: Load["reference"], parameters: Load["parameters"] | null}} load
- * @param {RecordSchema} schema
- * @param {HTMLElement} outcome
+ * Whether a change, which counts from the next round on, would still reach one of its auctions.
+ * @param {api.Load} load
+ * @param {number} openRound
  */
-export async function cancelLoad({ reference, parameters }, schema, outcome) {
-  const advice = "It may still be awarded until it shows as cancelled, which takes until the next close.";
-  if (!(await ask(`Cancel load ${reference}?`, [brief(parameters, schema), advice], "Cancel the load"))) return;
-  const what = `The cancellation of your load ${reference}`;
-  await send({ what, outcome, method: "DELETE", path: `loads/${reference}` });
-}
+export const canChange = (load, openRound) =>
+  isLive(load) && !load.cancel_requested && (load.span.last_round ?? Infinity) > openRound;
 
-// The part of a form that makes its postings loads.
-export class SpanFields {
-  /** @type {HTMLInputElement} */
-  #expires = make("input", { type: "datetime-local", max: "9999-01-01T00:00" });
-  /** @type {HTMLInputElement} */
-  #firstRound = make("input", { pattern: "[0-9]+", inputMode: "numeric" });
+/**
+ * What a row's buttons lead to.
+ * @typedef {object} Actions
+ * @property {(load: api.Load) => void} change
+ * @property {(load: api.Load) => void} postAgain
+ * @property {(load: api.Load) => void} cancelling
+ * @property {(run: api.Run) => void} showAuction
+ */
 
-  /** @param {() => void} [onChange] */
-  constructor(onChange) {
-    const oninput = () => {
-      this.#expires.required = this.#firstRound.value !== "";
-      onChange?.();
-    };
-    /** @type {HTMLElement} */
-    this.element = make(
-      "div.fields",
-      { oninput },
-      make("label", "repeat until", this.#expires, make("small", "Leave it empty for one round.")),
-      make("label", "from round", this.#firstRound, make("small", "Leave it empty for the next.")),
-    );
-  }
-
-  clear() {
-    this.#expires.value = this.#firstRound.value = "";
-    this.element.dispatchEvent(new Event("input"));
-  }
-
-  /** @returns {Record<string, string> | null} */
-  get query() {
-    if (this.#expires.value === "") return null;
-    const expires = new Date(this.#expires.value).toISOString();
-    return this.#firstRound.value === "" ? { expires } : { expires, first_round: this.#firstRound.value };
-  }
-}
-
-// The agent searches the loads, so the page holds one page of them.
 export class Loads {
-  #element;
-  #tab;
   #program;
-  #shown = "";
+  #actions;
+  /** @type {api.Status | undefined} */
+  #status;
   #heading = make("h2.grow");
-  #notes = make("div.row");
+  #drafts = make("p.bad", { hidden: true });
+  #doubt = make("p.wait", { hidden: true }, "Not checked with the operators. Another folder of yours may have posted.");
   #search = make("input", { type: "search", placeholder: "Search", ariaLabel: "Search loads" });
   #state = make(
     "select",
@@ -89,7 +61,7 @@ export class Loads {
     ["", ...Object.keys(STATES)].map((value) => make("option", { value }, value || "any state")),
   );
   #rows = make("tbody");
-  #none = make("p.faint", { role: "status" }, "No load matches.");
+  #none = make("p.faint", { role: "status" });
   #previous = make("button", { onclick: () => this.#pages.pop() }, "Previous");
   #next = make("button", { onclick: () => this.#turn() }, "Next");
   #outcome = outcomeBox();
@@ -100,26 +72,31 @@ export class Loads {
    */
   #pages = [];
   #lastReference = "";
+  /**
+   * By round, for the rows that are shown.
+   * @type {Map<number, {auctions: api.AuctionResult[]}[]>}
+   */
+  #results = new Map();
 
   /**
-   * @param {HTMLElement} element
-   * @param {HTMLElement} tab It is shown once there is a load.
-   * @param {Program & {posted_parameters: RecordSchema}} program
+   * @param {api.Program & {posted_parameters: api.RecordSchema}} program
+   * @param {Actions} actions
    */
-  constructor(element, tab, program) {
-    this.#element = element;
-    this.#tab = tab;
+  constructor(program, actions) {
     this.#program = program;
+    this.#actions = actions;
     this.#search.oninput = this.#state.onchange = () => (this.#pages = []);
     const onclick = () => saveFile(`loads.csv?${this.#query()}`, `loads-${program.party}.csv`);
-    const exporting = make("button", { onclick }, "Export to CSV");
+    const exporting = make("button", { onclick }, "Export loads");
     const tools = make("div.row", this.#heading, make("label", this.#state), this.#search, exporting);
     const headings = ["Ref.", ...columnsOf(program.posted_parameters).headings, "Until", "Status"];
     this.#headings = headings.map((it) => make("th", it));
     const table = make("div.scroll", make("table", make("thead", make("tr", this.#headings)), this.#rows));
-    const advice = "Your agent posts each in every second round until it is awarded, as long as the agent runs.";
+    const advice = "The exchange runs a saved load until it is awarded, cancelled or expired. You may go offline.";
     const foot = make("div.row", make("span.faint.grow", advice), this.#previous, this.#next);
-    fill(element, make("div.card", make("div.listing", tools, this.#notes, this.#outcome, table, this.#none, foot)));
+    const notes = [this.#doubt, this.#drafts, this.#outcome];
+    /** @type {HTMLElement} */
+    this.element = make("div.card", make("div.listing", tools, notes, table, this.#none, foot));
   }
 
   #turn() {
@@ -132,78 +109,150 @@ export class Loads {
     return new URLSearchParams(Object.entries(all).filter(([, value]) => value));
   }
 
-  /** @param {Status} status */
-  async follow({ loads_revision: latest }) {
-    const query = this.#query({ before: this.#pages.at(-1), limit: ROWS_IN_A_PAGE + 1 });
-    const revision = `${latest} ${query} ${Math.floor(performance.now() / RECHECK_MS)}`;
-    if (revision === this.#shown) return;
-    /** @type {LoadList} */
-    const { loads: found, counts, hindrance } = await call(`loads?${query}`);
-    this.#shown = revision;
-    const total = Object.values(counts).reduce((sum, it) => sum + it, 0);
-    this.#tab.hidden = total === 0 && this.#element.hidden;
-    fill(this.#tab, "My loads", counts.held > 0 && [" ", make("span.badge", `${show(counts.held)} held`)]);
-    fill(this.#heading, count(total, "load"));
-    const resumeAll = make("button.link.writes", { onclick: () => this.#resumeAll(counts.held) }, "Resume all");
-    fill(
-      this.#notes,
-      hindrance && make("p.bad", `Some could not be posted or withdrawn: ${hindrance}`),
-      counts.held > 0 && make("p.bad", `${count(counts.held, "load")} held. ${WHY_HELD} `, resumeAll),
-    );
-    this.#notes.hidden = !hindrance && !counts.held;
+  /** What the user has asked to see. */
+  get wanted() {
+    return String(this.#query({ before: this.#pages.at(-1), limit: ROWS_IN_A_PAGE + 1 }));
+  }
+
+  /**
+   * Shows what the folder has, without waiting for the operators.
+   * @param {api.Status} status
+   */
+  async refresh(status) {
+    /** @type {api.LoadList} */
+    const { loads: found, counts } = await call(`loads?${this.wanted}&unchecked=true`);
     const loads = found.slice(0, ROWS_IN_A_PAGE);
+    await this.#fetchResults(loads, status.latest_results);
+    this.#status = status;
+    const total = Object.values(counts).reduce((sum, it) => sum + it, 0);
+    fill(this.#heading, count(total, "load"));
+    this.#doubt.hidden = status.cluster === "connected";
+    const resumeAll = make("button.link.writes", { onclick: () => this.#resumeAll(counts.draft) }, "Resume all");
+    if (counts.draft) fill(this.#drafts, `${count(counts.draft, "draft")}. ${WHY_DRAFTS} `, resumeAll);
+    this.#drafts.hidden = !counts.draft;
     this.#lastReference = String(loads.at(-1)?.reference);
     this.#previous.disabled = this.#pages.length === 0;
     this.#next.disabled = found.length === loads.length;
-    this.#none.hidden = loads.length > 0;
+    fill(this.#none, total > 0 ? "No load matches." : "You have posted nothing yet.").hidden = loads.length > 0;
     const rows = loads.map((it) => this.#row(it));
     refill(this.#rows, rows);
   }
 
-  /** @param {Load} load */
+  /**
+   * @param {api.Load[]} loads
+   * @param {api.Window | null} latest The last window that has results.
+   */
+  async #fetchResults(loads, latest) {
+    const rounds = new Set(loads.flatMap(({ run }) => (run && latest && run.round <= latest.round ? [run.round] : [])));
+    for (const round of this.#results.keys()) if (!rounds.has(round)) this.#results.delete(round);
+    for (const round of rounds) {
+      if (this.#results.get(round)?.length === this.#program.stages.length) continue;
+      // A row does without results that this folder lacks.
+      this.#results.set(round, await call(`rounds/${round}/results`).catch(() => []));
+    }
+  }
+
+  /** @param {api.Load} load */
   #row(load) {
-    const { reference, deployment, parameters, span, state, run } = load;
-    const until = span.expires ? new Date(span.expires).toLocaleString() : `round ${span.last_round}`;
+    const { reference, deployment, parameters, span } = load;
+    const until = span.expires ? new Date(span.expires).toLocaleString() : `round\u00a0${span.last_round}`;
     // An earlier version of the rule may have had other parameters.
     const isCurrent = deployment === this.#program.deployment;
-    const name = [make("b", String(reference)), !isCurrent && make("div.faint", `${deployment}: ${show(parameters)}`)];
+    const name = [make("b", reference), !isCurrent && make("div.faint", `${deployment}: ${show(parameters)}`)];
     const contents = [name, ...cellsOf(isCurrent ? parameters : null, this.#program.posted_parameters), until];
-    /** @type {(words: string, onclick: () => void) => HTMLElement} */
-    const action = (words, onclick) =>
-      make("button.link.writes", { ariaLabel: `${words} load ${reference}`, onclick }, words);
-    const resume = state === "held" && action("Resume", () => this.#resume([load]));
-    const cancel = action("Cancel", () => this.#cancel(load));
-    const actions = load.cancel_requested
-      ? make("div.wait", TO_BE_CANCELLED)
-      : make("div.row", resume, cancel);
-    const [tone, words] = STATES[state];
-    const latest = run && make("div.faint", `Last listed in round ${run.round}, as auction ${run.auction}`);
     const cells = contents.map((it) => make("td", it));
-    cells.push(make("td.fate", make(`div.${tone}`, words), latest, isLive(state) && actions));
+    const buttons = make("div.row", this.#buttons(load, isCurrent));
+    cells.push(make("td.fate", this.#fate(load), isCurrent && this.#lastRun(load), buttons));
     cells.forEach((cell, column) => (cell.dataset.label = this.#headings[column].textContent));
     return make("tr", cells);
   }
 
-  /** @param {Load} load */
+  /** @param {api.Load} load */
+  #fate(load) {
+    const { state, run, reason, pending, cancel_requested: isCancelled } = load;
+    if (isCancelled && isLive(load))
+      return make("div.wait", `To be cancelled, unless it is awarded first${pending ? ". That is not saved yet" : ""}`);
+    if (pending) return make("div.wait", "Not saved yet");
+    if (state === "open" && run) {
+      const isAhead = run.round > (this.#status?.window?.round ?? Infinity);
+      if (isAhead) return make("div.wait", `Listed as auction ${run.auction}, after this window`);
+      return this.#takesBids(run) ? make("div.good", `Open as auction ${run.auction}`) : make("div.wait", "Bidding has closed");
+    }
+    const [tone, words] = STATES[state];
+    return [make(`div.${tone}`, words), reason && make("div.faint", sentence(reason))];
+  }
+
+  /** @param {api.Run} run */
+  #takesBids({ round }) {
+    const window = this.#status?.window;
+    return window?.round === round && window.stage === 0;
+  }
+
+  /** @param {api.Load} load */
+  #lastRun({ run }) {
+    const stages = run && this.#results.get(run.round);
+    if (!stages?.length) return false;
+    const own = stages.flatMap((stage) => stage.auctions.filter((it) => it.auction === run?.auction));
+    const guilty = own.find((it) => it.guilty)?.guilty;
+    if (guilty) return make("div.bad", `Aborted: ${guilty} is to blame.`);
+    const outputs = Object.assign({}, ...own.flatMap((result) => [result.public, result.private]));
+    const awaitsAnswer = this.#program.confirming_stage !== null && stages.length < this.#program.stages.length;
+    if (awaitsAnswer && "offered" in outputs)
+      return make("div.wait", outputs.offered ? `Offered to ${nameOf(outputs.offered)}, to confirm` : "Offered to nobody");
+    const given = this.#program.outputs.filter(({ name }) => name in outputs);
+    const lines = given.map(({ name, schema }) =>
+      make("div", make("span.faint", `${inWords(name)} `), show(withUnits(outputs[name], schema))),
+    );
+    return [make("div.faint", `In round ${run?.round}:`), lines];
+  }
+
+  /**
+   * @param {api.Load} load
+   * @param {boolean} isCurrent Whether it is of the version of the rule that the page shows.
+   */
+  #buttons(load, isCurrent) {
+    /** @type {(words: string, onclick: () => void) => HTMLElement} */
+    const button = (words, onclick) =>
+      make("button.link.writes", { ariaLabel: `${words} ${load.reference}`, onclick }, words);
+    const cancel = button("Cancel", () => this.#cancel(load));
+    if (load.state === "draft") return [button("Resume", () => this.#resume([load])), cancel];
+    const mayPost = isCurrent && load.parameters !== null && this.#status?.posting_round != null;
+    if (!isLive(load) || load.cancel_requested) return mayPost && button("Post again", () => this.#actions.postAgain(load));
+    const { run } = load;
+    const inputs = this.#program.inputs.filter((it) => it.with_posting).map((it) => inWords(it.name));
+    const mayAmend = run !== null && this.#takesBids(run) && inputs.length > 0;
+    const mayChange = mayPost && canChange(load, this.#status?.window?.round ?? Infinity);
+    return [
+      mayAmend && button(`Amend ${inputs.join(" and ")}`, () => this.#actions.showAuction(run)),
+      mayChange && button("Change", () => this.#actions.change(load)),
+      cancel,
+    ];
+  }
+
+  /** @param {api.Load} load */
   async #cancel(load) {
-    await cancelLoad(load, this.#program.posted_parameters, this.#outcome);
-    this.#shown = "";
+    const { reference, parameters } = load;
+    const advice = "It may still be awarded until it shows as cancelled, which is when the next round opens.";
+    const paragraphs = [brief(parameters, this.#program.posted_parameters), advice];
+    if (!(await ask(`Cancel load ${reference}?`, paragraphs, "Cancel the load"))) return;
+    this.#actions.cancelling(load);
+    const what = `The cancellation of your load ${reference}`;
+    await send({ what, outcome: this.#outcome, method: "DELETE", path: pathOfLoad(reference) });
   }
 
   /** @param {number} limit */
   async #resumeAll(limit) {
-    const query = { state: "held", limit };
-    const held = await send({ what: "Your held loads", outcome: this.#outcome, method: "GET", path: "loads", query });
-    if (held) await this.#resume(held.loads);
+    const query = { state: "draft", limit };
+    const drafts = await send({ what: "Your drafts", outcome: this.#outcome, method: "GET", path: "loads", query });
+    if (drafts) await this.#resume(drafts.loads);
   }
 
-  /** @param {Load[]} loads */
+  /** @param {api.Load[]} loads */
   async #resume(loads) {
     const which = loads.length === 1 ? `load ${loads[0].reference}` : count(loads.length, "load");
     const advice = "If you have restored this folder, or use another device, resume only what still needs a truck.";
-    if (!(await ask(`Resume ${which}?`, [WHY_HELD, advice], "Resume"))) return;
+    if (!(await ask(`Resume ${which}?`, [WHY_DRAFTS, advice], "Resume"))) return;
     const body = stringify(loads.map((it) => it.reference));
     await send({ what: `Resuming ${which}`, outcome: this.#outcome, method: "POST", path: "loads/resume", body });
-    this.#shown = "";
   }
 }

@@ -5,7 +5,6 @@ import { Awards } from "./awards.js";
 import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
 import { Confirming } from "./confirming.js";
-import { Loads } from "./loads.js";
 import { OwnAccount } from "./own-account.js";
 import { fill, isAnswer, make, names, pips, roundName } from "./parts.js";
 import { Posting } from "./posting.js";
@@ -86,15 +85,14 @@ function tradingViews(needed) {
     showView("bidding");
     board.turnTo(auction);
   };
-  const posting = program.posted_parameters && new Posting(byId("posting"), program, needed, showAuction);
+  const posting = program.posted_parameters && new Posting(byId("posting"), program, showAuction);
   const confirming =
     program.inputs.some((input) => input.mine && isAnswer(program, input)) &&
     new Confirming(byId("confirming"), byId("unconfirmed"), program, needed, () => showView("confirming"));
   tabOf("confirming").hidden = !confirming;
   tabOf("standing").hidden = !standing;
   tabOf("posting").hidden = !posting;
-  const loads = posting && new Loads(byId("loads"), tabOf("loads"), program);
-  return [board, confirming, standing, posting, loads].filter(Boolean);
+  return [board, confirming, standing, posting].filter(Boolean);
 }
 
 function identity(colleague) {

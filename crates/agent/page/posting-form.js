@@ -1,44 +1,70 @@
-// The form for one posting. The agent asks before it replaces another, or posts a reference a second time.
+// The form for one load. It asks before it replaces another, or tenders a reference a second time.
 
-/** @import { Input, Posting, Priced, Program, RecordSchema } from "./types.js" */
+/** @import { Input, Load, LoadContent, LoadList, Priced, Problem, Program, RecordSchema } from "./types.js" */
 
-import { stringify } from "./api.js";
+import { call, stringify } from "./api.js";
 import { Fields, inWords } from "./fields.js";
-import { SpanFields } from "./loads.js";
-import { fill, make, sentence, withCode } from "./parts.js";
-import { prefer, preferences } from "./preferences.js";
+import { canChange, isLive, pathOfLoad } from "./loads.js";
+import { brief, fill, make } from "./parts.js";
 import { ask, checkPrices } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
+import { SpanFields } from "./span-fields.js";
 
-/** @param {Posting} posting */
-const versionOf = ({ round, version }) => `${round} ${version}`;
+const NOT_FOUND = 404;
+
+/**
+ * The last load under a reference, as far as the folder knows.
+ * @param {string} reference
+ * @returns {Promise<Load | null>}
+ */
+const lookUp = (reference) =>
+  call(`${pathOfLoad(reference)}?unchecked=true`).catch((/** @type {Problem} */ problem) => {
+    if (problem.status !== NOT_FOUND) throw problem;
+    return null;
+  });
+
+/**
+ * PO-4712 follows PO-4711. Nothing follows a reference that ends in no number.
+ * @param {string} reference
+ */
+function following(reference) {
+  const [, start, digits] = /^(.*?)(\d+)$/.exec(reference) ?? [];
+  return digits ? start + String(BigInt(digits) + 1n).padStart(digits.length, "0") : "";
+}
+
+/**
+ * What to ask before a load's reference is posted again, and the answer that goes on. Nothing if it went unsold.
+ * @param {Load} load
+ */
+function questionAbout(load) {
+  if (load.state === "cancelled" || (isLive(load) && load.cancel_requested))
+    return ["You have cancelled this load. Bring it back?", "Bring it back"];
+  if (isLive(load)) return ["Replace what you have posted?", "Replace"];
+  if (["awarded", "ran", "unknown"].includes(load.state))
+    return ["This has been awarded already, or may have been. Let it be awarded a second time?", "Tender it again"];
+  return null;
+}
 
 export class PostingForm {
   #program;
   #others;
+  #onSent;
   /** @type {number | null} */
   #round = null;
-  #isEarly = false;
-  /**
-   * The reference of the posting that the form is changing.
-   * @type {string | null}
-   */
+  /** @type {Load | null} */
   #changing = null;
-  /** The highest reference that is known to be used. The list alone forgets it after a few rounds. */
-  #highest = BigInt(/^\d+$/.exec(preferences.lastReference ?? "")?.[0] ?? 0);
+  /** The party's highest reference, once the list has come. */
+  #highest = "";
   #title = make("h2");
-  #reference = make("input", { name: "reference", required: true, pattern: "[0-9]+", inputMode: "numeric" });
+  #reference = make("input", { name: "reference", required: true });
   /** The reference that the form put into its box, unless the user has typed another. */
   #suggested = "";
-  /** Whether that was before the lists had loaded, and nothing has been sent under it. */
-  #isGuess = true;
+  #isLookingUp = false;
   /**
-   * What the form has last said will run, and the version of the withdrawal that this has undone, if any.
-   * @type {{reference: string, words: HTMLElement, undone?: string} | null}
+   * What the form has last said will run. It is shown until that is cancelled.
+   * @type {{reference: string, words: HTMLElement} | null}
    */
   #promised = null;
-  /** @type {Posting[]} */
-  #postings = [];
   #parameters;
   #terms;
   #span = new SpanFields(() => this.#label());
@@ -47,12 +73,14 @@ export class PostingForm {
 
   /**
    * @param {Program & {posted_parameters: RecordSchema}} program
-   * @param {Input[]} inputs Those that are saved with a posting.
+   * @param {Input[]} inputs Those that are saved with a load.
    * @param {(input: Input) => Priced[]} others The values to compare a price with.
+   * @param {(loads: LoadContent[]) => void} onSent
    */
-  constructor(program, inputs, others) {
+  constructor(program, inputs, others, onSent) {
     this.#program = program;
     this.#others = others;
+    this.#onSent = onSent;
     this.#parameters = new Fields(program.posted_parameters);
     this.#terms = inputs.map((input) => ({ input, fields: new Fields(input.schema, { isOptional: true }) }));
     const sections = this.#terms.map(({ input: { name, readers, description }, fields }) => [
@@ -60,7 +88,7 @@ export class PostingForm {
       description && make("p.faint", description),
       make("div.fields", fields.labels),
     ]);
-    const reference = make("label", "reference", this.#reference, make("small", "Any number of your own."));
+    const reference = make("label", "reference", this.#reference, make("small", "Your own name for it, such as PO-4711."));
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
       this.#post();
@@ -77,116 +105,84 @@ export class PostingForm {
       make("div.row", this.#button, make("button", { type: "button", onclick: () => this.#reset() }, "Clear")),
       this.#outcome,
     );
-    this.#suggest();
   }
 
-  /**
-   * @param {number | null} round The first that takes postings, or null if none does.
-   * @param {boolean} isEarly Whether only loads can be sent for it yet.
-   */
-  open(round, isEarly) {
-    const lost = this.#changing;
+  /** @param {number | null} round The first in which a new load can run, or null if none can. */
+  open(round) {
     this.#round = round;
-    this.#isEarly = isEarly;
     this.element.hidden = round === null;
     this.#label();
-    if (lost === null) return;
-    // A change must not become a second auction in the next round.
-    this.#reset();
-    fill(this.#outcome, make("p.wait", `Posting ${lost} has been listed, and can no longer be changed.`));
   }
 
   /**
-   * A file or a colleague may have used the number that the empty form suggests. A filled form keeps its own, so that
-   * sending it again never posts a second auction.
-   * @param {bigint[]} references
+   * Follows what files, other pages and colleagues have done. The form must undo none of it.
+   * @param {number} openRound
    */
-  noteTaken(references) {
-    this.#noteUsed(references.reduce((highest, it) => (it > highest ? it : highest), 0n));
-    const isUnused = this.#isGuess || this.#parameters.isEmpty;
-    this.#isGuess = false;
-    const isFree = this.#reference.value === "" || (this.#reference.value === this.#suggested && isUnused);
+  async refresh(openRound) {
+    /** @type {LoadList} */
+    const { loads } = await call("loads?limit=1&unchecked=true");
+    this.#highest = loads[0]?.reference ?? "0";
+    // A filled form keeps its own reference, so that sending it again never posts a second load.
+    const isFree = this.#reference.value === this.#suggested && (this.#suggested === "" || this.#parameters.isEmpty);
     if (isFree && this.#changing === null) this.#suggest();
+
+    const promised = this.#promised;
+    const posted = promised && (await lookUp(promised.reference));
+    if (promised && (!posted || !isLive(posted) || posted.cancel_requested)) promised.words.remove();
+
+    const changing = this.#changing;
+    const load = changing && (await lookUp(changing.reference));
+    if (changing === null || changing !== this.#changing) return;
+    if (load && canChange(load, openRound)) return this.#parameters.fillUntouched(load.parameters);
+    const isCancelled = load?.cancel_requested || load?.state === "cancelled";
+    this.#reset();
+    const why = isCancelled ? "has been cancelled meanwhile" : "has no further round, and can no longer be changed";
+    fill(this.#outcome, make("p.wait", `Load ${changing.reference} ${why}.`));
   }
 
-  /**
-   * Another page or a colleague may change or cancel the posting that the form is changing. The form must undo neither.
-   * @param {Posting[]} postings
-   */
-  follow(postings) {
-    const promised = postings.find((it) => String(it.reference) === this.#promised?.reference);
-    if (promised?.withdrawn && versionOf(promised) !== this.#promised?.undone) this.#promised?.words.remove();
-    this.#postings = postings;
-    const posting = postings.find((it) => it.round === this.#round && String(it.reference) === this.#changing);
-    if (posting?.withdrawn) {
-      this.#reset();
-      fill(this.#outcome, make("p.wait", `Posting ${posting.reference} has been cancelled meanwhile.`));
-    } else if (posting) {
-      this.#parameters.fillUntouched(posting.parameters);
-      for (const { input, fields } of this.#terms) fields.fillUntouched(posting.inputs[input.name]);
-    }
-  }
-
-  /** @param {Posting} posting One for the round that takes postings. */
-  change(posting) {
-    this.copy(posting);
-    // The row may have been drawn before the close.
-    if (posting.round === this.#round) this.#changing = String(posting.reference);
+  /** @param {Load} load */
+  change(load) {
+    this.copy(load);
+    this.#changing = load;
     this.#label();
   }
 
-  /** @param {Posting} posting */
-  copy(posting) {
-    this.#reset(posting);
+  /** @param {Load} load */
+  copy(load) {
+    this.#reset(load);
     this.#parameters.focus();
+    if (this.#terms.length > 0) fill(this.#outcome, make("p.wait", "What was sealed is not shown. Give it again."));
   }
 
-  /** @param {Posting} posting One of a load that has ended, and whose reference runs no more. */
-  copyAsNew(posting) {
-    this.copy(posting);
-    this.#suggest();
-    const words = `Load ${posting.reference} has ended, so this is a new one with the reference ${this.#suggested}.`;
-    fill(this.#outcome, make("p.wait", words));
-  }
-
-  /** @param {Posting["reference"]} reference Of one that is being cancelled, and that a change must not bring back. */
+  /** @param {string} reference Of one that is being cancelled, and that a change must not bring back. */
   forget(reference) {
-    if (this.#changing === String(reference)) this.#reset();
+    if (this.#changing?.reference === reference) this.#reset();
   }
 
-  /** @param {Posting} [posting] What to fill the form with. */
-  #reset(posting) {
+  /** @param {Load} [load] What to fill the form with. */
+  #reset(load) {
     this.#changing = null;
     this.#suggest();
-    if (posting) this.#reference.value = posting.reference;
-    this.#parameters.value = posting?.parameters;
-    for (const { input, fields } of this.#terms) fields.value = posting?.inputs[input.name];
+    if (load) this.#reference.value = load.reference;
+    this.#parameters.value = load?.parameters;
+    for (const { fields } of this.#terms) fields.value = undefined;
     this.#span.clear();
     fill(this.#outcome);
     this.#label();
   }
 
-  /** @param {bigint} reference */
-  #noteUsed(reference) {
-    if (reference <= this.#highest) return;
-    this.#highest = reference;
-    // If this cannot be kept, the agent only has to ask about a reference that is suggested twice.
-    prefer(() => ({ lastReference: String(this.#highest) })).catch(() => {});
-  }
-
   #suggest() {
-    this.#reference.value = this.#suggested = String(this.#highest + 1n);
+    this.#reference.value = this.#suggested = following(this.#highest);
   }
 
   #label() {
-    const isChange = this.#changing !== null;
-    fill(this.#title, isChange ? `Change posting ${this.#changing}` : "Post an auction");
-    const when = this.#isEarly ? " after this window" : "";
-    const posting = this.#span.query ? "Post until it is awarded" : `Post for round ${this.#round}${when}`;
-    this.#button.toggleAttribute("disabled", this.#isEarly && !this.#span.query);
-    fill(this.#button, isChange ? "Send the change" : posting);
-    this.#span.element.hidden = isChange;
-    this.#reference.readOnly = isChange;
+    const changing = this.#changing;
+    fill(this.#title, changing ? `Change load ${changing.reference}` : "Post a load");
+    const { expires, first_round: round = this.#round } = this.#span.query;
+    const posting = expires ? "Post until it is awarded" : `Post for round ${round}`;
+    fill(this.#button, changing ? "Send the change" : posting);
+    this.#span.element.hidden = changing !== null;
+    this.#reference.readOnly = changing !== null;
   }
 
   #content() {
@@ -212,53 +208,52 @@ export class PostingForm {
   }
 
   /**
-   * @param {bigint} reference
-   * @param {object} content
-   * @param {Record<string, string>} query
+   * The query that posts under a reference, or null if the user does not mean to.
+   * @param {string} reference
    */
-  async #addLoad(reference, content, query) {
-    const body = stringify([{ reference, ...content }]);
-    const what = `Your load ${reference}`;
-    const added = await send({ what, outcome: this.#outcome, method: "POST", path: "loads", query, body });
-    if (!added) return;
-    const [ending] = added.notes;
-    if (ending) return void fill(this.#outcome, make("p.bad", withCode(sentence(ending)), " Use another reference."));
-    this.#noteUsed(reference);
-    if (stringify(this.#content()) === stringify(content)) this.#reset();
-    this.#promise(reference, make("p.good", `Load ${reference} is under My loads. Keep your agent running to post it.`));
+  async #checkReference(reference) {
+    this.#isLookingUp = true;
+    // Without the agent, the request itself fails and says so.
+    const last = await lookUp(reference).catch(() => null);
+    this.#isLookingUp = false;
+    const question = last && questionAbout(last);
+    if (!last || !question) return this.#span.query;
+    const details = `Load ${reference}: ${brief(last.parameters, this.#program.posted_parameters)}`;
+    if (!(await ask(question[0], [details], question[1]))) return null;
+    // The id names this very load, so the answer does not cover a later award.
+    return isLive(last) ? this.#span.query : { ...this.#span.query, again: last.id ?? 0 };
   }
 
   /**
-   * @param {bigint} posted
-   * @param {HTMLElement} words They are shown until it is cancelled.
+   * A changed load keeps its rounds.
+   * @param {Load} load
    */
-  #promise(posted, words) {
-    const reference = String(posted);
-    const undone = this.#postings.find((it) => String(it.reference) === reference && it.withdrawn);
-    this.#promised = { reference, words, undone: undone && versionOf(undone) };
-    fill(this.#outcome, words);
-    this.#outcome.scrollIntoView({ block: "nearest" });
+  #spanOf({ span }) {
+    const isAhead = (span.first_round ?? 0) >= (this.#round ?? 0);
+    const kept = Object.entries({ ...span, first_round: isAhead ? span.first_round : null });
+    return Object.fromEntries(kept.flatMap(([name, value]) => (value === null ? [] : [[name, value]])));
   }
 
   async #post() {
-    this.#isGuess = false;
-    const round = this.#round;
-    const reference = BigInt(this.#reference.value);
+    if (this.#isLookingUp) return;
+    const reference = this.#reference.value.trim();
     const content = this.#content();
     const body = stringify(content);
-    const query = { replace: this.#changing !== null };
-    const span = this.#changing === null && this.#span.query;
+    const changing = this.#changing;
     if (!(await this.#checkTerms(content))) return;
-    if (span) return this.#addLoad(reference, content, span);
-    const what = `Your posting ${reference} for round ${round}`;
-    const path = `rounds/${round}/postings/${reference}`;
-    const sent = await send({ what, outcome: this.#outcome, method: "PUT", path, query, body });
+    const query = changing ? this.#spanOf(changing) : await this.#checkReference(reference);
+    if (!query) return void fill(this.#outcome, make("p.wait", "Nothing was sent."));
+    const what = `Your load ${reference}`;
+    const sent = await send({ what, outcome: this.#outcome, method: "PUT", path: pathOfLoad(reference), query, body });
     if (!sent) return;
-    this.#noteUsed(reference);
+    this.#onSent([content]);
+    if (reference === this.#suggested) this.#highest = reference;
     // The user may have begun the next one.
     if (stringify(this.#content()) === body) this.#reset();
-    const saved = make("p.good", `Posting ${reference} is saved, and runs in round ${round}. You may go offline.`);
-    const pending = make("p.wait", `Posting ${reference} is not saved yet. Keep your agent running until it is.`);
-    this.#promise(reference, sent.status === "saved" ? saved : pending);
+    const saved = make("p.good", `Load ${reference} is saved. You may go offline.`);
+    const pending = make("p.wait", `Load ${reference} is not saved yet. Keep your agent running until it is.`);
+    this.#promised = { reference, words: sent.status === "saved" ? saved : pending };
+    fill(this.#outcome, this.#promised.words);
+    this.#outcome.scrollIntoView({ block: "nearest" });
   }
 }

@@ -11,18 +11,6 @@ const COMPLAINTS_SHOWN = 200;
 const WRONG_VALUE = 422;
 
 /**
- * For each flag that the agent may want confirmed: the question, and the answer that gives it.
- * @type {Record<string, [string, string]>}
- */
-const QUESTIONS = {
-  repost: ["You have posted this before. Post it again?", "Post again"],
-  reaward: ["This has been awarded already, or may yet be. Let it be awarded a second time?", "Post it for a second award"],
-  revive: ["You have cancelled this. Bring it back?", "Bring it back"],
-  unrecorded: ["The exchange has lost a round. Are you sure that this was not awarded or cancelled there?", "I am sure"],
-  replace: ["Replace what you have posted?", "Replace"],
-};
-
-/**
  * @typedef {object} Change
  * @property {string} what Its name at the top of the page, such as "Your bid in round 3, auction 7".
  * @property {HTMLElement} outcome Where its form says what came of it.
@@ -75,10 +63,9 @@ export async function send(change) {
  * @param {string[]} flags
  */
 async function confirm(change, problem, flags) {
-  const only = flags.length === 1 ? flags[0] : "";
-  // None of these may hide behind a harmless question.
-  const grave = ["reaward", "revive", "unrecorded"].find((it) => flags.includes(it));
-  const [question, yes] = QUESTIONS[grave ?? only] ?? ["Is this what you mean?", "Send it anyway"];
+  const [question, yes] = flags.includes("revive")
+    ? ["You have cancelled this. Bring it back?", "Bring it back"]
+    : ["Is this what you mean?", "Send it anyway"];
   const doubts = problem.rows?.length ? complaints(change, problem) : withCode(sentence(problem.error));
   if (await ask(question, [make("b", `${change.what} has not been sent yet.`), doubts], yes)) {
     const given = Object.fromEntries(flags.map((flag) => [flag, true]));

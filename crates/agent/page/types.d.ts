@@ -109,7 +109,7 @@ export interface Auction {
   parameters: Values;
 }
 
-/** A bid or a posting. */
+/** A bid, or a row of a load. */
 export interface Signed {
   version: number | string;
   withdrawn: boolean;
@@ -139,35 +139,38 @@ export interface Board {
   otherBids(input: Input): Priced[];
 }
 
-export interface PostingContent {
+export interface LoadContent {
+  /** Null in a cancellation. */
   parameters: Values | null;
   inputs: Values;
 }
 
-export interface Posting extends Signed, PostingContent {
-  load?: Load["state"];
+/** The last thing that was signed under a reference in one round. */
+export interface LoadRow extends Signed {
+  reference: string;
+}
+
+export interface Run {
   round: number;
-  reference: number | string;
-  earlier: (PostingContent & { withdrawn: boolean }) | null;
-  /** What a withdrawal took back. */
-  cancelled?: PostingContent | null;
-  outcome: { fate: string; auction: number | null } | null;
+  auction: number;
 }
 
 export interface Load {
-  reference: number | string;
+  reference: string;
+  id: number | null;
   deployment: string;
-  parameters: Values;
-  span: { first_round: number | null; last_round: number | null; expires: string | null };
-  state: "waiting" | "open" | "held" | "awarded" | "expired" | "cancelled" | "unknown";
-  run: { round: number; auction: number } | null;
+  parameters: Values | null;
+  span: { first_round: number | null; every: number | null; last_round: number | null; expires: string | null };
+  state: "draft" | "waiting" | "open" | "awarded" | "expired" | "cancelled" | "refused" | "ran" | "unknown";
+  reason: string | null;
+  run: Run | null;
   cancel_requested: boolean;
+  pending: boolean;
 }
 
 export interface LoadList {
   loads: Load[];
   counts: Record<string, number>;
-  hindrance: string | null;
 }
 
 export interface AuctionResult extends Auction {
@@ -267,7 +270,5 @@ export interface KeptSearch {
 
 export interface Preferences {
   hasReadNotice?: boolean;
-  /** The highest that a posting is known to have had. */
-  lastReference?: string;
   searches?: KeptSearch[];
 }

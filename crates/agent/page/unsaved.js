@@ -1,7 +1,7 @@
 // What the agent has signed and the operators have not saved. It is shown over every view until it is saved. If it
 // never is, the user is told, also when the page was closed meanwhile.
 
-/** @import { Bid, Posting, Program, Status, Value, Window } from "./types.js" */
+/** @import { Bid, LoadRow, Program, Status, Value, Window } from "./types.js" */
 
 import { call } from "./api.js";
 import { announceSetbacks } from "./failures.js";
@@ -56,8 +56,7 @@ export class Unsaved {
     let pending = 0;
     for (const round of this.#rounds) {
       let unsettled = await this.#countPending("bid", round);
-      // Postings are signed in the round before their own.
-      if (this.#program.posted_parameters) unsettled += await this.#countPending("posting", round + 1);
+      if (this.#program.posted_parameters) unsettled += await this.#countPending("load", round);
       if (unsettled === 0 && this.#isOver(round, latest)) this.#rounds.delete(round);
       pending += unsettled;
     }
@@ -65,16 +64,16 @@ export class Unsaved {
     this.#pending = pending;
     this.#revision = revision;
     const changes = `${count(pending, "change")}${this.#role ? ` as ${this.#role}` : ""}`;
-    fill(this.#line, `Not saved yet: ${changes}. A bid, posting, withdrawal or answer counts only once it is saved.`);
+    fill(this.#line, `Not saved yet: ${changes}. A bid, load, withdrawal or answer counts only once it is saved.`);
   }
 
   /**
    * It also tells of the list's setbacks.
-   * @param {"bid" | "posting"} noun
+   * @param {"bid" | "load"} noun
    * @param {number} round
    */
   async #countPending(noun, round) {
-    /** @type {(Bid | Posting)[]} */
+    /** @type {(Bid | LoadRow)[]} */
     const list = await this.#get(`rounds/${round}/${noun}s?unchecked=true`);
     announceSetbacks(noun, round, list, this.#role);
     return list.filter((it) => it.status === "pending").length;

@@ -23,11 +23,11 @@ const SAMPLES_SHOWN = 3;
  * @property {Child} [warning]
  * @property {string} template An empty file.
  * @property {string} fileName The template's.
- * @property {"bid" | "posting"} noun
+ * @property {"bid" | "load"} noun
  * @property {(round: number) => string} pathOf
  * @property {(rows: Value[]) => Review} review
- * @property {import("./loads.js").SpanFields} [span] If it is filled in, the rows are loads.
- * @property {(areLoads: boolean) => Record<string, boolean>} [doubts] The flags that are asked for after the preview.
+ * @property {import("./span-fields.js").SpanFields} [span] With it the rows are loads, which are for no round in particular.
+ * @property {(rows: Value[]) => void} [onSent]
  * @property {() => Promise<boolean>} [mayGo] Asked first.
  */
 
@@ -35,7 +35,6 @@ export class Upload {
   #options;
   /** @type {number | null} */
   #round = null;
-  #isEarly = false;
   /** @type {HTMLInputElement} */
   #file = make("input", { type: "file", accept: ".csv,.tsv,.txt", required: true, ariaLabel: "CSV file" });
   #button = make("button");
@@ -69,30 +68,24 @@ export class Upload {
   /**
    * A file that was chosen for one round is not sent to the next. Complaints stay, since they are still to be mended.
    * @param {number | null} round Null if none takes such a file now.
-   * @param {boolean} [isEarly] Whether only loads can be sent for it yet.
    */
-  open(round, isEarly = false) {
+  open(round) {
     const chosen = this.#file.files?.[0];
-    if (!this.#isEarly) {
-      if (chosen) fill(this.#outcome, make("p.wait", `${chosen.name} was not sent before the close.`));
-      this.#file.value = "";
-    }
+    if (chosen) fill(this.#outcome, make("p.wait", `${chosen.name} was not sent before the close.`));
+    this.#file.value = "";
     this.#round = round;
-    this.#isEarly = isEarly;
     this.#label();
     this.#file.hidden = this.#button.hidden = round === null;
     this.element.hidden = round === null && !this.#outcome.hasChildNodes();
   }
 
   #label() {
-    const areLoads = Boolean(this.#options.span?.query);
-    const when = this.#isEarly ? " after this window" : "";
-    fill(this.#button, areLoads ? "Post until they are awarded" : `Send to round ${this.#round}${when}`);
-    this.#button.toggleAttribute("disabled", this.#isEarly && !areLoads);
+    const { expires, first_round: round = this.#round } = this.#options.span?.query ?? {};
+    fill(this.#button, expires ? "Post until they are awarded" : `Send to round ${round}`);
   }
 
   async #submit() {
-    const { noun, pathOf, mayGo, doubts } = this.#options;
+    const { noun, pathOf, mayGo, onSent } = this.#options;
     const round = this.#round;
     const file = this.#file.files?.[0];
     if (round === null || !file || (mayGo && !(await mayGo()))) return;
@@ -100,10 +93,10 @@ export class Upload {
     this.#file.value = "";
     const outcome = this.#outcome;
     const span = this.#options.span?.query;
-    const path = span ? "loads" : pathOf(round);
+    const path = pathOf(round);
     const what = span ? "Your upload of loads" : `Your upload to round ${round}`;
     const change = { what, outcome, method: "POST", path, body: file };
-    const reading = await send({ ...change, query: { ...span, ...doubts?.(Boolean(span)), dry_run: true } });
+    const reading = await send({ ...change, query: span ? { ...span, unusual: true, dry_run: true } : { dry_run: true } });
     if (!reading) return;
     if (round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
     const review = this.#options.review(reading.rows);
@@ -113,9 +106,11 @@ export class Upload {
     if (!sent) return;
     const rows = reading.rows.length;
     if (!span) return fill(outcome, `${count(rows, noun)} signed for round ${round}. The table shows what is saved.`);
+    onSent?.(reading.rows);
     this.#options.span?.clear();
-    const old = rows > sent.new && make("p.wait", `It had ${count(rows - sent.new, "load")} already, which stay as they are.`);
-    fill(outcome, make("p", `My loads has ${count(sent.new, "new load")} of this file. Keep your agent running.`), old);
+    const ended = sent.ended.length > 0 && make("p.wait", `It passed over ${count(sent.ended.length, "load")} that had ended.`);
+    const words = `${show(sent.saved)} of ${count(sent.postings, "row")} saved, with ${count(sent.new, "new load")}.`;
+    fill(outcome, make(sent.status === "saved" ? "p.good" : "p.wait", words), ended);
   }
 
   /**
@@ -132,9 +127,10 @@ export class Upload {
       samples.length > shown.length && `… and ${show(samples.length - shown.length)} more.`,
       ...notes.map((it) => make("span.faint", withCode(it))),
     ];
-    const question = this.#options.span?.query
+    const { expires, first_round: first = round } = this.#options.span?.query ?? {};
+    const question = expires
       ? `Post ${count(rows.length, "load")} until awarded?`
-      : `Send ${count(rows.length, this.#options.noun)} to round ${round}?`;
+      : `Send ${count(rows.length, this.#options.noun)} to round ${first}?`;
     if (!(await ask(question, paragraphs, "Send the file"))) return false;
     if (revived.length === 0) return true;
     const lines = revived.map((it) => make("li", make("b", `Line ${it.row}: `), describe(it)[0]));

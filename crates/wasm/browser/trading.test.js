@@ -38,12 +38,12 @@ test("a broker confirms and drops, finds its award after an absence, posts, remo
 
   await page.getByRole("link", { name: "Act as shipper" }).click();
   const load = { origin: "Reno", destination: "Boise", distance: 420, pickup: "2099-01-01", equipment: "Van", weight: 900 };
-  // The form suggests a reference only once it has the list of postings.
+  // The form suggests a reference only once it has the list of loads.
   await until("the form has a reference", () => page.inputValue("#posting-form [name=reference]"));
   await enter("#posting-form", { ...load, reserve: 1500, max_transit: 24 });
   await button("Post for round 4").click();
   await answer("Yes, send it");
-  await see("#posting .outcome", "Posting 1 is saved");
+  await see("#posting .outcome", "Load 1 is saved");
 
   await tab("Account");
   await page.locator("#account").getByLabel("first").check();

@@ -32,11 +32,11 @@ async function postAndCancelOffline({ page, enter, button, answer, see, proxy })
   await enter("#posting-form", { ...load, reserve: 1500, max_transit: 24 });
   await button("Post for round 1").click();
   await answer("Yes, send it");
-  await see("#posting .outcome", "Posting 1 is saved");
-  await see("#posting td.fate", "saved");
+  await see("#posting .outcome", "Load 1 is saved");
+  await see("#posting td.fate", "Saved");
   proxy.isDown = true;
   await button("Cancel 1").click();
-  await answer("Cancel the posting");
+  await answer("Cancel the load");
   await see("#unsaved", "Not saved yet: 1 change");
 }
 
@@ -64,9 +64,9 @@ test("trucks that are stated offline limit the bids that follow", { timeout }, a
 test("a cancellation that never left is not called saved, and is told of", { timeout }, async (context) => {
   const phone = await phoneOf(context, "shipper");
   await postAndCancelOffline(phone);
-  assert.match(await phone.page.innerText("#posting td.fate"), /To be cancelled/);
+  await phone.see("#posting td.fate", /To be cancelled.*not saved yet/);
   await phone.comeBack(phone.close);
-  await phone.see("#failures", "The withdrawal of your posting 1 of round 1 is refused");
+  await phone.see("#failures", "The cancellation of your load 1 is refused");
 });
 
 test("what is pending in the role that is not shown is sent", { timeout }, async (context) => {
@@ -76,8 +76,8 @@ test("what is pending in the role that is not shown is sent", { timeout }, async
   await postAndCancelOffline(phone);
   await phone.comeBack();
   await phone.see("#identity", "carrier");
-  const listed = () => phone.type("bidder office/shipper --round 1 postings");
-  await until("the office sees the cancellation", async () => /withdraw/i.test(await listed()));
+  const listed = () => phone.type("shipper office/shipper list");
+  await until("the office sees the cancellation", async () => /"cancel_requested":true/.test(await listed()));
   await phone.close();
   await actAsShipper();
   await phone.see("#posting td.fate", /^Cancelled/);
@@ -88,5 +88,5 @@ test("what has failed in the role that is not shown is told of", { timeout }, as
   await phone.page.getByRole("link", { name: "Act as shipper" }).click();
   await postAndCancelOffline(phone);
   await phone.comeBack(phone.close);
-  await phone.see("#failures", "The withdrawal of your posting 1 of round 1, as shipper, is refused");
+  await phone.see("#failures", "The cancellation of your load 1, as shipper, is refused");
 });

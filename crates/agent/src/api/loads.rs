@@ -2,7 +2,10 @@
 
 use super::{Answer, Change, Checking, Naming, ReadBack, Shared, patience, status_of};
 use crate::{
-    driver::{AgentContext, Bidder, ListSource, loads::Posted},
+    driver::{
+        AgentContext, Bidder, ListSource,
+        loads::{Posted, SignedRow},
+    },
     model::{
         bids::BidStatus,
         load_rows::{self, GivenReference, Intent, LoadBody, NewLoad, Request},
@@ -40,6 +43,7 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
         .routes(routes!(change_terms))
         .routes(routes!(cancel_loads))
         .routes(routes!(resume_loads))
+        .routes(routes!(signed_rows))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -254,6 +258,24 @@ async fn export_loads(
     let write = move || spreadsheet::to_csv(&FIRST_COLUMNS, loads.iter().map(Load::cells));
     let file = context.host.compute(write).await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], file))
+}
+
+/// What was signed of this party's loads in a round
+///
+/// It is the last request for each reference, as far as this folder knows. A load does not show one that was refused.
+#[utoipa::path(get, path = "/v1/rounds/{round}/loads", params(("round" = u64, Path), Checking), responses(
+    (status = OK, description = "In order of reference", body = Vec<SignedRow>),
+))]
+async fn signed_rows(
+    State(context): Shared,
+    Path(round): Path<u64>,
+    Query(checking): Query<Checking>,
+) -> Answer<Vec<SignedRow>> {
+    let bidder = context.poster().await?;
+    if matches!(checking.source(), ListSource::Operators) {
+        context.unlisted_rows(true).await?;
+    }
+    Ok(Json(bidder.signed_rows(round).await?))
 }
 
 /// Post, change or cancel many loads

@@ -37,6 +37,21 @@ pub struct Posted {
     ended: Vec<Reference>,
 }
 
+/// A request that posts, changes or cancels one load.
+#[derive(Serialize, ToSchema)]
+pub struct SignedRow {
+    #[schema(value_type = String)]
+    reference: Reference,
+    version: u64,
+    /// Whether it cancels the load.
+    withdrawn: bool,
+    status: BidStatus,
+    reason: Option<String>,
+    /// Set if it is pending, and waiting will not save it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_objected_to: bool,
+}
+
 impl AgentContext {
     pub async fn poster(&self) -> Result<Arc<Bidder>, Problem> {
         let bidder = self.bidder().await?;
@@ -133,6 +148,28 @@ impl Bidder {
         Ok(unlisted)
     }
 
+    pub async fn signed_rows(&self, round: u64) -> Result<Vec<SignedRow>> {
+        let mut rows = self.client.pending_rows(round).await?;
+        self.client.flush().await?;
+        rows.retain(|it| it.window.round == round);
+        rows.sort_by_key(|it| (it.window, it.row.version));
+        let mut latest = std::collections::BTreeMap::new();
+        for pending in rows {
+            let (status, reason) = judge(pending.progress.fate);
+            let objection = pending.progress.objection.filter(|it| it.is_objection());
+            let row = SignedRow {
+                reference: pending.row.reference.clone(),
+                version: pending.row.version,
+                withdrawn: pending.row.offer.is_none(),
+                status,
+                reason: reason.or(objection.map(|it| it.to_string())),
+                is_objected_to: objection.is_some(),
+            };
+            latest.insert(pending.row.reference, row);
+        }
+        Ok(latest.into_values().collect())
+    }
+
     /// What a request would sign, or all that is wrong with it.
     async fn plan(&self, request: &Request) -> Result<Plan, Problem> {
         self.check_admitted()?;
@@ -173,7 +210,15 @@ impl Bidder {
 
     /// Takes the steps of [`Self::post`], but none that signs. Gives its notes.
     pub async fn rehearse(&self, request: &Request) -> Result<Vec<String>, Problem> {
-        Ok(self.plan(request).await?.notes)
+        let mut plan = self.plan(request).await?;
+        let posted = plan.posts.iter().filter(|it| it.load.is_some()).count();
+        if posted > plan.new {
+            let replaced = posted - plan.new;
+            plan.notes.push(format!(
+                "{replaced} of its rows would replace a load that is live"
+            ));
+        }
+        Ok(plan.notes)
     }
 
     /// Terms are bids in a load's auction, which rest there for its later runs.

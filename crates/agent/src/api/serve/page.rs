@@ -52,6 +52,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("rule.js"),
     page_file!("search.js"),
     page_file!("sending.js"),
+    page_file!("span-fields.js"),
     page_file!("standing-form.js"),
     page_file!("standing.js"),
     page_file!("successor.js"),
