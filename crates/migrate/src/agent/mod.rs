@@ -33,7 +33,11 @@ pub fn import_folder(
 ) -> Result<()> {
     use bulkhead_host::{Runtime, Threads};
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-    runtime.block_on(import(&runtime.host(folder), folder, first_key, deployment))
+    let work =
+        move || runtime.block_on(import(&runtime.host(folder), folder, first_key, deployment));
+    // The caller may be on another runtime's thread, which must not start this one.
+    let outcome = std::thread::scope(|scope| scope.spawn(work).join());
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Call it before an agent starts on this disk, and hold its lock. `deployment` is the name in the folder's settings.
