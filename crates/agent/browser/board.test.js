@@ -247,6 +247,7 @@ test("a shipper with many loads posts on a phone", async (context) => {
   };
   await enter("#posting-form", { ...load, weight: 42_000, reserve: "$1,900", max_transit: 36 });
   await button("Post for round 2").click();
+  await answer("Yes, send it");
   await see("#posting-form .outcome", "Load 31 is saved");
   assert.ok(await isInSight(page.locator("#posting-form .outcome")));
   await button("Cancel 24").click();

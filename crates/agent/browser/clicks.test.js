@@ -589,7 +589,7 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
   test("the demo goes on from its folder", async (context) => {
     const visit = await shipper(context);
     await visit.restart();
-    await visit.see("#posting tbody tr", /Dallas, TX.*saved/);
+    await visit.see("#posting tbody tr", /Dallas, TX.*Saved/);
     await closeRound(visit, 1);
     await visit.restart();
     await closeRound(visit, 2);

@@ -52,7 +52,7 @@ test("a shipper sees to whom its load is offered, and what it wrote stays text",
   await rivalsHaveBid(2);
   await close();
   await tab("My loads");
-  await see("#posting td", /^Offered to \w+ \w+, to confirm$/);
+  await see("#posting td div", /^Offered to \w+ \w+, to confirm$/);
   await restart(...options);
   await tab("To confirm");
   await see("#confirming td", origin);
