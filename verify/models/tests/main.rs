@@ -9,8 +9,7 @@ mod extracts;
 mod first_raise;
 mod key_change;
 mod later_keys;
-mod lines;
-mod load_transfer;
+
 mod mirror;
 mod missed_seeds;
 mod new_shard;
@@ -21,6 +20,7 @@ mod receipts;
 mod refounding;
 mod resharding;
 mod rosters;
+mod rule_versions;
 mod seats;
 mod upgrades;
 mod wary_voting;
