@@ -13,9 +13,9 @@ import { outcomeBox, send } from "./sending.js";
  */
 const TONES = { "+": "span.good", "-": "span.bad", "@": "span.faint" };
 const CONSEQUENCES = [
-  "You need not be admitted again. Nothing is bid under the new version until you accept, and you cannot go back.",
-  "What you have saved under the present version stands, and its awards still come. You can no longer change or withdraw it here.",
-  "Standing bids stop, and are not carried over. Neither is anything that the rule remembers from round to round.",
+  "You keep your name, your awards and your round numbers. Nothing is bid under the new version until you accept, and you cannot go back.",
+  "You bid under the present version until the exchange begins the new one. The present one then runs no more, whether or not you have accepted.",
+  "Standing bids and loads end with the present version. Make them again under the new one.",
 ];
 
 /**
@@ -31,6 +31,8 @@ export class Successor {
   #program;
   #tab;
   #isWarning = false;
+  /** @type {string | null} */
+  #shown = null;
 
   /**
    * @param {HTMLElement} element
@@ -50,16 +52,23 @@ export class Successor {
     if (unaccepted) return this.#warnOfOtherRule(unaccepted, colleague === null);
     if (this.#isWarning) this.#banner.hidden = true;
     this.#isWarning = false;
-    if (!successor || !this.#tab.hidden) return;
+    if (successor === this.#shown) return;
+    if (!successor) {
+      this.#shown = null;
+      this.#banner.hidden = true;
+      return fill(this.#element, card("No new version waits for you", make("p", "You have accepted it, or the exchange has taken it back.")));
+    }
     this.#draw(await call("successor"), colleague === null);
+    this.#shown = successor;
+    const hasBegun = successor === this.#program.deployment;
     const onclick = () => {
       this.#tab.click();
       this.#tab.focus();
     };
     fill(
       this.#banner,
-      make("strong", `A new version of the rule is on offer: ${successor}. `),
-      `You still bid under ${this.#program.deployment}. `,
+      make("strong", `A new version of the rule ${hasBegun ? "has begun" : "is on offer"}: ${successor}. `),
+      hasBegun ? "Nothing is sent until it is accepted. " : `You still bid under ${this.#program.deployment}. `,
       make("button.link", { onclick }, "See what changes"),
     );
     this.#banner.hidden = this.#tab.hidden = false;
@@ -118,7 +127,7 @@ export class Successor {
   }
 
   /**
-   * The page loads itself anew once the agent has moved.
+   * The page loads itself anew once the version has begun.
    * @param {string} deployment
    * @param {string} hash
    */

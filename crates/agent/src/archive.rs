@@ -31,6 +31,14 @@ pub struct Archive {
     windows: Mutex<BTreeSet<Window>>,
 }
 
+/// The owner's settings for one version of the rule.
+pub struct VersionFiles {
+    pub standing_bids: PathBuf,
+    pub following: PathBuf,
+    /// Says which rule they are for.
+    pub rule: PathBuf,
+}
+
 impl Archive {
     pub fn open(
         folder: PathBuf,
@@ -106,24 +114,17 @@ impl Archive {
         read(&self.postings_file(round)).await
     }
 
-    /// Standing bids are kept here because they belong to one party in one deployment, as its
-    /// results do.
-    pub fn standing_bids_file(&self) -> PathBuf {
-        self.folder.join("standing-bids.json")
-    }
-
-    pub fn following_file(&self) -> PathBuf {
-        self.folder.join("following.json")
-    }
-
-    /// Says which rule the owner's settings here are for.
-    pub fn rule_file(&self) -> PathBuf {
-        self.folder.join("rule.json")
-    }
-
-    /// It is there once the owner has accepted the rule's next version, and says which that is.
-    pub fn successor_file(&self) -> PathBuf {
-        self.folder.join("successor.json")
+    /// Of the version of the rule that begins with this round.
+    pub fn files_of_version(&self, first_round: u64) -> VersionFiles {
+        let file = |name: &str| match first_round {
+            0 => self.folder.join(format!("{name}.json")),
+            _ => self.folder.join(format!("{name}-from-{first_round}.json")),
+        };
+        VersionFiles {
+            standing_bids: file("standing-bids"),
+            following: file("following"),
+            rule: file("rule"),
+        }
     }
 
     fn file_of(&self, round: u64, name: String) -> PathBuf {

@@ -17,7 +17,7 @@ use crate::{
     program::Description,
     results,
     standing::StandingBids,
-    successor::{MEANT, Upgrade},
+    successor::{self, Upgrade},
     tokens::{Site, TOKENS_FILE, Tokens},
 };
 use anyhow::{Context, Result};
@@ -25,16 +25,15 @@ use axum::http::StatusCode;
 use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, Instant, Window};
+use bulkhead_primitives::{AuctionId, Digest, Instant, Window};
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
-use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
+
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     convert::Infallible,
-    fmt,
     path::{Path, PathBuf},
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -43,9 +42,6 @@ use tokio::sync::{RwLock, watch};
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Between attempts to join a successor that has not admitted this party yet.
-const ADMISSION_RETRY: Duration = Duration::from_secs(10);
 
 /// Whose word a list is. The caller chooses, and the agent never gives one for the other.
 #[derive(Clone, Copy)]
@@ -69,7 +65,7 @@ pub struct AgentContext {
     /// Counts whatever changes a bid's status, and new links, since we may have missed such a thing.
     pub bids_revision: Arc<AtomicU64>,
     pub arrivals: Arrivals,
-    /// Under the latest version of the rule that the owner has accepted.
+    /// Under the version of the earliest round that is open.
     pub bidder: watch::Sender<Option<Arc<Bidder>>>,
     pub awards: Arc<Awards>,
     pub events: Arc<Events>,
@@ -81,27 +77,51 @@ pub struct AgentContext {
     pub site: OnceLock<Site>,
 }
 
-/// What it has once the operators have welcomed it.
+/// What it has once the operators have welcomed it, as one version of the rule sees it.
 pub struct Bidder {
-    pub host: Host,
     pub client: Client,
+    pub description: Arc<Description>,
+    pub standing: Arc<StandingBids>,
+    pub following: Arc<Following>,
+    deployment: Arc<Deployment>,
+}
+
+/// What belongs to one version.
+#[derive(Clone)]
+struct Version {
+    client: Client,
+    description: Arc<Description>,
+    standing: Arc<StandingBids>,
+    following: Arc<Following>,
+}
+
+/// What all versions share.
+pub struct Deployment {
+    pub host: Host,
     pub awards: Arc<Awards>,
     pub loads: Arc<Loads>,
     pub upgrade: Upgrade,
-    pub description: Description,
+    /// Those that have been needed so far, by their digests.
+    versions: tokio::sync::Mutex<BTreeMap<Digest, Version>>,
     pub archive: Archive,
     pub focus: Focus,
     /// The first window whose results the agent is still waiting for. Those of earlier ones are in
     /// the archive, or are fetched when they are asked for.
     pub awaited: watch::Sender<Window>,
     pub start: results::Start,
-    pub standing: StandingBids,
-    pub following: Following,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     pub signing: RwLock<()>,
     pub posting_cache: PostingCache,
     pub listed_profiles: ListedProfiles,
     pub events: Arc<Events>,
+}
+
+impl std::ops::Deref for Bidder {
+    type Target = Deployment;
+
+    fn deref(&self) -> &Deployment {
+        &self.deployment
+    }
 }
 
 /// The agent's stay in one cluster, until that is refounded.
@@ -110,8 +130,7 @@ struct Attendance<'a> {
     config: &'a Config,
     home: &'a Path,
     focus: &'a Focus,
-    /// One for each version of the rule.
-    clients: parking_lot::Mutex<Vec<Client>>,
+    client: OnceLock<Client>,
 }
 
 impl AgentContext {
@@ -147,9 +166,25 @@ impl AgentContext {
 
     /// Waits a little for the welcome, so that a script may be started together with the agent.
     pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
-        if let Ok(meant) = MEANT.try_get() {
-            return Ok(meant);
+        let bidder = self.welcomed().await?;
+        successor::check_meant(&bidder)?;
+        Ok(bidder)
+    }
+
+    /// Under the version of this round.
+    pub async fn bidder_in(&self, round: u64) -> Result<Arc<Bidder>, Problem> {
+        let present = self.welcomed().await?;
+        let bidder = self.host.timeout(TIMEOUT, present.under(round)).await;
+        let bidder = bidder.ok_or_else(Problem::unreachable)??;
+        // Nothing can be signed in a round that is over, so the present version may read any.
+        let is_over = bidder.first_round() < present.first_round();
+        if !is_over || successor::check_meant(&present).is_err() {
+            successor::check_meant(&bidder)?;
         }
+        Ok(bidder)
+    }
+
+    pub async fn welcomed(&self) -> Result<Arc<Bidder>, Problem> {
         let mut bidder = self.bidder.subscribe();
         let welcomed = async { bidder.wait_for(Option::is_some).await.ok()?.clone() };
         if let Some(Some(bidder)) = self.host.timeout(TIMEOUT, welcomed).await {
@@ -184,34 +219,38 @@ impl AgentContext {
                 config: &config,
                 home,
                 focus: &focus,
-                clients: Default::default(),
+                client: OnceLock::new(),
             };
             let Err(error) = attendance.run().await;
-            let needs_new_clients = attendance.end();
+            let needs_new_client = attendance.end();
             // If the owner has removed a device from here, it must hear that this is done.
             if let (Some(Error::KeyReplaced), Some(account)) = (error.downcast_ref(), &self.account)
             {
                 self.bidder.send_replace(None);
                 account.at_rest().await;
             }
-            if !needs_new_clients {
+            if !needs_new_client {
                 return Err(error);
             }
             self.bidder.send_replace(None);
-            self.awards.versions.clear();
+            *self.awards.bidder.lock() = Weak::new();
             self.bids_revision.fetch_add(1, Relaxed);
         }
     }
 
-    /// Gives the successor's name, once the owner has accepted it.
-    async fn serve(&self, bidder: &Arc<Bidder>) -> Result<String> {
-        self.bidder.send_replace(Some(bidder.clone()));
-        tokio::select! {
-            biased;
-            never = bidder.client.keep_time() => match never {},
-            never = bidder.client.stay_ready() => match never {},
-            name = bidder.offer_successor() => Ok(name),
-            Err(error) = bidder.place_standing_bids() => Err(error),
+    /// Bids under each version of the rule in turn, while its rounds are open.
+    async fn serve(&self, mut bidder: Arc<Bidder>) -> Result<Infallible> {
+        loop {
+            *self.awards.bidder.lock() = Arc::downgrade(&bidder);
+            self.bidder.send_replace(Some(bidder.clone()));
+            let round = tokio::select! {
+                biased;
+                round = bidder.await_next_version() => round,
+                Err(error) = bidder.offer_successors() => return Err(error),
+                Err(error) = bidder.follow_postings() => return Err(error),
+                Err(error) = bidder.place_standing_bids() => return Err(error),
+            };
+            bidder = bidder.under(round).await?;
         }
     }
 
@@ -235,119 +274,32 @@ impl AgentContext {
 
 impl Attendance<'_> {
     async fn run(&self) -> Result<Infallible> {
-        let configured = self.join_when_admitted(&self.config.deployment).await?;
-        let (found, others) = mpsc::unbounded();
-        let mut reading = others.map(|it| self.read(it)).buffer_unordered(usize::MAX);
+        let bidder = self.join_when_admitted().await?;
+        let client = &bidder.client;
         tokio::select! {
             biased;
-            outcome = self.read(configured.clone()) => outcome,
-            Some(outcome) = reading.next() => outcome,
-            outcome = self.bid_from(configured.clone()) => outcome,
-            outcome = self.join_others(&configured, found) => outcome,
+            error = self.context.restart_would_help(client, self.home) => Err(error.into()),
+            outcome = end_with_key(client) => outcome,
+            outcome = bidder.follow_results() => outcome,
+            Err(error) = bidder.read_missed_rounds() => Err(error),
+            never = client.keep_time() => match never {},
+            never = client.stay_ready() => match never {},
+            outcome = self.context.serve(bidder.clone()) => outcome,
         }
     }
 
-    /// Says whether new clients can go on, after a refounding or a retired key. Either ends each call
+    /// Says whether a new client can go on, after a refounding or a retired key. Either ends each call
     /// under way with an error of its own, so the first error does not show it.
     fn end(self) -> bool {
-        let clients = self.clients.into_inner();
-        clients
-            .iter()
-            .any(|it| it.is_refounded() || it.may_be_misled())
-    }
-
-    /// Follows one version's results, whether or not the owner bids under it.
-    async fn read(&self, bidder: Arc<Bidder>) -> Result<Infallible> {
-        tokio::select! {
-            biased;
-            error = self.context.restart_would_help(&bidder.client, self.home) => Err(error.into()),
-            outcome = end_with_key(&bidder.client) => outcome,
-            outcome = bidder.follow_results() => outcome,
-            outcome = bidder.follow_postings() => outcome,
-            Err(error) = bidder.read_missed_rounds() => Err(error),
-        }
-    }
-
-    /// Bids under one version of the rule until the owner accepts the next, and then under that.
-    async fn bid_from(&self, mut bidder: Arc<Bidder>) -> Result<Infallible> {
-        loop {
-            bidder.review_acceptance().await?;
-            let name = match bidder.certain_successor()? {
-                Some(name) => name,
-                None => self.context.serve(&bidder).await?,
-            };
-            bidder = self.context.awards.versions.await_named(&name).await;
-        }
-    }
-
-    /// Joins each other version that admits the party, now or later.
-    async fn join_others(
-        &self,
-        configured: &Bidder,
-        found: mpsc::UnboundedSender<Arc<Bidder>>,
-    ) -> Result<Infallible> {
-        let versions = &self.context.awards.versions;
-        let mut accepted = configured.certain_successor()?;
-        while let Some(name) = accepted {
-            let bidder = self.join_when_admitted(&name).await?;
-            accepted = bidder.certain_successor()?;
-            found.unbounded_send(bidder)?;
-        }
-
-        let mut names = BTreeSet::from_iter(configured.client.other_versions().await);
-        let mut unusable = BTreeSet::new();
-        loop {
-            for name in &names {
-                if versions.named(name).is_some() || unusable.contains(name) {
-                    continue;
-                }
-                match self.join(name).await {
-                    Ok(bidder) => {
-                        bidder.cancel_loads_if_before(configured).await?;
-                        found.unbounded_send(bidder)?;
-                    }
-                    Err(error) if matches!(error.downcast_ref(), Some(Error::Unknown)) => {}
-                    // Whatever is wrong with another version's rule, the present one goes on.
-                    Err(error)
-                        if error.is::<Undescribed>()
-                            || matches!(error.downcast_ref(), Some(Error::Program(_))) =>
-                    {
-                        tracing::error!("{name}: {error:#}; it may need a newer release");
-                        unusable.insert(name.clone());
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-            versions.note_complete();
-
-            let attended = versions.so_far();
-            let mut successors = FuturesUnordered::new();
-            for bidder in &attended {
-                successors.push(bidder.await_successor());
-            }
-            let unjoined = loop {
-                match successors.next().await {
-                    Some(name) if versions.named(&name).is_some() || unusable.contains(&name) => {}
-                    Some(name) => break name,
-                    None => std::future::pending().await,
-                }
-            };
-            if names.insert(unjoined) {
-                continue;
-            }
-            // A version that leaves the party out does not tell it of its own successor.
-            let known = names.len();
-            names.extend(configured.client.other_versions().await);
-            if names.len() == known {
-                self.context.host.sleep(ADMISSION_RETRY).await;
-            }
-        }
+        let client = self.client.get();
+        client.is_some_and(|it| it.is_refounded() || it.may_be_misled())
     }
 
     /// The key may be admitted at any time, so this keeps asking.
-    async fn join_when_admitted(&self, name: &str) -> Result<Arc<Bidder>> {
+    async fn join_when_admitted(&self) -> Result<Arc<Bidder>> {
+        let name = &self.config.deployment;
         loop {
-            let outcome = self.join(name).await;
+            let outcome = self.join().await;
             let is_unknown = outcome
                 .as_ref()
                 .is_err_and(|it| matches!(it.downcast_ref(), Some(Error::Unknown)));
@@ -368,13 +320,9 @@ impl Attendance<'_> {
         }
     }
 
-    async fn join(&self, name: &str) -> Result<Arc<Bidder>> {
-        let config = Config {
-            deployment: name.into(),
-            ..self.config.clone()
-        };
-        let client = Client::start(self.context.host.clone(), config).await?;
-        self.clients.lock().push(client.clone());
+    async fn join(&self) -> Result<Arc<Bidder>> {
+        let client = Client::start(self.context.host.clone(), self.config.clone()).await?;
+        self.client.set(client.clone()).ok();
         let opening = Box::pin(self.open_bidder(client.clone()));
         tokio::select! {
             biased;
@@ -400,39 +348,25 @@ impl Attendance<'_> {
             focus,
             client.roster().clone(),
         )?;
-        let host = context.host.clone();
-        let subject = client.clone();
-        let description = host
-            .compute(move || Description::of(&subject))
-            .await
-            .context(Undescribed)?;
-        let former_rule = Rule::displace_in(&archive, &client).await?;
-        let standing = StandingBids::open(archive.standing_bids_file())?;
-        let following = Following::open(archive.following_file(), &client)?;
         let start = results::Start::find(&client, &archive).await?;
         let posting_cache = PostingCache::open(self.home, &client).await?;
-        let bidder = Arc::new(Bidder {
-            host,
-            client,
+        let deployment = Arc::new(Deployment {
+            host: context.host.clone(),
             awards: context.awards.clone(),
             loads: context.loads.clone(),
             upgrade: Upgrade::default(),
-            description,
+            versions: Default::default(),
             archive,
             focus: focus.clone(),
             awaited: watch::Sender::new(start.awaited),
             start,
-            standing,
-            following,
             signing: RwLock::default(),
             posting_cache,
             listed_profiles: ListedProfiles::default(),
             events: context.events.clone(),
         });
+        let bidder = deployment.under(&client, start.open.round).await?;
         bidder.take_up_awards().await?;
-        bidder.void_for_loads().await?;
-        bidder.take_archive_from(former_rule).await?;
-        context.awards.versions.add(&bidder);
         Ok(bidder)
     }
 }
@@ -444,17 +378,95 @@ async fn end_with_key(client: &Client) -> Result<Infallible> {
     Err(Error::KeyReplaced.into())
 }
 
-/// A rule that this release can run, but not explain to its owner.
-#[derive(Debug)]
-struct Undescribed;
-
-impl fmt::Display for Undescribed {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("cannot describe the rule")
+impl Deployment {
+    /// It waits for the operators only to fetch a version for the first time. Of a round that has not opened,
+    /// it gives the latest that is known.
+    async fn under(self: &Arc<Self>, client: &Client, round: u64) -> Result<Arc<Bidder>> {
+        let rule = client.rules().of(round);
+        let view = |version: &Version| {
+            let Version {
+                client,
+                description,
+                standing,
+                following,
+            } = version.clone();
+            Arc::new(Bidder {
+                client,
+                description,
+                standing,
+                following,
+                deployment: self.clone(),
+            })
+        };
+        if let Some(version) = self.versions.lock().await.get(&rule.program) {
+            return Ok(view(version));
+        }
+        let client = client.under_program(rule.program).await?;
+        let description = describe(&self.host, &client).await?;
+        let mut versions = self.versions.lock().await;
+        if let Some(version) = versions.get(&rule.program) {
+            return Ok(view(version));
+        }
+        let files = self.archive.files_of_version(rule.first_round);
+        let former_rule = Rule::displace_in(&files, &client).await?;
+        let version = Version {
+            description: Arc::new(description),
+            standing: Arc::new(StandingBids::open(files.standing_bids.clone())?),
+            following: Arc::new(Following::open(files.following.clone(), &client)?),
+            client,
+        };
+        let bidder = view(&version);
+        bidder.void_for_loads().await?;
+        bidder.take_files_from(&files, former_rule).await?;
+        versions.insert(rule.program, version);
+        Ok(bidder)
     }
 }
 
+pub async fn describe(host: &Host, client: &Client) -> Result<Description> {
+    let subject = client.clone();
+    let describing = host.compute(move || Description::of(&subject));
+    describing
+        .await
+        .context("cannot describe the rule; it may need a newer release")
+}
+
 impl Bidder {
+    /// The same under the version of this round.
+    pub async fn under(&self, round: u64) -> Result<Arc<Self>> {
+        Box::pin(self.deployment.under(&self.client, round)).await
+    }
+
+    /// The same, once that is certain. This waits for the round to open.
+    pub async fn under_opened(&self, round: u64) -> Result<Arc<Self>> {
+        self.client.sharding(round).await;
+        self.under(round).await
+    }
+
+    /// The rounds of this version. The end is `None` until another follows.
+    pub fn rounds(&self) -> (u64, Option<u64>) {
+        let rules = self.client.rules();
+        let mut versions = rules.versions().iter();
+        let own = versions.find(|it| it.program == self.client.program_digest());
+        (
+            own.map_or(0, |it| it.first_round),
+            versions.next().map(|it| it.first_round),
+        )
+    }
+
+    pub fn first_round(&self) -> u64 {
+        self.rounds().0
+    }
+
+    /// Gives the earliest open round, once that runs a later version.
+    async fn await_next_version(&self) -> u64 {
+        let mut calendar = self.calendar();
+        while calendar.rules.of(calendar.open.round).first_round <= self.first_round() {
+            calendar = self.client.calendar_after(&calendar).await;
+        }
+        calendar.open.round
+    }
+
     pub fn interface(&self) -> &Interface {
         self.client.engine().interface()
     }
@@ -485,7 +497,7 @@ impl Bidder {
 
     /// How much later than by the schedule a window closes, because of an outage.
     pub fn delay_of(&self, window: Window) -> Duration {
-        self.calendar().delay_of(window, self.client.program())
+        self.calendar().delay_of(window)
     }
 
     /// A revoked party gets no more receipts, so whatever it signed would stay pending until the close.

@@ -54,7 +54,6 @@ mod successor;
 #[cfg(test)]
 mod tests;
 mod tokens;
-mod versions;
 
 pub use preferences::NAMES_FILE;
 pub use tokens::Site;

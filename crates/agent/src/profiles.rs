@@ -106,7 +106,7 @@ async fn profiles(
     State(context): State<Arc<AgentContext>>,
     Path(round): Path<u64>,
 ) -> Result<Json<BTreeMap<String, Profile>>, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     bidder
         .check_open(bidder.window(round, bidder.stages() - 1))
         .await?;

@@ -42,7 +42,7 @@ pub async fn prove_award(
     Path(AuctionPath { round, auction }): Path<AuctionPath>,
     Query(Stage { stage }): Query<Stage>,
 ) -> Result<Response, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let window = bidder.window(round, stage.unwrap_or(bidder.stages() - 1));
     if window.stage >= bidder.stages() || window >= bidder.calendar().open {
         let error = "that stage of that round has not closed";
@@ -64,7 +64,7 @@ pub async fn prove_bids(
     State(context): State<Arc<AgentContext>>,
     Path(AuctionPath { round, auction }): Path<AuctionPath>,
 ) -> Result<Response, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let name = format!("bids-round-{round}-auction-{auction}.json");
     download(&bidder, &name, bidder.client.prove_bids(round, auction)).await
 }

@@ -1,11 +1,10 @@
 //! The ids in the stream of results: `ROUND-STAGE[@DEPLOYMENT][~CLUSTER]`.
 //!
-//! Each version of a rule counts its rounds from 0, and a refounding runs rounds again, so round and stage
+//! Each deployment counts its rounds from 0, and a refounding runs rounds again, so round and stage
 //! do not name a window. The first deployment and the first cluster are left out.
 
 use crate::{bidder::Bidder, results::Results};
 use bulkhead_primitives::{DeploymentId, Window};
-use std::sync::Arc;
 
 impl Bidder {
     pub fn id_of(&self, window: Window) -> String {
@@ -24,44 +23,16 @@ impl Bidder {
         Some(self.window(round.parse().ok()?, stage.parse().ok()?))
     }
 
-    /// The oldest of the earlier versions that has published windows after this id, and the first of those.
-    pub async fn unread_before_acceptance(&self, id: &str) -> Option<(Arc<Self>, Window)> {
-        let (numbers, deployment) = split(split(id, '~').0, '@');
-        if numbers == id && self.had_bare_id(self.window_numbered(id)?).await {
-            return None;
-        }
-        let deployment = deployment.map_or(Some(0), |it| it.parse().ok())?;
-        let earlier = deployment..self.client.welcome().deployment;
-        if earlier.is_empty() {
-            return None;
-        }
-        let mut versions = self.awards.versions.all().await;
-        versions.retain(|it| earlier.contains(&it.client.welcome().deployment));
-        versions.sort_by_key(|it| it.client.welcome().deployment);
-        for old in versions {
-            let next = old.window_after(id).await?;
-            if next < old.end_of_known_results() {
-                return Some((old, next));
-            }
-        }
-        None
-    }
-
-    /// An agent that has just started may have yet to read some of those before it.
-    pub fn end_of_known_results(&self) -> Window {
-        self.start.open.max(*self.awaited.borrow())
-    }
-
     /// The first window that a reader lacks who has had this id last. `None` if it is no id.
     pub async fn window_after(&self, id: &str) -> Option<Window> {
         let (rest, cluster) = split(id, '~');
         let (numbers, deployment) = split(rest, '@');
         let seen = self.window_numbered(numbers)?;
-        let is_of_this_version = match deployment {
+        let is_of_this_deployment = match deployment {
             Some(number) => seen.deployment == number.parse::<DeploymentId>().ok()?,
-            None => seen.deployment == 0 || self.is_only_version().await,
+            None => seen.deployment == 0 || self.awards.progress.versions() == 1,
         };
-        if !is_of_this_version {
+        if !is_of_this_deployment {
             return Some(self.window(0, 0));
         }
 
@@ -77,7 +48,7 @@ impl Bidder {
         };
         let void_rounds = self.first_void_rounds().into_iter().skip(place);
         let reopened = void_rounds.map(|round| self.window(round, 0));
-        reopened.chain([seen.next(self.stages())]).min()
+        reopened.chain([seen.next(&*self.client.rules())]).min()
     }
 
     /// Whether an id without a cluster can only mean this window's true results. The last release gave such ids in
@@ -86,12 +57,6 @@ impl Bidder {
         let results = self.archive.results::<Results>(window).await;
         results.is_some_and(|it| it.is_from_before_named_clusters())
             && !self.archive.has_void_results(window).await
-    }
-
-    /// Whether an id without a deployment can only mean this one.
-    async fn is_only_version(&self) -> bool {
-        self.awards.versions.all().await;
-        self.awards.progress.versions() == 1
     }
 }
 

@@ -82,8 +82,8 @@ impl Start {
     /// A bidder with no past starts at the round that is open. That is on its disk before it
     /// serves, so that it starts there again if it is killed before its first result.
     pub async fn find(client: &Client, archive: &Archive) -> Result<Self> {
-        let stages = client.program().form.stages;
         let open = client.calendar().await.open;
+        let stages = &*client.rules();
         let unread = Window {
             stage: 0,
             ..client.first_unread().unwrap_or(open).min(open)
@@ -133,7 +133,8 @@ impl Bidder {
             }
             outcome => {
                 let published = outcome?;
-                let results = self.with_profiles(window, &published).await?;
+                let bidder = self.under(window.round).await?;
+                let results = bidder.with_profiles(window, &published).await?;
                 Ok((results, published.head.statement))
             }
         }
@@ -163,21 +164,20 @@ impl Bidder {
         let mut window = self.start.unread;
         loop {
             let (results, head) = self.fetch_results(window).await?;
+            let bidder = self.under(window.round).await?;
             // Whoever is shown the results finds their awards listed.
-            self.keep_awards(window, &results).await?;
+            bidder.keep_awards(window, &results).await?;
             self.archive_if_new(window, &results).await?;
-            let next = window.next(self.stages());
+            let next = window.next(bidder.stages());
             self.awaited
                 .send_modify(|awaited| *awaited = next.max(*awaited));
             if next.round > window.round {
                 self.note_round_read(window.round).await?;
-            }
-            // Bids that are not archived now are when somebody asks for them.
-            if next.round > window.round && !self.client.sheets(window.round).await?.is_empty() {
-                self.archive_bids(window.round).await?;
-            }
-            if next.round > window.round {
-                self.archive_postings(next.round).await?;
+                // Bids that are not archived now are when somebody asks for them.
+                if !self.client.sheets(window.round).await?.is_empty() {
+                    bidder.archive_bids(window.round).await?;
+                }
+                bidder.archive_postings(next.round).await?;
             }
             self.client.mark_read(&head).await?;
             window = next;

@@ -131,7 +131,9 @@ async fn status(State(context): Shared, Extension(caller): Extension<Caller>) ->
 /// The deployed program: its inputs, its outputs, and what it releases
 #[utoipa::path(get, path = "/v1/program", responses((status = OK, description = "The program", body = Description)))]
 async fn program(State(context): Shared) -> Answer<Description> {
-    Ok(Json(context.bidder().await?.description.clone()))
+    Ok(Json(Description::clone(
+        &context.bidder().await?.description,
+    )))
 }
 
 /// An open round's auctions
@@ -144,7 +146,7 @@ async fn auctions(
     Path(Round { round }): Path<Round>,
     Query(checking): Query<Checking>,
 ) -> Answer<Vec<Auction>> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     Ok(Json(bidder.auctions(round, checking.source()).await?))
 }
 
@@ -157,7 +159,7 @@ async fn bids(
     Path(Round { round }): Path<Round>,
     Query(checking): Query<Checking>,
 ) -> Answer<Vec<Bid>> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     Ok(Json(bidder.bids(round, checking.source()).await?))
 }
 
@@ -300,7 +302,7 @@ pub async fn send(
     read: impl FnOnce(&Interface, &Input) -> Result<Parsed<NewBid>, Problem>,
 ) -> Result<Response, Problem> {
     let arrival = context.arrivals.add(change.position);
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let input = bidder.input(&input)?;
     let interface = bidder.interface();
     let Parsed { rows, notes } = read(interface, &interface.inputs[usize::from(input)])?;
@@ -441,7 +443,7 @@ async fn results(
     State(context): Shared,
     Path(Round { round }): Path<Round>,
 ) -> Answer<Vec<Results>> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let mut stages = Vec::new();
     for stage in 0..bidder.stages() {
         let window = bidder.window(round, stage);
@@ -460,45 +462,24 @@ async fn results(
 struct Start {
     /// The first round to send. The default is to send only what is published from now on.
     from: Option<u64>,
-    /// Follow this version of the rule, such as an earlier one in which you still have bids.
-    deployment: Option<String>,
 }
 
 /// Results as they are published
 ///
 /// Server-sent events, one for each window and in order. Each has its results on one `data:` line, and the id
 /// `ROUND-STAGE`, which more may follow. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
-/// The stream ends when the owner accepts a new version of the rule, and is resumed at that one's first round.
-/// If the old one has results that the reader lacks, it first gets those, in a stream that ends after them.
-/// It also ends at a refounding, and is resumed at the first void round. Those results replace the earlier ones.
+/// The stream ends at a refounding, and is resumed at the first void round. Those results replace the earlier ones.
 #[utoipa::path(get, path = "/v1/results", params(Start), responses(
     (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
 ))]
 async fn stream_results(
     State(context): Shared,
-    Query(Start { from, deployment }): Query<Start>,
+    Query(Start { from }): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let accepted = context.bidder().await?;
-    let mut bidder = accepted.clone();
-    if let Some(name) = deployment {
-        let versions = &accepted.awards.versions;
-        let found = context.host.timeout(TIMEOUT, versions.all()).await;
-        found.ok_or_else(Problem::unreachable)?;
-        let unknown = || Problem::new(StatusCode::NOT_FOUND, "the rule has no such version");
-        bidder = versions.named(&name).ok_or_else(unknown)?;
-    }
-    let mut end = None;
+    let bidder = context.bidder().await?;
     let start = if let Some(id) = headers.get("last-event-id") {
-        let id = id.to_str().unwrap_or_default();
-        let next = async {
-            let Some((old, next)) = bidder.unread_before_acceptance(id).await else {
-                return bidder.window_after(id).await;
-            };
-            end = Some(old.end_of_known_results());
-            bidder = old;
-            Some(next)
-        };
+        let next = bidder.window_after(id.to_str().unwrap_or_default());
         let next = context
             .host
             .timeout(TIMEOUT, next)
@@ -511,21 +492,12 @@ async fn stream_results(
         *bidder.awaited.borrow()
     };
     let mut current = context.bidder.subscribe();
-    let replaced = async move {
-        let is_followed = |it: &Arc<_>| Arc::ptr_eq(it, &accepted);
-        current
-            .wait_for(|it| !it.as_ref().is_some_and(is_followed))
-            .await
-            .ok();
-    };
-    let events = stream::try_unfold((bidder, start, end), async |(bidder, window, end)| {
-        if Some(window) == end {
-            return Ok(None);
-        }
+    let replaced = async move { drop(current.wait_for(Option::is_none).await) };
+    let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
         let event = Event::default().id(bidder.id_of(window));
         let event = event.data(digits::to_json(&bidder.results(window).await?)?);
-        let next = window.next(bidder.stages());
-        anyhow::Ok(Some((event, (bidder, next, end))))
+        let next = window.next(&*bidder.client.rules());
+        anyhow::Ok(Some((event, (bidder, next))))
     });
     Ok(platform::event_stream(events.take_until(replaced)))
 }

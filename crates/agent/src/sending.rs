@@ -117,6 +117,9 @@ fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
             "nothing was sent, because another request of this round had that Idempotency-Key",
         ),
         Error::Unanswered => Problem::unreachable(),
+        Error::OtherRule(_) | Error::OtherVersion(_) => {
+            Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {error}"))
+        }
         error => anyhow!(error).into(),
     }
 }

@@ -52,9 +52,9 @@ pub struct Status {
     lost_rounds: Vec<LostRound>,
     /// The id of the latest event, or 0.
     latest_event: u64,
-    /// The version of the rule under which the agent bids. Null until the operators have answered.
+    /// The version of the rule that the earliest open round runs. Null until the operators have answered.
     deployment: Option<String>,
-    /// A new version that waits for the owner's acceptance.
+    /// A version that waits for the owner's acceptance. If it is the present one, nothing is sent until then.
     successor: Option<String>,
     /// The hash of the present rule, if it has taken the name of one that a refounding lost. Nothing is sent until the
     /// owner accepts it like a successor.
@@ -131,13 +131,13 @@ impl AgentContext {
             refoundings: bidder.map(Bidder::refoundings),
             last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),
             latest_results: bidder
-                .and_then(|bidder| bidder.awaited.borrow().previous(bidder.stages()))
+                .and_then(|bidder| bidder.awaited.borrow().previous(&*bidder.client.rules()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision: self.bids_revision.load(Relaxed),
             following_revision: bidder.map_or(0, |bidder| bidder.following.revision()),
             loads_revision: self.loads.revision(),
             latest_award: self.awards.latest(),
-            has_all_awards: self.awards.versions.have_caught_up(),
+            has_all_awards: self.awards.has_caught_up(),
             lost_rounds: self.awards.progress.lost(),
             latest_event: self.events.latest(),
             deployment: bidder.map(|bidder| bidder.description.deployment.clone()),
@@ -145,7 +145,9 @@ impl AgentContext {
                 .and_then(|bidder| bidder.upgrade.offer())
                 .map(|offer| offer.deployment.clone()),
             unaccepted_rule: bidder
-                .filter(|bidder| bidder.client.check_rule_accepted().is_err())
+                .filter(|bidder| {
+                    bidder.client.check_rule_accepted().is_err() && bidder.upgrade.offer().is_none()
+                })
                 .map(|bidder| bidder.description.hash.clone()),
             has_account: self.account.is_some(),
             colleague: match caller {

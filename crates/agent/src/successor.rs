@@ -1,14 +1,12 @@
 //! A rule's new version: the notice of what it does differently, and the owner's acceptance.
 //!
-//! The calendar names a successor only on the word of t + 1 operators. The agent then fetches its
-//! source, compiles it, and works out the differences itself. Until the owner has accepted, the agent
-//! only reads the successor's results, and no route can bid under it.
+//! The calendar names a version only on the word of t + 1 operators. The agent then fetches its source,
+//! compiles it, and works out the differences itself. Until the owner has accepted it, the client signs
+//! nothing in its rounds.
 
 use crate::{
-    bidder::{AgentContext, Bidder},
+    bidder::{AgentContext, Bidder, describe},
     caller::Caller,
-    consent::Rule,
-    platform,
     problem::Problem,
     program::{Description, Release},
     routes::{IF_DEPLOYMENT, IF_REFOUNDINGS},
@@ -18,12 +16,14 @@ use axum::{
     Extension, Json,
     body::Bytes,
     extract::{Request, State},
-    http::StatusCode,
+    http::{HeaderValue, StatusCode},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use bulkhead_client::Client;
+use bulkhead_protocol::bidder::Calendar;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 use tokio::sync::Notify;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -33,7 +33,7 @@ type Shared = State<Arc<AgentContext>>;
 /// What a rule's new version does differently. This agent has worked it out from the two sources.
 #[derive(Clone, Serialize, ToSchema)]
 pub struct Offer {
-    /// The name under which the new version is deployed.
+    /// The new version's name.
     pub deployment: String,
     /// What only the new version releases, or releases otherwise.
     new_releases: Vec<Release>,
@@ -44,6 +44,8 @@ pub struct Offer {
     /// As a unified diff. A value that is described alike may still be worked out differently.
     source_changes: String,
     program: Description,
+    /// The first round that runs it. Null until the administrators have fixed that.
+    first_round: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -57,26 +59,37 @@ pub struct Acceptance {
 }
 
 impl Acceptance {
-    fn is_of(&self, program: &Description) -> bool {
-        self.deployment == program.deployment && self.hash.iter().all(|it| *it == program.hash)
+    fn is_of(&self, client: &Client) -> bool {
+        let program = client.program();
+        self.deployment == program.name
+            && self.hash.iter().all(|it| *it == program.hash.to_string())
     }
 }
 
-/// How far one version has come in being replaced.
+/// The version that waits for the owner's acceptance, if one does.
 #[derive(Default)]
 pub struct Upgrade {
-    offer: parking_lot::Mutex<Option<Arc<Offer>>>,
-    accepted: Notify,
+    offer: parking_lot::Mutex<Option<(Client, Arc<Offer>)>>,
+    /// The coming versions that the owner has accepted.
+    accepted: parking_lot::Mutex<Vec<Client>>,
+    changed: Notify,
 }
 
 impl Upgrade {
     pub fn offer(&self) -> Option<Arc<Offer>> {
-        self.offer.lock().clone()
+        self.offer.lock().as_ref().map(|(_, offer)| offer.clone())
+    }
+
+    pub fn has_accepted(&self, name: &str) -> bool {
+        self.accepted
+            .lock()
+            .iter()
+            .any(|it| it.program().name == name)
     }
 }
 
 impl Offer {
-    fn between(old: &Description, new: Description) -> Self {
+    fn between(old: &Description, new: Description, first_round: Option<u64>) -> Self {
         let only_in = |one: &Description, other: &Description| {
             let mut releases = one.releases.clone();
             // Each cancels one only, or a second release could hide behind a first that reads alike.
@@ -102,6 +115,7 @@ impl Offer {
             new_terms,
             source_changes,
             program: new,
+            first_round,
         }
     }
 }
@@ -124,28 +138,67 @@ fn without_lines(sentence: &str) -> String {
 }
 
 impl Bidder {
-    /// Waits until the administrators have named one.
-    pub async fn await_successor(&self) -> String {
-        let mut calendar = self.calendar();
+    /// Keeps the offer up to date. Ends only if a version cannot be read.
+    pub async fn offer_successors(&self) -> Result<Infallible> {
         loop {
-            if let Some(successor) = calendar.successor {
-                return successor.name;
+            let known = self.calendar();
+            let news = async {
+                let mut calendar = known.clone();
+                while (&calendar.rules, calendar.offer) == (&known.rules, known.offer) {
+                    calendar = self.client.calendar_after(&calendar).await;
+                }
+            };
+            let offering = async {
+                // Whatever is wrong with a version that is yet to come, the present one goes on.
+                if let Err(error) = self.renew_offer(&known).await {
+                    tracing::error!("the rule's new version cannot be offered: {error:#}");
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.upgrade.changed.notified() => {}
+                () = news => {}
+                () = offering => {}
             }
-            calendar = self.client.calendar_after(&calendar).await;
         }
     }
 
-    /// Waits for a successor, offers it, and gives its name once the owner has accepted.
-    pub async fn offer_successor(&self) -> String {
-        let name = self.await_successor().await;
-        let successor = self.awards.versions.await_next(self, &name).await;
-        let name = successor.description.deployment.clone();
-        let old = self.description.clone();
-        let new = successor.description.clone();
-        let offer = self.host.compute(move || Offer::between(&old, new)).await;
-        *self.upgrade.offer.lock() = Some(Arc::new(offer));
-        self.upgrade.accepted.notified().await;
-        name
+    /// Offers the first version from this one on that is not accepted, beside the last one that is.
+    async fn renew_offer(&self, calendar: &Calendar) -> Result<()> {
+        let versions = calendar.rules.versions();
+        let (past, coming) = versions.split_at(calendar.rules.index_of(self.first_round()));
+        let begun = coming.iter().map(|it| (it.program, Some(it.first_round)));
+        let mut accepted = Vec::new();
+        let mut waiting = None;
+        for (digest, first_round) in begun.chain(calendar.offer.map(|it| (it, None))) {
+            let client = self.client.under_program(digest).await?;
+            if client.check_rule_accepted().is_ok() {
+                accepted.push(client);
+            } else if waiting.is_none() {
+                waiting = Some((client, first_round));
+            }
+        }
+        let mut offer = None;
+        if let Some((new, first_round)) = waiting {
+            let mut known = accepted.first().cloned();
+            for version in past.iter().rev() {
+                if known.is_none() {
+                    let client = self.client.under_program(version.program).await?;
+                    known = client.check_rule_accepted().is_ok().then_some(client);
+                }
+            }
+            // Otherwise the rule has taken a lost one's name, and there is nothing to compare it with.
+            if let Some(old) = known {
+                let old = describe(&self.host, &old).await?;
+                let description = describe(&self.host, &new).await?;
+                let comparing = move || Offer::between(&old, description, first_round);
+                offer = Some((new, Arc::new(self.host.compute(comparing).await)));
+            }
+        }
+        *self.upgrade.accepted.lock() = accepted;
+        *self.upgrade.offer.lock() = offer;
+        Ok(())
     }
 }
 
@@ -171,8 +224,7 @@ async fn successor(State(context): Shared) -> Result<Json<Offer>, Problem> {
 
 /// Accept the rule's new version
 ///
-/// For the owner alone, and for good. From then on the API is that of the new version, whose rounds count from 0.
-/// What is saved under the old one stands, and its awards still come. It is safe to repeat.
+/// For the owner alone, and for good. The API is that of the new version from its first round on. It is safe to repeat.
 #[utoipa::path(post, path = "/v1/successor/accept", request_body = Acceptance, responses(
     (status = OK, description = "The acceptance is on disk", body = Acceptance),
     (status = NOT_FOUND, description = "None is on offer", body = Problem),
@@ -187,44 +239,36 @@ async fn accept_successor(
     let acceptance: Acceptance =
         serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
     let bidder = context.bidder().await?;
-    let offer = bidder.upgrade.offer();
-    let Some(offer) = offer.as_ref().filter(|it| acceptance.is_of(&it.program)) else {
-        if acceptance.is_of(&bidder.description) {
-            // A name alone may be the repeat of an acceptance of the rule that is lost.
-            if acceptance.hash.is_some() {
-                let accepting = bidder.client.accept_rule();
-                accepting.await.map_err(anyhow::Error::from)?;
-            }
-            let accepted = bidder.client.check_rule_accepted();
-            accepted.map_err(|why| Problem::new(StatusCode::CONFLICT, why.to_string()))?;
-            return Ok(Json(acceptance));
-        }
+    let upgrade = &bidder.upgrade;
+    let offered = upgrade
+        .offer
+        .lock()
+        .as_ref()
+        .map(|(client, _)| client.clone());
+    let mut candidates = Vec::from_iter(offered.clone());
+    candidates.extend(upgrade.accepted.lock().iter().cloned());
+    candidates.push(bidder.client.clone());
+    let Some(index) = candidates.iter().position(|it| acceptance.is_of(it)) else {
         let other = Problem::new(StatusCode::CONFLICT, "another version is on offer");
-        return Err(offer.map_or_else(none_offered, |_| other));
+        return Err(offered.map_or_else(none_offered, |_| other));
     };
-    let rule = Rule {
-        deployment: offer.deployment.clone(),
-        hash: offer.program.hash.clone(),
-    };
-    // A caller that hangs up must not leave the disk accepted and the agent as it was.
-    let accept = async move {
-        let successor = bidder.awards.versions.await_named(&rule.deployment).await;
-        successor.client.accept_rule().await?;
-        bidder.keep_acceptance(rule).await?;
-        context
-            .bidder
-            .send_if_modified(|current| current.take_if(|it| Arc::ptr_eq(it, &bidder)).is_some());
-        bidder.upgrade.accepted.notify_one();
-        bidder.cancel_all_loads().await
-    };
-    platform::spawn(accept)
-        .await
-        .map_err(anyhow::Error::from)??;
+    let client = candidates.swap_remove(index);
+    // A name alone may be the repeat of an acceptance of a rule that a refounding has lost.
+    let is_name_in_doubt = bidder.refoundings() > 0 || offered.is_none();
+    if acceptance.hash.is_none() && is_name_in_doubt && client.check_rule_accepted().is_err() {
+        let reason = "nothing was accepted: give the program's `hash` too";
+        return Err(Problem::new(StatusCode::CONFLICT, reason));
+    }
+    client.accept_rule().await.map_err(anyhow::Error::from)?;
+    upgrade.offer.lock().take_if(|(it, _)| acceptance.is_of(it));
+    upgrade.accepted.lock().push(client);
+    upgrade.changed.notify_one();
+    bidder.standing.look_again();
     Ok(Json(acceptance))
 }
 
-/// Each version numbers its own rounds and auctions. A caller that names the version that it means
-/// cannot bid in another's by accident, when the owner accepts behind its back. The same goes for a refounding, after
+/// Another version may read the same bid otherwise. A caller that names the version that it means
+/// cannot bid in another's by accident, when that begins behind its back. The same goes for a refounding, after
 /// which the void rounds run again with other auctions.
 pub async fn check_version(State(context): Shared, request: Request, next: Next) -> Response {
     let deployment = request.headers().get(IF_DEPLOYMENT).cloned();
@@ -232,7 +276,7 @@ pub async fn check_version(State(context): Shared, request: Request, next: Next)
     if deployment.is_none() && refoundings.is_none() {
         return next.run(request).await;
     }
-    let bidder = match context.bidder().await {
+    let bidder = match context.welcomed().await {
         Ok(bidder) => bidder,
         Err(problem) => return problem.into_response(),
     };
@@ -240,14 +284,33 @@ pub async fn check_version(State(context): Shared, request: Request, next: Next)
         let reason = "nothing was done, because the exchange has been refounded, and its auctions are numbered anew";
         return Problem::new(StatusCode::PRECONDITION_FAILED, reason).into_response();
     }
-    if deployment.is_some_and(|meant| meant != bidder.description.deployment) {
-        let reason = "nothing was done, because the agent has moved to another version of the rule";
-        return Problem::new(StatusCode::PRECONDITION_FAILED, reason).into_response();
+    let Some(meant) = deployment else {
+        return next.run(request).await;
+    };
+    // A coming version's first round is open beside the present one's last.
+    let is_coming = meant
+        .to_str()
+        .is_ok_and(|it| bidder.upgrade.has_accepted(it));
+    if meant != bidder.description.deployment && !is_coming {
+        return other_version().into_response();
     }
-    MEANT.scope(bidder, next.run(request)).await
+    MEANT.scope(meant, next.run(request)).await
+}
+
+/// Fails if the request has named another version than this.
+pub fn check_meant(bidder: &Bidder) -> Result<(), Problem> {
+    match MEANT.try_get() {
+        Ok(meant) if meant != bidder.description.deployment => Err(other_version()),
+        _ => Ok(()),
+    }
+}
+
+fn other_version() -> Problem {
+    let reason = "nothing was done, because that runs another version of the rule";
+    Problem::new(StatusCode::PRECONDITION_FAILED, reason)
 }
 
 tokio::task_local! {
-    /// The version that a request has named. It keeps to that, even if the owner accepts another meanwhile.
-    pub static MEANT: Arc<Bidder>;
+    /// The version that a request has named.
+    static MEANT: HeaderValue;
 }

@@ -6,7 +6,7 @@
 //! That a secret computation was right rests on the five
 //! signatures, of which three are honest.
 
-use crate::{PublicRecord, log::Replay};
+use crate::{PublicRecord, engines::Engines, log::Replay};
 use anyhow::{Context, Result, ensure};
 use bulkhead_engine::Engine;
 use bulkhead_language::interface::StateKey;
@@ -86,29 +86,34 @@ impl PublicRecord {
     /// Reads a folder, and checks every byte of it.
     pub fn audit_folder(folder: &Path) -> Result<Findings> {
         let (record, replay) = Self::read(folder)?;
-        let program = &record.deployed(&replay.ledger)?.program;
+        let deployment = record.deployed(&replay.ledger)?;
         // Another release's compiler may rightly have made another program of the source.
         let ours = bulkhead_deployment::this_release();
-        let is_ours =
-            program.first_circuits.hash == ours.circuits && replay.ledger.has_only_run(ours);
-        let engine = if is_ours {
-            bulkhead_deployment::recompile(program)?
-        } else {
-            bulkhead_deployment::load(program)?
-        };
-        let findings = record.check(&replay, &engine)?;
-        record.compare(folder, &engine)?;
+        let is_ours = deployment.program.first_circuits.hash == ours.circuits
+            && replay.ledger.has_only_run(ours);
+        let engines = Engines::made_by(deployment, |program| {
+            if is_ours {
+                return Ok(bulkhead_deployment::recompile(program)?);
+            }
+            Ok(bulkhead_deployment::load(program)?)
+        })?;
+        let findings = record.check(&replay, &engines)?;
+        record.compare(folder, &engines)?;
         Ok(findings)
     }
 
-    /// `engine` runs the deployed program.
+    /// `engine` runs a version of the deployed rule.
     pub fn audit(&self, engine: &Engine) -> Result<Findings> {
-        self.check(&self.replay()?, engine)
+        let replay = self.replay()?;
+        self.check(
+            &replay,
+            &Engines::beside(self.deployed(&replay.ledger)?, engine)?,
+        )
     }
 
-    fn check(&self, replay: &Replay, engine: &Engine) -> Result<Findings> {
+    fn check(&self, replay: &Replay, engines: &Engines) -> Result<Findings> {
         let deployment = self.deployed(&replay.ledger)?;
-        Auditor::check_program(deployment, engine)?;
+
         let shards = self.shards.iter().map(Record::shard);
         ensure!(
             shards.eq(replay.agreed_shards(deployment)),
@@ -119,7 +124,7 @@ impl PublicRecord {
             .shards
             .chunk_by(|one, next| one.shard().window == next.shard().window)
         {
-            auditor.check_window(window, replay, engine)?;
+            auditor.check_window(window, replay, engines.of(window[0].shard().window.round))?;
         }
         Ok(auditor.findings(replay, deployment))
     }
@@ -140,15 +145,7 @@ pub(crate) struct Auditor {
 }
 
 impl Auditor {
-    pub fn check_program(deployment: &Deployment, engine: &Engine) -> Result<()> {
-        ensure!(
-            engine.program().hash() == deployment.program.hash,
-            "another program was deployed"
-        );
-        Ok(())
-    }
-
-    /// `window` has the record of each shard of the next window.
+    /// `window` has the record of each shard of the next window, and `engine` runs its round's version.
     pub fn check_window(
         &mut self,
         window: &[Record],
@@ -159,6 +156,9 @@ impl Auditor {
         let head = &window[0].publication.head.statement;
         let deployment = ledger.deployment(window[0].shard().window.deployment);
         let deployment = deployment.context("the log has no such deployment")?;
+        if head.window.stage == 0 && !deployment.inherits_state(head.window.round) {
+            self.state_keys.clear();
+        }
         // What came before a snapshot rests on the signatures of this window's head.
         if self.counted.windows == 0 && head.window != Window::first(deployment.id) {
             self.previous = head.previous;
@@ -345,7 +345,7 @@ fn check_shuffle(window: &[Record], deployment: &Deployment, engine: &Engine) ->
                 result,
                 &lines,
                 &overdrawn,
-                &deployment.program.form,
+                &deployment.program_of(window[0].shard().window.round).form,
                 engine,
             )
             .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
@@ -373,7 +373,10 @@ fn lines_by_auction<'a>(
         let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];
-        for row in listed.rows(header, &deployment.program.form) {
+        for row in listed.rows(
+            header,
+            &deployment.program_of(header.shard.window.round).form,
+        ) {
             let content = clear.split_off(..row.plaintext_bytes).unwrap_or_default();
             let Some(bid) = row.bid else {
                 continue;

@@ -12,6 +12,7 @@
 //! In each line, `encoded` is the thing itself, and the rest is for people. A record has one
 //! spelling only: a folder is checked by writing out again what was read from it, and comparing.
 
+use crate::engines::Engines;
 use crate::{PublicRecord, log::Replay};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_consensus::Final;
@@ -68,8 +69,10 @@ fn read(path: &Path) -> Result<String> {
 }
 
 impl PublicRecord {
+    /// `engine` runs a version of the deployed rule.
     pub fn write(&self, folder: &Path, engine: &Engine) -> Result<()> {
-        self.spell(engine, |name, text| {
+        let engines = Engines::beside(self.deployed(&self.replay()?.ledger)?, engine)?;
+        self.spell(&engines, |name, text| {
             let path = folder.join(name);
             let written = fs::create_dir_all(path.parent().unwrap_or(folder))
                 .and_then(|()| fs::write(&path, text));
@@ -119,9 +122,9 @@ impl PublicRecord {
     }
 
     /// Fails unless the folder holds this record, byte for byte, and nothing else.
-    pub(crate) fn compare(&self, folder: &Path, engine: &Engine) -> Result<()> {
+    pub(crate) fn compare(&self, folder: &Path, engines: &Engines) -> Result<()> {
         let mut unclaimed = files_in(folder)?;
-        self.spell(engine, |name, text| {
+        self.spell(engines, |name, text| {
             let path = folder.join(name);
             ensure!(read(&path)? == text, "{} has been altered", path.display());
             unclaimed.remove(&path);
@@ -135,7 +138,7 @@ impl PublicRecord {
 
     fn spell(
         &self,
-        engine: &Engine,
+        engines: &Engines,
         mut file: impl FnMut(PathBuf, String) -> Result<()>,
     ) -> Result<()> {
         let log_ends = self.log.last().map_or(0, Final::view);
@@ -177,6 +180,7 @@ impl PublicRecord {
         {
             let folder = PathBuf::from(publication.cleared.shard.to_string());
             let head = &publication.head;
+            let engine = engines.of(head.statement.window.round);
             let gloss = json!({
                 "head": head.statement.link(),
                 "previous": head.statement.previous,

@@ -7,6 +7,7 @@
 //! the same checks of a running cluster, window after window.
 
 mod checks;
+mod engines;
 mod files;
 mod live;
 mod log;

@@ -184,7 +184,7 @@ impl LiveAudit {
         if !is_whole {
             bail!("too few operators have said in time where the log ends, so it may be cut short");
         }
-        Auditor::check_program(audit.deployment()?, audit.client.engine())?;
+
         Ok(audit)
     }
 
@@ -224,14 +224,17 @@ impl LiveAudit {
     /// `on_overdue` decides whether a record that is slow to come ends the audit.
     async fn check_next(&mut self, on_overdue: impl Fn(anyhow::Error) -> Result<()>) -> Result<()> {
         let window = self.next;
-        let program = &self.deployment()?.program;
-        let next = window.next(program.form.stages);
+        let next = self.deployment()?.after(window);
+        let rule = self
+            .client
+            .under_program(self.deployment()?.rules().of(window.round).program)
+            .await?;
         let shards = self.deployment()?.sharding(window.round).shards_of(window);
         let fetching = stream::iter(shards).map(|shard| self.fetch(shard, &on_overdue));
         let records: Vec<_> = fetching.buffered(SHARDS_AT_ONCE).try_collect().await?;
 
         self.auditor
-            .check_window(&records, &self.replay, self.client.engine())?;
+            .check_window(&records, &self.replay, rule.engine())?;
         self.next = next;
         if self.keep == Keep::Record {
             self.record.shards.extend(records);

@@ -32,7 +32,7 @@ pub fn check_postings(window: &[Record], deployment: &Deployment) -> Result<()> 
         resolved.len()
     );
 
-    let schema = &deployment.program.form;
+    let schema = &deployment.program_of(round).form;
     let listing = deployment.auctions(round);
     let overdrawn = deployment.overdrawn_posters(sent_in.round, &resolved);
     for (signed, (party, logged)) in resolved.iter().zip(&posted.postings) {
@@ -41,6 +41,9 @@ pub fn check_postings(window: &[Record], deployment: &Deployment) -> Result<()> 
             && signed.version == logged.version;
         let is_same_fate = match (&signed.resolution, logged.fate) {
             (_, fate) if overdrawn.contains(party) => fate == PostingFate::Overdrawn,
+            (Resolution::Stands(_), fate) if deployment.rules().begins_at(round) => {
+                fate == PostingFate::NewVersion
+            }
             (Resolution::Stands(parameters), PostingFate::Listed(auction)) => {
                 listing[auction as usize] == *parameters
             }

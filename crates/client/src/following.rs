@@ -6,6 +6,7 @@ use crate::{Client, Listing};
 use bulkhead_protocol::{
     bidder::Interest,
     filter::{Condition, Filter, VALUES_MAX},
+    input_schema::InputSchema,
 };
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,44 +51,49 @@ impl Client {
     }
 
     /// From now on, [`Self::stay_ready`] and [`Self::followed_auctions`] fetch only what this
-    /// [filter](Self::filter) admits.
+    /// [filter](Self::filter) admits, in the rounds of this handle's version.
     pub fn follow(&self, filter: Filter) {
-        *self.0.followed.lock() = filter;
+        *self.2.rule.followed.lock() = filter;
     }
 
     /// As it does until [`Self::follow`] says otherwise.
     pub fn follows_all(&self) -> bool {
-        self.0.followed.lock().admits_all()
+        self.2.rule.followed.lock().admits_all()
     }
 
     /// Whether the filter admits an auction with these parameters.
     pub fn follows(&self, parameters: &[u64]) -> bool {
-        self.0.followed.lock().admits(parameters)
+        self.2.rule.followed.lock().admits(parameters)
     }
 
     /// The followed auctions that are listed so far, once the round takes bids. With them come those
     /// that name this party, and the first of each followed one's group.
     pub async fn followed_auctions(&self, round: u64) -> Listing {
-        let filter = self.0.followed.lock().clone();
         let listed = self.count_auctions(round).await;
+        let rule = self.rule_of(round).await;
+        let filter = rule.followed.lock().clone();
         self.search_by(round, &Interest::All, &filter, listed).await;
         if !filter.admits_all() {
             self.search(round, &Interest::NamingMe, listed).await;
         }
-        self.known_by(round, &filter)
+        self.known_by(round, &rule.program.form, &filter)
     }
 
     /// Those of the same that have been fetched.
     pub fn known_followed_auctions(&self, round: u64) -> Listing {
-        self.known_by(round, &self.0.followed.lock().clone())
+        let Some(rule) = self.known_rule_of(round) else {
+            return Listing::new();
+        };
+        let filter = rule.followed.lock().clone();
+        self.known_by(round, &rule.program.form, &filter)
     }
 
-    fn known_by(&self, round: u64, filter: &Filter) -> Listing {
+    fn known_by(&self, round: u64, form: &InputSchema, filter: &Filter) -> Listing {
         let mut listing = self.known_auctions(round);
         if filter.admits_all() {
             return listing;
         }
-        let form = &self.program().form;
+
         let admitted = listing.values().filter(|it| filter.admits(it));
         let mut groups = BTreeSet::from_iter(admitted.filter_map(|it| form.group_of(it)));
         listing.retain(|_, parameters| {

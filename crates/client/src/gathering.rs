@@ -187,7 +187,7 @@ fn shortly_before_rush(client: &Client, window: Window) -> Option<Instant> {
     {
         return None;
     }
-    let close = client.known_calendar()?.close_of(window, client.program());
+    let close = client.known_calendar()?.close_of(window);
     let lead = host
         .rng()
         .random_range(timing::LEAST_TIME_MAX..timing::NEAR_CLOSE);

@@ -1,17 +1,18 @@
-//! Which rule a deployment's name has stood for, as `known_hosts` does for a host's name.
+//! Which rules a folder's owner has accepted, as `known_hosts` does for a host's keys.
 //!
-//! Within one cluster a name stands for one rule for good. A refounding may lose the deployment, and the name can then
-//! be given to a rule that releases more. So a folder notes the first rule that it meets under each name, and signs
-//! nothing under another until its owner has accepted that.
+//! A folder notes the first rule that it meets under the name that it is made for. It signs nothing under another until
+//! its owner has accepted that: neither under a new version, nor under a rule that has got the name of a lost one.
 
 use crate::{Client, Error, journal::JournalNames};
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{Digest, Roster, codec};
 use bulkhead_protocol::bidder::Welcome;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
+use std::collections::BTreeSet;
 
-/// The last one in a name's journal holds.
+/// One acceptance.
+
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Note {
     /// `None` for a lost rule that a release before these notes has used.
@@ -23,9 +24,10 @@ pub(crate) struct Note {
 pub(crate) struct KnownRule {
     host: Host,
     journal: String,
-    present: Note,
-    /// Set once `present` is the journal's last note.
-    accepted: OnceCell<()>,
+    keys_journal: String,
+    /// Those whose notes are on disk.
+    accepted: Mutex<BTreeSet<Digest>>,
+    writing: tokio::sync::Mutex<()>,
     has_had_another: bool,
 }
 
@@ -81,8 +83,9 @@ impl KnownRule {
         let mut known = Self {
             host: host.clone(),
             journal,
-            present: note(Some(welcome.program.hash)),
-            accepted: OnceCell::new(),
+            keys_journal: names.keys_journal().into(),
+            accepted: Mutex::new(notes.iter().filter_map(|it| it.hash).collect()),
+            writing: Default::default(),
             has_had_another: false,
         };
         let mut ancestors = roster.lineage().0.iter();
@@ -93,40 +96,49 @@ impl KnownRule {
             known.append(&note(None)).await?;
             notes.push(note(None));
         }
-        known.has_had_another = notes.iter().any(|it| it.hash != known.present.hash);
-        match notes.last() {
-            Some(last) if *last == known.present => known.accepted = ().into(),
-            Some(last) if last.hash != known.present.hash => {}
-            _ => known.accept().await?,
+        let named = note(Some(welcome.program.hash));
+        known.has_had_another = notes.first().is_some_and(|it| it.hash != named.hash);
+        let is_accepted = notes.is_empty() || known.check(welcome.program.hash).is_ok();
+        if is_accepted && !notes.contains(&named) {
+            known.append(&named).await?;
         }
         Ok(known)
     }
 
     async fn append(&self, note: &Note) -> Result<(), DiskError> {
+        let _alone = self.writing.lock().await;
         let (mut journal, _) = self.host.open_journal(&self.journal).await?;
         journal.append(codec::encode(note));
-        journal.sync().await
+        journal.sync().await?;
+        self.accepted.lock().extend(note.hash);
+        Ok(())
     }
 
-    async fn accept(&self) -> Result<(), DiskError> {
-        let noting = self.accepted.get_or_try_init(|| self.append(&self.present));
-        noting.await.copied()
+    pub fn check(&self, hash: Digest) -> Result<(), Error> {
+        if !self.accepted.lock().contains(&hash) {
+            return Err(Error::OtherRule(hash));
+        }
+        Ok(())
     }
 }
 
 impl Client {
-    /// Fails if the deployment's name has stood for another rule, and the owner has not accepted this one. All
-    /// signing then fails alike.
+    /// Fails unless the owner has accepted [this handle's version](Self::program). All signing under it then fails alike.
     pub fn check_rule_accepted(&self) -> Result<(), Error> {
-        if !self.0.known_rule.accepted.initialized() {
-            return Err(Error::OtherRule(self.program().hash));
-        }
-        Ok(())
+        self.0.known_rule.check(self.program().hash)
     }
 
-    /// Lets the deployment's name stand for [the present rule](Self::program) from now on.
+    /// Lets this folder sign under [this handle's version](Self::program), for good.
     pub async fn accept_rule(&self) -> Result<(), Error> {
-        Ok(self.0.known_rule.accept().await?)
+        let known = &self.0.known_rule;
+        if self.check_rule_accepted().is_err() {
+            let note = Note {
+                hash: Some(self.program().hash),
+                keys_journal: known.keys_journal.clone(),
+            };
+            known.append(&note).await?;
+        }
+        Ok(())
     }
 
     /// Whether this folder may have used another rule in this one's place, which a refounding has lost.

@@ -1,13 +1,14 @@
-//! How many shards each round has, as far as the operators' calendars show: rule J2 of
+//! How many shards and which version of the rule each round has, as far as the operators' calendars show: rules J2 and RV3 of
 //! `docs/protocol/governance.md`.
 
 use crate::quorum_rpc::QuorumRpc;
-use bulkhead_primitives::Committee;
+use bulkhead_primitives::{Committee, Party};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply, Request},
     ledger::OPEN_ROUNDS,
     motion::Program,
-    shards::{ShardPlan, Sharding},
+    rules::{RulePlan, RuleVersion},
+    shards::{IntakeShard, ShardPlan, Sharding},
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -23,14 +24,15 @@ pub(crate) struct KnownShards {
 #[derive(Default)]
 struct State {
     plan: ShardPlan,
+    /// It may reach beyond the rounds that are known, since no version is ever taken back.
+    rules: Option<Arc<RulePlan>>,
     /// That of a calendar for whose open rounds, and all before, the plan is final.
     first_open_round: u64,
 }
 
-fn final_part(calendar: &Calendar, first_open_round: u64) -> &[(u64, u16)] {
-    calendar
-        .shards
-        .before(first_open_round.saturating_add(OPEN_ROUNDS))
+fn final_part(calendar: &Calendar, first_open_round: u64) -> (&[(u64, u16)], &[RuleVersion]) {
+    let end = first_open_round.saturating_add(OPEN_ROUNDS);
+    (calendar.shards.before(end), calendar.rules.before(end))
 }
 
 impl KnownShards {
@@ -41,6 +43,14 @@ impl KnownShards {
         committee: Committee,
     ) {
         for claim in claims.clone() {
+            let versions = claim.rules.versions();
+            let sharing = claims
+                .clone()
+                .filter(|other| other.rules.versions().starts_with(versions));
+            // On fewer words than these, cheaters could have a party accept a rule that nobody offered it.
+            if sharing.count() >= committee.one_honest() {
+                self.believe_rules(versions);
+            }
             let round = claim.open.round;
             if round <= self.state.lock().first_open_round {
                 continue;
@@ -56,17 +66,37 @@ impl KnownShards {
         }
     }
 
+    pub fn believe_rules(&self, versions: &[RuleVersion]) {
+        let mut state = self.state.lock();
+        let known = state.rules.as_ref().map_or(0, |it| it.versions().len());
+        if versions.len() > known {
+            state.rules = Some(Arc::new(versions.into()));
+        }
+    }
+
+    /// `None` only before the welcome.
+    pub fn rules_if_any(&self) -> Option<Arc<RulePlan>> {
+        self.state.lock().rules.clone()
+    }
+
+    pub fn rules(&self) -> Arc<RulePlan> {
+        self.rules_if_any()
+            .expect("a client starts only with a welcome, which has them")
+    }
+
     pub fn believe(&self, calendar: &Calendar) {
+        let (shards, versions) = final_part(calendar, calendar.open.round);
+        self.believe_rules(versions);
         let mut state = self.state.lock();
         if calendar.open.round > state.first_open_round {
             state.first_open_round = calendar.open.round;
-            state.plan = final_part(calendar, calendar.open.round).into();
+            state.plan = shards.into();
             drop(state);
             self.changed.notify_waiters();
         }
     }
 
-    fn knows(&self, round: u64) -> bool {
+    pub fn knows(&self, round: u64) -> bool {
         round
             < self
                 .state
@@ -78,6 +108,11 @@ impl KnownShards {
     /// It is a guess unless the round has been [awaited](Self::until_known).
     pub fn sharding(&self, program: &Program, round: u64) -> Sharding {
         self.state.lock().plan.sharding(program, round)
+    }
+
+    /// Likewise. The deployment began with `first_shards`.
+    pub fn intake_shard(&self, party: Party, first_shards: u16, round: u64) -> IntakeShard {
+        IntakeShard::of(party, self.state.lock().plan.count(first_shards, round))
     }
 
     /// This waits for the round to open. Calendars come unasked, so as a rule it returns at once.

@@ -14,7 +14,7 @@ use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch, W
 use bulkhead_protocol::{
     bidder::{Calendar, Interest, Listed, Reply, Request, Selection, selection_digest},
     filter::Filter,
-    input_schema::SenderRole,
+    input_schema::{InputSchema, SenderRole},
     ledger::OPEN_ROUNDS,
     limits::Quota,
     page::listing_page_length,
@@ -56,14 +56,9 @@ pub(crate) struct Known {
 
 impl Client {
     /// The auctions that this party can bid in.
-    pub(crate) fn interest(&self) -> Interest {
+    pub(crate) fn interest(&self, form: &InputSchema) -> Interest {
         let party = self.party();
-        let mut senders = self
-            .program()
-            .form
-            .inputs
-            .iter()
-            .flat_map(|input| &input.senders);
+        let mut senders = form.inputs.iter().flat_map(|input| &input.senders);
         let bids_anywhere = senders
             .any(|sender| [SenderRole::Role(party.role), SenderRole::Only(party)].contains(sender));
         if bids_anywhere {
@@ -98,7 +93,7 @@ impl Client {
         self.search(round, &which, listed).await;
         let mut listing = self.known_auctions(round);
         if which == Interest::NamingMe {
-            let form = &self.program().form;
+            let form = &self.rule_of(round).await.program.form;
             listing.retain(|_, parameters| {
                 form.parties(parameters).any(|party| party == self.party())
             });
@@ -134,7 +129,7 @@ impl Client {
                 filter: filter.clone(),
                 range: from..listed,
             };
-            let length = selection.length(&self.program().form);
+            let length = selection.length(&self.rule_of(round).await.program.form);
             let page = self.select(selection).await;
             // Only a full page can have another after it.
             from = match page.last() {
@@ -176,7 +171,7 @@ impl Client {
     /// Gives a count that the operators will reach. It is 0 for a round that is over, since they may
     /// have forgotten that.
     async fn count_with_due_postings(&self, round: u64) -> u32 {
-        if round == 0 || self.program().form.poster.is_none() {
+        if round == 0 || self.rule_of(round - 1).await.program.form.poster.is_none() {
             return 0;
         }
         let open = match self.known_calendar() {
@@ -247,7 +242,12 @@ impl Client {
 
     /// `wanted` is rising.
     async fn fetch_by_number(&self, round: u64, wanted: &[AuctionId]) {
-        let page_length = listing_page_length(&self.program().form);
+        // No page is shorter than one auction, so most calls need not know the round's version.
+        let mut page_length = 1;
+        if wanted.len() > 1 {
+            self.until_open(round).await;
+            page_length = listing_page_length(&self.rule_of(round).await.program.form);
+        }
         if wanted.len() <= FEW.min(page_length) {
             self.ask_everyone(round, wanted.to_vec(), Wait::ForWanted)
                 .await;
@@ -342,7 +342,7 @@ impl Client {
         let opening = Window {
             deployment: self.welcome().deployment,
             round: round - OPEN_ROUNDS,
-            stage: self.program().form.stages - 1,
+            stage: self.rules().of(round - OPEN_ROUNDS).stages - 1,
         };
         let request = Request::Auctions {
             round,
@@ -358,8 +358,7 @@ impl Client {
             _ = self.0.subscription.until(is_open) => {}
             () = inquiry.until(|answers| (answers.len() >= one_honest).then_some(())) => {}
         }
-        self.give_way_before(opening.next(self.program().form.stages))
-            .await;
+        self.give_way_before(opening.next(&*self.rules())).await;
     }
 
     /// How many auctions a round is known to have. Nobody is asked.
@@ -478,7 +477,8 @@ impl Fetch for PageDownload<'_> {
             return None;
         };
         // A longer page is false, and not worth hashing or copying.
-        if auctions.len() > listing_page_length(&self.client.program().form) {
+        let rule = self.client.rule_of(self.selection.round).await;
+        if auctions.len() > listing_page_length(&rule.program.form) {
             return None;
         }
         // Fewer could all be cheaters, who would then choose which auctions we see.

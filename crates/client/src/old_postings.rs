@@ -15,7 +15,12 @@ impl Client {
         let Some(sent_in) = self.posting_window(round) else {
             return Some(Vec::new());
         };
-        let may_post = self.program().form.may_post(self.party());
+        let may_post = self
+            .rule_of(sent_in.round)
+            .await
+            .program
+            .form
+            .may_post(self.party());
         if !may_post || sent_in < self.welcome().since {
             return Some(Vec::new());
         }
@@ -79,7 +84,10 @@ impl Client {
         if standing.is_empty() {
             return Some(Vec::new());
         }
-        let form = &self.program().form;
+        let form = &self.rule_of(window.round).await.program.form;
+        if self.rules().begins_at(window.round) {
+            return Some(vec![PostingFate::NewVersion; standing.len()]);
+        }
         let own = self.results(window, &Focus::OWN).await.ok()?.results;
         let auctions = pair(standing, &own, form.state_key.is_some())?;
         let mut all = Vec::new();

@@ -65,7 +65,7 @@ impl Client {
     #[must_use]
     pub fn for_request(&self) -> Self {
         let first_call = self.1.unwrap_or_else(|| self.0.driver.next_call());
-        Self(self.0.clone(), Some(first_call))
+        Self(self.0.clone(), Some(first_call), self.2.clone())
     }
 
     /// Fetches what it takes to bid in these auctions, so that a later [`Self::submit`] need not.
@@ -128,9 +128,8 @@ impl Client {
 
     /// How a round's work is divided. This waits for the round to open.
     pub async fn sharding(&self, round: u64) -> Sharding {
-        let shards = &self.0.subscription.shards;
-        shards.until_known(round, &self.0.rpc).await;
-        shards.sharding(self.program(), round)
+        let rule = self.rule_of(round).await;
+        self.0.subscription.shards.sharding(&rule.program, round)
     }
 
     /// The shard that takes this party's sheets, reservations and appeals. It is a guess until the calendar
@@ -147,7 +146,7 @@ impl Client {
     /// This party's intake shard in each stage of a round.
     pub(crate) fn shards_of_round(&self, round: u64) -> impl Iterator<Item = Shard> {
         let deployment = self.0.welcome.deployment;
-        (0..self.program().form.stages).map(move |stage| {
+        (0..self.rules().of(round).stages).map(move |stage| {
             self.intake_shard(Window {
                 deployment,
                 round,
@@ -257,14 +256,14 @@ impl Client {
         chooses: bool,
     ) -> Result<WindowKeys, Error> {
         // Every sheet needs these keys, so no bid goes to a rule that its owner has not seen.
-        self.check_rule_accepted()?;
+        self.unless_key_replaced(self.check_rule_of(window.round))
+            .await??;
         if self.is_key_replaced() {
             return Err(Error::KeyReplaced);
         }
         self.unless_key_replaced(self.check_key_signs_in(window.round))
             .await??;
-        // Terms go into a sheet of another round than their call names.
-        self.sharding(window.round).await;
+
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();
         let reserving = async {
             if needs_both {
@@ -307,6 +306,7 @@ impl Client {
     ) -> Submission {
         Submission {
             window,
+            rule: self.2.rule.clone(),
             strict_quota: self.strict_quota(window.round),
             naming,
             mark: naming.map(|it| NameMark::new(it, &self.0.key)),

@@ -16,7 +16,7 @@ use bulkhead_engine::Participant;
 use bulkhead_primitives::{SecretKey, Window};
 use bulkhead_protocol::{
     bidder::{PostedPage, Reply, Request},
-    posting::{Posted, Posting, REPLY_POSTINGS_MAX},
+    posting::{Posted, REPLY_POSTINGS_MAX},
     sheet::{Refusal, Sheet},
     timing,
 };
@@ -47,20 +47,6 @@ pub struct Post {
 }
 
 impl Post {
-    /// No row can replace one with this version.
-    pub const TRANSFER_VERSION: u64 = Posting::TRANSFER_VERSION;
-
-    /// Why no other post is signed under a reference that has a [transfer](Self::transfer).
-    pub const TRANSFERRED: &str = "this reference is a load under a later version of the rule";
-
-    /// Withdraws a reference whatever else is signed under it in this round, before or after: rule D9.
-    pub fn transfer(reference: u64) -> Self {
-        Self {
-            version: Some(Self::TRANSFER_VERSION),
-            ..Self::withdrawal(reference)
-        }
-    }
-
     /// Posts an auction, or replaces the one with this reference.
     pub fn new(reference: u64, parameters: Vec<u64>) -> Self {
         Self {
@@ -122,11 +108,7 @@ impl Client {
         mark: Option<NameMark>,
         posts: Vec<Post>,
     ) -> Result<Vec<Ticket>, Error> {
-        let given = |post: &Post| {
-            post.version
-                .filter(|_| *post != Post::transfer(post.reference))
-        };
-        check_given_versions(posts.iter().map(given))?;
+        check_given_versions(posts.iter().map(|post| post.version))?;
         let naming = naming_of(window, name, &posts);
         if let Some(tickets) = self.repeat(window.round, naming).await? {
             return Ok(tickets);
@@ -286,6 +268,12 @@ impl Client {
         {
             return Err(format!("the rule is retired, and round {last} is its last"));
         }
+        let next_round = window.round.saturating_add(1);
+        if post.parameters.is_some() && self.rules().begins_at(next_round) {
+            return Err(format!(
+                "round {next_round} is the first under a new version of the rule, so nothing can be posted for it"
+            ));
+        }
         if let Some(parameters) = &post.parameters
             && !schema.allows_posting(self.party(), parameters)
         {
@@ -331,7 +319,11 @@ impl Client {
     }
 
     async fn posted_page(&self, round: u64, after: Option<u64>) -> Option<PostedPage> {
-        if round == 0 || self.program().form.poster.is_none() {
+        if round == 0 {
+            return Some(PostedPage::default());
+        }
+        let is_known = self.0.subscription.shards.knows(round - 1);
+        if is_known && self.rule_of(round - 1).await.program.form.poster.is_none() {
             return Some(PostedPage::default());
         }
         // The calendar comes unasked, so nobody is asked for most of a round. A gateway then keeps
@@ -351,8 +343,17 @@ impl Client {
         if calendar.retired_before(round).is_some() {
             return None;
         }
-        self.give_way_before(sent_in.next(self.program().form.stages))
-            .await;
+        if self
+            .rule_of(sent_in.round)
+            .await
+            .program
+            .form
+            .poster
+            .is_none()
+        {
+            return Some(PostedPage::default());
+        }
+        self.give_way_before(sent_in.next(&*self.rules())).await;
 
         let is_answer = move |reply: &Reply| match reply {
             Reply::Postings {

@@ -25,12 +25,12 @@ impl Client {
 
     pub(crate) fn current_window_by(&self, calendar: &Calendar) -> Option<(Window, Time)> {
         let open = calendar.open;
-        let stages = self.program().form.stages;
+        let stages = &calendar.rules;
         if calendar.retired_before(open.round).is_some() {
             return None;
         }
         let mut window = open;
-        while calendar.close_of(window, self.program()) <= self.exchange_time() {
+        while calendar.close_of(window) <= self.exchange_time() {
             let next = window.next(stages);
             let takes_bids = next.round < open.round + OPEN_ROUNDS;
             if !takes_bids || calendar.retired_before(next.round).is_some() {
@@ -38,7 +38,7 @@ impl Client {
             }
             window = next;
         }
-        Some((window, calendar.close_of(window, self.program())))
+        Some((window, calendar.close_of(window)))
     }
 
     /// Prepares for each window. Bids can then be signed even while the cluster is out of reach,
@@ -85,11 +85,11 @@ impl Client {
     /// once they have their results, and those that get theirs first would hold up the others'.
     pub(crate) async fn give_way_before(&self, window: Window) {
         let host = &self.0.host;
-        let previous = window.previous(self.program().form.stages);
+        let previous = window.previous(&*self.rules());
         let (Some(previous), Some(calendar)) = (previous, self.known_calendar()) else {
             return;
         };
-        let close = calendar.close_of(previous, self.program());
+        let close = calendar.close_of(previous);
         let now = self.exchange_time();
         if calendar.open == window && close <= now && now.since(close) < timing::DELIVERY_TIME_MAX {
             let spread = timing::delivery_spread(self.known_count(previous.round));
@@ -103,7 +103,7 @@ impl Client {
         let open = calendar.open;
         self.fetch_ahead(open.round).await;
         self.take_stock(open).await;
-        let next = open.next(self.program().form.stages);
+        let next = open.next(&calendar.rules);
         if calendar.retired_before(next.round).is_none() {
             if next.round > open.round {
                 self.fetch_ahead(next.round).await;
@@ -117,13 +117,14 @@ impl Client {
     /// to one that is bidding.
     async fn fetch_ahead(&self, round: u64) {
         let listed = self.count_auctions(round).await;
-        let is_short = listed as usize <= listing_page_length(&self.program().form);
+        let rule = self.rule_of(round).await;
+        let is_short = listed as usize <= listing_page_length(&rule.program.form);
         let recent = round.saturating_sub(OPEN_ROUNDS);
         if is_short || self.0.subscription.has_bid_since(recent) {
-            let interest = self.interest();
+            let interest = self.interest(&rule.program.form);
             let mut filter = Filter::default();
             if interest == Interest::All {
-                filter = self.0.followed.lock().clone();
+                filter = rule.followed.lock().clone();
             }
             self.search_by(round, &interest, &filter, listed).await;
         }

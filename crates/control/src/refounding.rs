@@ -172,7 +172,11 @@ pub async fn copy_results(
         let id = deployment.id;
         let series = cold.map(|it| cold::results_series(it, id));
         let first_void = deployment.first_open().min(end(id));
-        let windows = first_void.round * u64::from(deployment.program.form.stages);
+        let windows = Window {
+            stage: 0,
+            ..first_void
+        }
+        .position(deployment.rules()) as u64;
         for volume in 0..windows.div_ceil(VOLUME_WINDOWS) {
             let name = result_store::name(id, volume);
             let mut found = Vec::new();

@@ -49,17 +49,19 @@ impl Room<'_> {
                 self.check_capacity(*capacity, *shards)?;
                 *capacity
             }
+            Change::Succeed(succession) => {
+                let shards = self.known(succession.deployment)?.next_sharding().count();
+                self.check_capacity(succession.program.capacity, shards)?;
+                succession.program.capacity
+            }
             Change::Limit { deployment, .. }
             | Change::Registrar { deployment, .. }
             | Change::Admit { deployment, .. }
-            | Change::List { deployment, .. }
-            | Change::Succeed {
-                successor: deployment,
-                ..
-            } => self.known(*deployment)?.capacity(),
+            | Change::List { deployment, .. } => self.known(*deployment)?.capacity(),
             Change::Revoke { .. }
             | Change::Reschedule { .. }
             | Change::Retire { .. }
+            | Change::Offer { .. }
             | Change::Roster(_)
             | Change::SwitchCircuits { .. }
             | Change::RaiseProtocol { .. }
@@ -96,7 +98,7 @@ impl Room<'_> {
     fn put_to_work_by(&self, change: &Change) -> Option<DeploymentId> {
         let id = match change {
             Change::Admit { deployment, .. } => *deployment,
-            Change::Succeed { successor, .. } => *successor,
+
             Change::Registrar { deployment, .. } if change.takes_room() => *deployment,
             _ => return None,
         };
@@ -147,18 +149,17 @@ impl Room<'_> {
         let mut limits = Vec::new();
         for &change in changes {
             match change {
-                Change::Deploy { .. }
-                | Change::Admit { .. }
-                | Change::List { .. }
-                | Change::Succeed { .. } => {
+                Change::Deploy { .. } | Change::Admit { .. } | Change::List { .. } => {
                     additions.push(change);
                 }
-                Change::Limit { .. } | Change::Reshard { .. } | Change::Registrar { .. } => {
-                    limits.push(change)
-                }
+                Change::Limit { .. }
+                | Change::Reshard { .. }
+                | Change::Registrar { .. }
+                | Change::Succeed(_) => limits.push(change),
                 Change::Revoke { .. }
                 | Change::Reschedule { .. }
                 | Change::Retire { .. }
+                | Change::Offer { .. }
                 | Change::Roster(_)
                 | Change::SwitchCircuits { .. }
                 | Change::RaiseProtocol { .. }
@@ -383,21 +384,23 @@ mod tests {
     }
 
     #[test]
-    fn the_parties_that_a_successor_takes_over_need_room_as_any_others_do() {
+    fn a_dearer_version_needs_room_as_more_parties_do() {
         let mut ledger = fixtures::ledger(1);
-        for _ in 0..2 {
-            let change = deploy(&ledger, 1, WORKER.memory_bytes, GIB);
+        for memory_bytes in [WORKER.memory_bytes, GIB] {
+            let change = deploy(&ledger, 1, memory_bytes, GIB);
             enact(&mut ledger, change);
         }
-        let succeed = |parties| Change::Succeed {
-            deployment: 0,
-            successor: 2,
-            bidders: bidders(parties),
+        enact(&mut ledger, admit(2, 4));
+        let succeed = |ledger: &Ledger, memory_bytes| {
+            let succession =
+                fixtures::succession(ledger, 2, |it| it.capacity.memory_bytes = memory_bytes);
+            Change::Succeed(succession.into())
         };
-        let said = check(&ledger, &admit(1, 4), &[&succeed(4)]).unwrap_err();
+        let dear = succeed(&ledger, WORKER.memory_bytes);
+        let said = check(&ledger, &admit(1, 4), &[&dear]).unwrap_err();
         enact(&mut ledger, admit(1, 4));
-        assert_eq!(check(&ledger, &succeed(4), &[]), Err(said));
-        enact(&mut ledger, succeed(1));
+        assert_eq!(check(&ledger, &dear, &[]), Err(said));
+        assert_eq!(check(&ledger, &succeed(&ledger, GIB), &[]), Ok(()));
     }
 
     /// The pending limit may never be enacted, or be enacted first.

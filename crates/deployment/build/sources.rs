@@ -53,6 +53,15 @@ const ITEMS: &[(&str, &[&str])] = &[
     ),
     ("protocol/src/ledger/deployment/circuits", &["circuits_of"]),
     (
+        "protocol/src/ledger/deployment/versions",
+        &[
+            "former_version",
+            "inherits_state",
+            "program_of",
+            "state_kept_after",
+        ],
+    ),
+    (
         "protocol/src/ledger/members",
         &["get", "get_if_rekeyed", "quota_in"],
     ),

@@ -21,6 +21,7 @@ pub fn basic_quota(deployment: &Deployment, party: Party) -> Quota {
         slots: 1,
         postings: deployment.program.form.may_post(party).into(),
         borrows: true,
+        is_default: true,
     }
 }
 
@@ -32,6 +33,7 @@ pub fn founders_quota(before: Quota) -> Quota {
         slots: before.slots.div_ceil(2),
         postings: before.postings.div_ceil(2 * LENT_POSTING_WEIGHT),
         borrows: true,
+        is_default: true,
     }
 }
 

@@ -32,7 +32,11 @@ impl Demand {
             deployment.first_open().round,
         );
         for round in first..=deployment.first_future_round() {
-            most = most.max(Self::in_round(deployment, round, deployment.capacity()));
+            most = most.max(Self::in_round(
+                deployment,
+                round,
+                deployment.capacity_of_version(round),
+            ));
             if let Some(former) = deployment.former_capacity(round) {
                 most = most.max(Self::in_round(deployment, round, former));
             }
@@ -41,7 +45,7 @@ impl Demand {
     }
 
     fn in_round(deployment: &Deployment, round: u64, capacity: Capacity) -> Self {
-        let program = &deployment.program;
+        let program = deployment.program_of(round);
         let listed = deployment.most_auctions(round);
         let load = deployment.promised_load(listed, deployment.pool(round), round, &[]);
         let auctions = load.auctions.max(load.state_keys);

@@ -22,8 +22,8 @@ enum Bearing {
 
 fn bearing(change: &Change) -> Option<(DeploymentId, Bearing)> {
     let bearing = match change {
-        Change::Admit { .. } | Change::Succeed { .. } | Change::List { .. } => Bearing::Addition,
-        Change::Limit { .. } | Change::Reshard { .. } => Bearing::Limits,
+        Change::Admit { .. } | Change::List { .. } => Bearing::Addition,
+        Change::Limit { .. } | Change::Reshard { .. } | Change::Succeed(_) => Bearing::Limits,
         Change::Registrar { appointment, .. } if appointment.mandate.is_some() => Bearing::Budget,
         Change::Reschedule { .. } => Bearing::Period,
         Change::MoveCircuits { .. } => Bearing::Network,
@@ -104,7 +104,9 @@ fn check_after(
         return Ok(());
     }
     let after = &ledger.deployments_after(all)[id as usize];
-    if after.auction_bids_max() < bids_max_before {
+    // The open rounds keep the budget of their own version.
+    let is_same_version = after.rules() == ledger.deployments()[id as usize].rules();
+    if is_same_version && after.auction_bids_max() < bids_max_before {
         check_slots_of_open_rounds(after, after.auction_bids_max())?;
     }
     Windows::of(after)?.check(&before, &[])

@@ -287,6 +287,7 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
         slots: slots.max(1) as u16,
         postings,
         borrows: false,
+        is_default: true,
     }
 }
 

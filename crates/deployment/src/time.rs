@@ -113,7 +113,11 @@ impl<'a> Windows<'a> {
         let deployment = self.deployment;
         let round = deployment.first_future_round();
         let mut load = self.future_load(self.pool, changes);
-        for open in deployment.first_open().round..round {
+        let first = deployment
+            .first_open()
+            .round
+            .max(deployment.rules().latest().first_round);
+        for open in first..round {
             let listed = deployment.auctions(open).len() as u64;
             load.auctions = load.auctions.max(self.in_one_shard(listed));
         }
@@ -283,6 +287,10 @@ impl<'a> Windows<'a> {
     fn check_quotas_of_open_rounds(&self, before: &Self) -> Result<()> {
         let deployment = self.deployment;
         for round in (deployment.first_open().round..deployment.first_future_round()).rev() {
+            // This engine says nothing of its time, and nobody is admitted to it any more.
+            if deployment.runs_former_version(round) {
+                continue;
+            }
             let load = self.open_load(round);
             let former = before.open_load(round);
             if (self.period, self.network, load) == (before.period, before.network, former) {
@@ -457,6 +465,10 @@ pub fn move_to(deployment: &Deployment, circuits: Circuits) -> Result<Change> {
     // A move to a new release must not wait for the quotas to be right. A rehearsal has none.
     let is_retuned = circuits.network != deployment.circuits().network;
     if is_retuned && deployment.capacity() != Capacity::UNLIMITED {
+        ensure!(
+            !deployment.runs_former_version(deployment.first_open().round),
+            "a round of the rule's former version is open; try again when it has closed"
+        );
         let after = Windows::under(deployment, deployment.schedule.period, &circuits)?;
         // Without a budget for an auction there is none to keep.
         if deployment.program.max_auction_bids.is_some() {

@@ -23,6 +23,7 @@ const QUOTA: Quota = Quota {
     slots: 256,
     postings: 5,
     borrows: false,
+    is_default: false,
 };
 
 fn carrier(number: u32) -> Party {

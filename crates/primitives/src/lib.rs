@@ -22,7 +22,9 @@ pub mod work;
 pub use digest::Digest;
 pub use keys::{BadKey, PublicKey, SecretKey, Signature, verify_together};
 pub use lineage::{Ancestor, Lineage};
-pub use names::{AuctionId, Committee, DeploymentId, OperatorId, Party, SeedEpoch, Shard, Window};
+pub use names::{
+    AuctionId, Committee, DeploymentId, OperatorId, Party, SeedEpoch, Shard, Stages, Window,
+};
 pub use outcome::Outcome;
 pub use signed::{Certificate, Roster, Signed, Statement};
 pub use term::{LiveRoster, Term};

@@ -108,6 +108,25 @@ pub struct Window {
     pub stage: u8,
 }
 
+/// How many stages each round of a deployment has.
+pub trait Stages: Copy {
+    fn stages_of(self, round: u64) -> u8;
+
+    /// How many windows the rounds before this one have together.
+    fn windows_before(self, round: u64) -> u128;
+}
+
+/// Every round has so many.
+impl Stages for u8 {
+    fn stages_of(self, _: u64) -> u8 {
+        self
+    }
+
+    fn windows_before(self, round: u64) -> u128 {
+        u128::from(round) * u128::from(self)
+    }
+}
+
 impl Window {
     pub fn first(deployment: DeploymentId) -> Self {
         Self {
@@ -117,10 +136,10 @@ impl Window {
         }
     }
 
-    /// The window after this one, for a program of so many stages.
-    pub fn next(self, stages: u8) -> Self {
+    /// The window after this one.
+    pub fn next(self, stages: impl Stages) -> Self {
         match self.stage.checked_add(1) {
-            Some(stage) if stage < stages => Self { stage, ..self },
+            Some(stage) if stage < stages.stages_of(self.round) => Self { stage, ..self },
             _ => Self {
                 round: self.round.saturating_add(1),
                 stage: 0,
@@ -129,15 +148,21 @@ impl Window {
         }
     }
 
-    pub fn previous(self, stages: u8) -> Option<Self> {
-        match self.stage.checked_sub(1) {
-            Some(stage) => Some(Self { stage, ..self }),
-            None => Some(Self {
-                round: self.round.checked_sub(1)?,
-                stage: stages.checked_sub(1)?,
-                ..self
-            }),
+    pub fn previous(self, stages: impl Stages) -> Option<Self> {
+        if let Some(stage) = self.stage.checked_sub(1) {
+            return Some(Self { stage, ..self });
         }
+        let round = self.round.checked_sub(1)?;
+        Some(Self {
+            round,
+            stage: stages.stages_of(round).checked_sub(1)?,
+            ..self
+        })
+    }
+
+    /// How many of its deployment's windows come before it.
+    pub fn position(self, stages: impl Stages) -> u128 {
+        stages.windows_before(self.round) + u128::from(self.stage)
     }
 
     pub fn shard(self, index: u16) -> Shard {

@@ -17,7 +17,7 @@ use crate::{
     ledger::{Deployment, FormerKey, OPEN_ROUNDS},
     limits::Quota,
     log,
-    motion::{Program, Schedule, Successor},
+    motion::{Program, Schedule},
     page::{PieceName, listing_page_length},
     posting::Posted,
     receipt::Receipt,
@@ -25,6 +25,7 @@ use crate::{
     registry::{DirectoryReply, DirectoryRequest},
     results::SignedHead,
     roster::RosterHistory,
+    rules::RulePlan,
     shards::ShardPlan,
     sheet::{Refusal, Sheet, SheetId},
     versions::{Reservation, Reserved, VersionRange},
@@ -147,21 +148,15 @@ pub enum Request {
     KeepAlive,
     /// Parties' profiles.
     Directory(DirectoryRequest),
+    /// The version of the rule, or the offer, that has this digest in a calendar.
+    Program(Digest),
 }
 
 /// No deployment's name begins so.
 const CLOCK_PREFIX: &str = "\0clock";
 
 impl Request {
-    /// On a link that has had its welcome, this asks for [`Reply::OtherVersions`]. It has the form of a hello
-    /// because a gateway of protocol 12 ends a link at a request that it does not know, and a bidder cannot
-    /// tell the protocol.
-    pub const OTHER_VERSIONS: Self = Self::Hello {
-        deployment: String::new(),
-        wants_code: false,
-    };
-
-    /// Likewise, this asks for [`Reply::Clock`].
+    /// On a link that has had its welcome, this asks for [`Reply::Clock`].
     pub fn clock(question: u64) -> Self {
         Self::Hello {
             deployment: format!("{CLOCK_PREFIX}{question}"),
@@ -191,6 +186,7 @@ impl Request {
             self,
             Self::Hello { .. }
                 | Self::Calendar
+                | Self::Program(_)
                 | Self::Links
                 | Self::Auctions { .. }
                 | Self::Record { .. }
@@ -381,8 +377,8 @@ pub enum Reply {
     Extracts(Box<Answer<Extract>>),
     /// Sent before the welcome and whenever it grows, once an operator's key has been replaced.
     Roster(RosterHistory),
-    /// To [`Request::OTHER_VERSIONS`]: the rule's earlier and later versions that have admitted the link's key.
-    OtherVersions(Vec<String>),
+    /// With the digest that it was asked for by.
+    Program(Digest, Box<Program>),
     /// To [`Request::clock`]: the gateway's time.
     Clock {
         question: u64,
@@ -438,12 +434,14 @@ impl Part {
     }
 }
 
-/// What never changes about a key's membership of a deployment.
+/// A key's membership of a deployment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     pub genesis: Genesis,
     pub deployment: DeploymentId,
+    /// The version that the hello has named.
     pub program: Program,
+    pub rules: RulePlan,
     pub party: Party,
     /// The earliest window that was not yet agreed when the party was admitted. From it on, the
     /// party's outputs are under its output keys, and before it under its early output keys.
@@ -463,8 +461,10 @@ pub struct Calendar {
     /// Set once the deployment is retired. After this round, `open` is a window that will never
     /// open.
     pub last_round: Option<u64>,
-    /// Set once the administrators have named the rule's next version.
-    pub successor: Option<Successor>,
+    /// The [digest](crate::voucher::program_digest) of the version that the administrators offer.
+    pub offer: Option<Digest>,
+    /// Final for the open rounds and those before.
+    pub rules: RulePlan,
     /// Final for the open rounds and those before.
     pub shards: ShardPlan,
 }
@@ -476,7 +476,8 @@ impl Calendar {
             schedule: deployment.schedule,
             moves: deployment.moves().clone(),
             last_round: deployment.last_round(),
-            successor: deployment.successor().cloned(),
+            offer: deployment.offer_digest(),
+            rules: deployment.rules().clone(),
             shards: deployment.shard_plan().clone(),
         }
     }
@@ -491,26 +492,25 @@ impl Calendar {
     }
 
     /// When a window that is not agreed closes: by the schedule, or later after an outage.
-    pub fn close_of(&self, window: Window, program: &Program) -> Time {
-        self.moves
-            .close_of(&self.schedule, window, program.form.stages)
+    pub fn close_of(&self, window: Window) -> Time {
+        self.moves.close_of(&self.schedule, window, &self.rules)
     }
 
     /// How much later than by the schedule that is.
-    pub fn delay_of(&self, window: Window, program: &Program) -> Duration {
-        self.close_of(window, program)
-            .since(self.schedule.close_of(window, program.form.stages))
+    pub fn delay_of(&self, window: Window) -> Duration {
+        self.close_of(window)
+            .since(self.schedule.close_of(window, &self.rules))
     }
 
     /// The open windows that close later than the schedule says, and when.
-    pub fn moved_closes(&self, program: &Program) -> Vec<(Window, Time)> {
-        let stages = program.form.stages;
+    pub fn moved_closes(&self) -> Vec<(Window, Time)> {
+        let stages = &self.rules;
         let mut moved = Vec::new();
         let mut window = self.open;
         while window.round < self.open.round.saturating_add(OPEN_ROUNDS)
             && self.retired_before(window.round).is_none()
         {
-            let close = self.close_of(window, program);
+            let close = self.close_of(window);
             if close > self.schedule.close_of(window, stages) {
                 moved.push((window, close));
             }

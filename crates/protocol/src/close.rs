@@ -27,7 +27,7 @@
 //!   of one that has.
 
 use crate::{ledger::OPEN_ROUNDS, motion::Schedule, timing};
-use bulkhead_primitives::{Committee, Shard, Signed, Statement, Time, Window};
+use bulkhead_primitives::{Committee, Shard, Signed, Stages, Statement, Time, Window};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -138,11 +138,14 @@ struct Moved {
 
 impl Moved {
     /// The earliest close that this move of one window leaves to a later one.
-    fn earliest_close(&self, schedule: &Schedule, own: Window, later: Window, stages: u8) -> Time {
-        let position = |window: Window| {
-            u128::from(window.round) * u128::from(stages) + u128::from(window.stage)
-        };
-        let mut rushes = position(later).saturating_sub(position(own));
+    fn earliest_close(
+        &self,
+        schedule: &Schedule,
+        own: Window,
+        later: Window,
+        stages: impl Stages,
+    ) -> Time {
+        let mut rushes = later.position(stages).saturating_sub(own.position(stages));
         if !self.had_outage {
             // A round's first stage waits for no results. Were it put off too, a program that is
             // behind its schedule would lose a least time in each round.
@@ -155,8 +158,8 @@ impl Moved {
         if self.had_outage {
             // A round that opens only after the move has had no time for bids before its rush. With
             // half a period for each of its windows, the closes still catch up with the schedule.
-            let still_open = u128::from(own.round) + u128::from(OPEN_ROUNDS);
-            let unopened = (position(later) + 1).saturating_sub(still_open * u128::from(stages));
+            let still_open = stages.windows_before(own.round.saturating_add(OPEN_ROUNDS));
+            let unopened = (later.position(stages) + 1).saturating_sub(still_open);
             close = close + times(schedule.period / 2 - schedule.least_time(), unopened);
         }
         close
@@ -165,7 +168,7 @@ impl Moved {
 
 impl Moves {
     /// When a window that is not agreed closes.
-    pub fn close_of(&self, schedule: &Schedule, window: Window, stages: u8) -> Time {
+    pub fn close_of(&self, schedule: &Schedule, window: Window, stages: impl Stages) -> Time {
         let mut close = schedule.close_of(window, stages);
         for (earlier, moved) in self.recent.range(..=window) {
             close = close.max(moved.earliest_close(schedule, *earlier, window, stages));
@@ -217,7 +220,12 @@ impl Moves {
     }
 
     /// Drops the moves of agreed windows with which the schedule has caught up.
-    pub(crate) fn drop_spent(&mut self, schedule: &Schedule, first_open: Window, stages: u8) {
+    pub(crate) fn drop_spent(
+        &mut self,
+        schedule: &Schedule,
+        first_open: Window,
+        stages: impl Stages,
+    ) {
         let scheduled = schedule.close_of(first_open, stages);
         self.recent.retain(|window, moved| {
             let is_in_force = *window >= first_open

@@ -29,6 +29,7 @@ pub const QUOTA: Quota = Quota {
     slots: 256,
     postings: 10,
     borrows: false,
+    is_default: false,
 };
 /// Room for two parties more than are admitted.
 pub const CAPACITY: Capacity = Capacity {
@@ -342,4 +343,29 @@ pub fn refounded(old: &Ledger, void_from: &[u64]) -> Ledger {
         .successor(void_from.into(), Digest::ZERO)
         .expect("those rounds are remembered");
     Ledger::from_image(genesis, &image).expect("its image is possible")
+}
+
+/// A new version of a deployment's rule, with a name and a hash of its own.
+pub fn succession(
+    ledger: &Ledger,
+    id: u32,
+    adjust: impl FnOnce(&mut Program),
+) -> crate::motion::Succession {
+    let deployment = &ledger.deployments()[id as usize];
+    let mut program = deployment.program.clone();
+    program.name = format!(
+        "{}-{}",
+        deployment.name(),
+        deployment.programs().count() + 1
+    );
+    program.hash = Digest::of("fixture", &program.name);
+    adjust(&mut program);
+    crate::motion::Succession {
+        deployment: id,
+        follows: deployment.rules().latest().program,
+        kept_state: Vec::new(),
+        keeps_parameters: false,
+        program,
+        defaults: Default::default(),
+    }
 }

@@ -53,6 +53,7 @@ pub mod release;
 pub mod result_view;
 pub mod results;
 pub mod roster;
+pub mod rules;
 pub mod seal;
 pub mod shards;
 pub mod sheet;

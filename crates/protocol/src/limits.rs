@@ -39,6 +39,9 @@ pub struct Quota {
     pub postings: u64,
     /// Whether it may go beyond these while the [`Pool`] lasts.
     pub borrows: bool,
+    /// Whether the administrators left all its numbers to their command. A later command, or a new
+    /// version of the rule, may then cut it anew.
+    pub is_default: bool,
 }
 
 impl Quota {
@@ -49,7 +52,27 @@ impl Quota {
         slots: 256,
         postings: u64::MAX,
         borrows: false,
+        is_default: false,
     };
+
+    /// What it becomes under a new version of the rule, in which its role has this default.
+    pub fn under(self, default: Self, could_post: bool) -> Self {
+        if self.is_default {
+            return default;
+        }
+        // Nobody can choose no bids or no sheets, nor postings for a party that cannot post.
+        let or_default = |own: u64, default: u64| if own == 0 { default } else { own };
+        Self {
+            bids: or_default(self.bids, default.bids),
+            sheets: or_default(self.sheets, default.sheets),
+            postings: if could_post {
+                self.postings
+            } else {
+                or_default(self.postings, default.postings)
+            },
+            ..self
+        }
+    }
 
     /// With those that only withdraw.
     pub const fn all_sheets(&self) -> u64 {

@@ -14,11 +14,12 @@ use crate::{
 };
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_primitives::{
-    AuctionId, DeploymentId, Digest, Party, PublicKey, Roster, Signed, Statement, Time, Window,
+    AuctionId, DeploymentId, Digest, Party, PublicKey, Roster, Signed, Stages, Statement, Time,
+    Window,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 /// For how many more rounds an approval stands after its administrator last asked for it.
 pub const APPROVAL_ROUNDS: u64 = 100;
@@ -51,7 +52,10 @@ impl Serials {
     pub fn next_for(&self, change: &Change) -> u64 {
         match change {
             Change::Reschedule { .. } => self.schedule,
-            Change::Limit { .. } | Change::Reshard { .. } => self.limits,
+            Change::Limit { .. }
+            | Change::Reshard { .. }
+            | Change::Succeed(_)
+            | Change::Offer { .. } => self.limits,
             _ => 0,
         }
     }
@@ -120,7 +124,7 @@ pub enum Change {
         quotas: Vec<(Party, Quota)>,
     },
     /// Its new sheets get no sightings, and so do not count. Those that were taken before still do,
-    /// in the rounds that are open. Its key is revoked in every later version of the rule too.
+    /// in the rounds that are open.
     Revoke {
         deployment: DeploymentId,
         party: Party,
@@ -150,13 +154,8 @@ pub enum Change {
         /// and is refused if the network changes and there is a budget to keep.
         auction_bids_max: Option<u64>,
     },
-    /// Names a later deployment as the rule's next version, for good, and admits some of the
-    /// parties to it under the keys that they have. Nothing else carries over.
-    Succeed {
-        deployment: DeploymentId,
-        successor: DeploymentId,
-        bidders: Vec<Bidder>,
-    },
+    /// Gives the rounds that are not yet open a new version of the rule.
+    Succeed(Box<Succession>),
     Roster(Box<RosterChange>),
     /// As `MoveCircuits` on the same network, but only for the rounds that are not open yet. A quorum
     /// must have logged a release that has these circuits.
@@ -179,13 +178,30 @@ pub enum Change {
         shards: u16,
         capacity: Capacity,
     },
+    /// Shows the parties a version that is to come, so that they can accept it in time. It takes the
+    /// place of any earlier offer, and changes no round.
+    Offer {
+        deployment: DeploymentId,
+        /// `None` withdraws the offer.
+        program: Option<Box<Program>>,
+    },
 }
 
-/// The deployment that has a rule's next version.
+/// A rule's new version, and what changes with it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Successor {
-    pub id: DeploymentId,
-    pub name: String,
+pub struct Succession {
+    pub deployment: DeploymentId,
+    /// The [digest](crate::voucher::program_digest) of the version that it follows. The ledger cannot
+    /// read a program, so the operators have held the roles, and the next two claims, against that one.
+    pub follows: Digest,
+    /// The variables of persistent state that go on.
+    pub kept_state: Vec<String>,
+    /// Whether parameters mean what they did, so that auctions which are listed ahead can stay.
+    pub keeps_parameters: bool,
+    /// With the deployment's new capacity.
+    pub program: Program,
+    /// What the [default](Quota::is_default) quotas of each role become.
+    pub defaults: BTreeMap<u8, Quota>,
 }
 
 impl Change {
@@ -199,10 +215,11 @@ impl Change {
             | Self::List { .. }
             | Self::Reschedule { .. }
             | Self::MoveCircuits { .. }
-            | Self::Succeed { .. }
+            | Self::Succeed(_)
             | Self::Reshard { .. } => true,
             Self::Registrar { appointment, .. } => appointment.mandate.is_some(),
             Self::Revoke { .. }
+            | Self::Offer { .. }
             | Self::Retire { .. }
             | Self::Roster(_)
             | Self::SwitchCircuits { .. }
@@ -213,8 +230,18 @@ impl Change {
     /// Those that it admits.
     pub fn bidders(&self) -> &[Bidder] {
         match self {
-            Self::Admit { bidders, .. } | Self::Succeed { bidders, .. } => bidders,
+            Self::Admit { bidders, .. } => bidders,
             _ => &[],
+        }
+    }
+
+    /// The program that it brings into the log.
+    pub fn program(&self) -> Option<&Program> {
+        match self {
+            Self::Deploy { program, .. } => Some(program),
+            Self::Offer { program, .. } => program.as_deref(),
+            Self::Succeed(succession) => Some(&succession.program),
+            _ => None,
         }
     }
 
@@ -229,12 +256,12 @@ impl Change {
             | Self::Reschedule { deployment, .. }
             | Self::Registrar { deployment, .. }
             | Self::Retire { deployment }
+            | Self::Offer { deployment, .. }
             | Self::Reshard { deployment, .. }
             | Self::SwitchCircuits { deployment, .. }
             | Self::MoveCircuits { deployment, .. } => Some(*deployment),
             Self::RaiseProtocol { .. } => None,
-            // The old version may be retired, and an approval lapses only as rounds go by.
-            Self::Succeed { successor, .. } => Some(*successor),
+            Self::Succeed(succession) => Some(succession.deployment),
         }
     }
 }
@@ -303,11 +330,9 @@ impl Schedule {
         period: Duration::ZERO,
     };
 
-    pub fn close_of(&self, window: Window, stages: u8) -> Time {
-        let position =
-            |round: u64, stage: u8| u128::from(round) * u128::from(stages) + u128::from(stage);
-        let this = position(window.round, window.stage);
-        let anchor = position(self.round, 0);
+    pub fn close_of(&self, window: Window, stages: impl Stages) -> Time {
+        let this = window.position(stages);
+        let anchor = stages.windows_before(self.round);
         let periods = this.abs_diff(anchor).try_into().unwrap_or(u32::MAX);
         let distance = self.period.saturating_mul(periods);
         if this >= anchor {

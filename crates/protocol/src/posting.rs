@@ -41,14 +41,6 @@ pub struct Posting {
 }
 
 impl Posting {
-    /// No row can replace one with this version.
-    pub const TRANSFER_VERSION: u64 = u64::MAX;
-
-    /// Whether it withdraws its reference whatever else is signed: rule D9.
-    pub fn is_transfer(&self) -> bool {
-        self.version == Self::TRANSFER_VERSION && self.parameters.is_none()
-    }
-
     /// About what it takes in memory.
     pub fn weight_bytes(&self) -> usize {
         let words = self.parameters.as_ref().map_or(0, Vec::len);
@@ -188,6 +180,8 @@ pub enum PostingFate {
     TooManyKeys,
     /// None of its party's postings is listed, since they are more than an honest party signs.
     Overdrawn,
+    /// It is not listed, because its round runs another version of the rule than it was signed for.
+    NewVersion,
 }
 
 /// What became of all the postings for one round.

@@ -56,6 +56,8 @@ pub struct AccountView {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     pub deployment: String,
+    /// Those of the rule's later versions, which name the same deployment.
+    pub later_names: Vec<String>,
     /// That of its working key.
     pub role: String,
     pub party: Party,
@@ -64,6 +66,12 @@ pub struct Membership {
     /// Whether no sheet that a former key signs from now on can count.
     pub are_former_keys_sealed: bool,
     pub is_revoked: bool,
+}
+
+impl Membership {
+    pub fn is_in(&self, deployment: &str) -> bool {
+        self.deployment == deployment || self.later_names.iter().any(|it| it == deployment)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

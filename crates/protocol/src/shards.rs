@@ -171,11 +171,16 @@ impl ShardPlan {
 
     /// Final for any round that is not in the future.
     pub fn sharding(&self, program: &Program, round: u64) -> Sharding {
-        let change = self.before(round.saturating_add(1)).last();
         Sharding {
-            count: change.map_or(program.shards, |(_, count)| *count),
+            count: self.count(program.shards, round),
             has_groups: program.form.group_key.is_some(),
         }
+    }
+
+    /// How many shards a round has, if the deployment began with `first`.
+    pub fn count(&self, first: u16, round: u64) -> u16 {
+        let change = self.before(round.saturating_add(1)).last();
+        change.map_or(first, |(_, count)| *count)
     }
 
     /// The most that any round has, or is to have. A shard that has ended still serves its records.

@@ -125,11 +125,9 @@ impl Header {
             && self.postings.iter().all(|it| it.parameters.is_none())
     }
 
-    /// Of the rows that a later one may have to replace. A transfer is none, since it can win nothing.
     pub fn highest_version(&self) -> u64 {
         let bids = self.bids.iter().map(|it| it.version);
-        let replaceable = self.postings.iter().filter(|it| !it.is_transfer());
-        let postings = replaceable.map(|it| it.version);
+        let postings = self.postings.iter().map(|it| it.version);
         let terms = self.terms.iter().map(|it| it.posting.version);
         bids.chain(postings).chain(terms).max().unwrap_or(0)
     }
@@ -333,19 +331,17 @@ impl Sheet {
         let deployment = ledger
             .deployment(window.deployment)
             .ok_or(Refusal::NotReady)?;
-        let program = &deployment.program;
-        if window.stage >= program.form.stages {
-            return Err(Refusal::Malformed);
-        }
+
         match deployment.stand(*window) {
             WindowState::Future => return Err(Refusal::NotReady),
             WindowState::Forgotten => return Err(Refusal::Forgotten),
             WindowState::Open | WindowState::Agreed => {}
         }
-        // Only now, since an operator that is behind may not know how many shards the round has.
+        // Only now, since an operator that is behind may not know the round's shards and stages.
         if !deployment.has_shard(self.header.shard) {
             return Err(Refusal::Malformed);
         }
+        let program = deployment.program_of(window.round);
         let admission = deployment.admission(*party).ok_or(Refusal::NotAdmitted)?;
         if admission
             .until_round
@@ -356,7 +352,7 @@ impl Sheet {
         let quota = admission
             .quota(window.round)
             .ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
-        let quota = deployment.ceiling_of(quota);
+        let quota = deployment.ceiling_of(quota, window.round);
         // The party has its quota in this shard alone.
         if deployment.intake_shard(*party, *window).index != *index {
             return Err(Refusal::WrongShard);

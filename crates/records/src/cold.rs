@@ -264,7 +264,7 @@ impl Mover {
         for window in self.lost.difference(&lost).map(window_of) {
             if window < archive.horizon() {
                 archive.find_cold(window);
-                vouchers.forget_needs(window..window.next(self.records.program.form.stages));
+                vouchers.forget_needs(window..self.records.after(window));
             }
         }
         self.lost = lost;
@@ -294,7 +294,7 @@ impl Mover {
                 records.archive.require(window);
                 records.vouchers.want(window, Need::Owed);
             }
-            window = window.next(records.program.form.stages);
+            window = records.after(window);
         }
     }
 

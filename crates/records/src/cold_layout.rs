@@ -120,16 +120,17 @@ impl WindowLayout {
     }
 
     pub fn number_of(&self, window: Window) -> u64 {
-        window.round * u64::from(self.records.program.form.stages) + u64::from(window.stage)
+        let view = self.records.view();
+        window.position(view.deployment(window.deployment).rules()) as u64
     }
 
     pub fn window_numbered(&self, number: u64) -> Window {
-        let stages = u64::from(self.records.program.form.stages);
-        Window {
-            deployment: self.records.deployment,
-            round: number / stages,
-            stage: (number % stages) as u8,
-        }
+        let id = self.records.deployment;
+        self.records
+            .view()
+            .deployment(id)
+            .rules()
+            .window_at(id, number)
     }
 }
 
@@ -156,7 +157,14 @@ impl Layout for WindowLayout {
 
     async fn read_horizon(&self) -> Result<u64, Failure> {
         let horizon = self.parts.stored_horizon().await?;
-        Ok(self.number_of(self.check_ancestors_horizons(horizon).await?))
+        let horizon = self.check_ancestors_horizons(horizon).await?;
+        // A ledger that is behind may not know how many stages the rounds before it have.
+        let id = self.records.deployment;
+        self.records
+            .view
+            .until(|view| view.deployment(id).first_future_round() >= horizon.round)
+            .await;
+        Ok(self.number_of(horizon))
     }
 
     async fn write_horizon(&self, horizon: u64) -> Result<(), Failure> {

@@ -26,6 +26,7 @@ mod query_queue;
 pub mod record;
 pub mod record_reader;
 pub mod results;
+pub mod rules;
 mod scrub;
 mod shard;
 pub mod state_sync;

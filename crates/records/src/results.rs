@@ -40,13 +40,16 @@ pub struct ResultIndex {
 impl ResultIndex {
     pub fn new(records: &Records, window: Window, results: Arc<Results>) -> Self {
         let mut audience = Audience::default();
-        match &records.engine {
+        let rule = records.loaded_rule(window.round);
+        match rule.as_ref().and_then(|it| it.engine.as_ref().ok()) {
             Some(engine) => audience.add_publicly_named(&results, engine),
             // We cannot read whom an outcome names, and a party must not miss its own.
             None => audience.is_everybody = true,
         }
+        let view = records.view();
+        let program = view.deployment(records.deployment).program_of(window.round);
         Self {
-            audience: audience.with(&results, &records.program.form),
+            audience: audience.with(&results, &program.form),
             cutter: Cutter::new(&results.auctions),
             results,
             me: records.me,

@@ -5,14 +5,14 @@ use crate::{
     state_sync, voucher_store::VoucherStore, voucher_transfer, vouching, withholding,
 };
 use bulkhead_cold_store::Retention;
-use bulkhead_engine::Engine;
+
 use bulkhead_host::{DiskError, Host, Latest, Spool, SpoolBudget, Task, Tasks};
 use bulkhead_mpc_core::{Seeds, output_keys::HeldOutputKeys};
 use bulkhead_primitives::{
     DeploymentId, Instant, LiveRoster, OperatorId, Party, SecretKey, Shard, Signed, Statement,
     Window,
 };
-use bulkhead_protocol::{ledger::Entry, motion::Program, shards::Sharding, view::FeedState};
+use bulkhead_protocol::{ledger::Entry, shards::Sharding, view::FeedState};
 use std::sync::Arc;
 
 /// What only the worker that serves the shard can do or know.
@@ -49,9 +49,7 @@ pub struct Setting {
     pub retention: Option<Retention>,
     pub deployment: DeploymentId,
     pub index: u16,
-    pub program: Program,
-    /// `None` if this release cannot run the program.
-    pub engine: Option<Engine>,
+    pub rules: Arc<crate::rules::Rules>,
 }
 
 pub struct Records {
@@ -155,6 +153,21 @@ impl Records {
 
     pub(crate) fn shard(&self, window: Window) -> Shard {
         window.shard(self.index)
+    }
+
+    /// The window's round must have opened.
+    pub fn after(&self, window: Window) -> Window {
+        self.view().deployment(self.deployment).after(window)
+    }
+
+    /// The version of a round that has opened. `None` while it is being loaded.
+    pub fn loaded_rule(&self, round: u64) -> Option<Arc<crate::rules::Rule>> {
+        let index = self
+            .view()
+            .deployment(self.deployment)
+            .rules()
+            .index_of(round);
+        self.rules.read(|rules| rules.get(index).cloned())
     }
 
     /// The window's round must have opened.

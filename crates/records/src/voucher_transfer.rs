@@ -210,7 +210,7 @@ impl Records {
             if self.is_in(&view, window) {
                 self.vouchers.want(window, Need::Owed);
             }
-            window = window.next(self.program.form.stages);
+            window = self.after(window);
         }
         // A view holds seeds, which must go when they are erased.
         drop(view);

@@ -114,7 +114,7 @@ impl Records {
             if self.retention.is_none() && self.is_in(&view, window) {
                 self.vouchers.want(window, Need::Wanted);
             }
-            window = window.next(self.program.form.stages);
+            window = self.after(window);
         }
         window
     }
@@ -132,7 +132,7 @@ impl Records {
 
 pub async fn vouch(records: Arc<Records>) -> Result<(), DiskError> {
     let vouching = &records.vouching;
-    let program = voucher::program_digest(&records.program);
+
     let mut allowances = BTreeMap::new();
     let first_in_log = records.view().deployment(records.deployment).first_in_log();
     let mut window = records.skip_old_vouchers().max(first_in_log);
@@ -143,10 +143,16 @@ pub async fn vouch(records: Arc<Records>) -> Result<(), DiskError> {
             .await;
         if !records.is_in(&records.view(), window) {
             *vouching.passed.lock() = Some(window);
-            window = window.next(records.program.form.stages);
+            window = records.after(window);
             continue;
         }
         *vouching.due_since.lock() = Some(records.host.now());
+        let program = records
+            .view()
+            .deployment(records.deployment)
+            .rules()
+            .of(window.round)
+            .program;
         let is_erased = |view: &Arc<FeedState>| records.has_erased_seeds_of(view, window);
         let made = tokio::select! {
             biased;
@@ -167,7 +173,7 @@ pub async fn vouch(records: Arc<Records>) -> Result<(), DiskError> {
         put_into_log(&records, window).await?;
         *vouching.passed.lock() = Some(window);
         *vouching.due_since.lock() = None;
-        window = window.next(records.program.form.stages);
+        window = records.after(window);
     }
 }
 

@@ -51,7 +51,7 @@ impl State {
             return true;
         }
         // A round's state is under the seeds of the round before.
-        let has_state = deployment.program.form.state_key.is_some();
+        let has_state = deployment.inherits_state(self.next.round);
         let first_round = self.next.round.saturating_sub(has_state.into());
         (first_round..=window.round).any(|it| self.may_lose(view, deployment.epoch_of(it)))
     }
@@ -164,7 +164,7 @@ pub async fn release(records: Arc<Records>) {
             () = records.ask_for_keepers(window) => {}
         }
         let watchers = state.update(|state| {
-            state.next = window.next(records.program.form.stages);
+            state.next = records.after(window);
             state.keepers.clear();
             state.watchers.remove(&window).unwrap_or_default()
         });

@@ -225,6 +225,7 @@ fn carry(
                 slots: old.slots,
                 postings: 0,
                 borrows: false,
+                is_default: false,
             },
         )
     };

@@ -82,8 +82,8 @@ impl Search {
 async fn await_catching_up(context: &AgentContext) -> Result<(), Problem> {
     let AgentContext { awards, host, .. } = context;
     let deadline = host.now() + TIMEOUT;
-    while !awards.versions.have_caught_up() {
-        let is_cut_off = match awards.versions.so_far().first() {
+    while !awards.has_caught_up() {
+        let is_cut_off = match context.bidder.borrow().as_ref() {
             Some(bidder) => !bidder.client.is_in_touch(),
             None => host.now().since(context.started) > timing::SUSPECT_AFTER,
         };
@@ -155,17 +155,14 @@ async fn prove_listed_award(
     let Some((award, batch_name)) = context.awards.get(id).await? else {
         return Err(Problem::new(StatusCode::NOT_FOUND, "no award has that id"));
     };
-    let found = context
-        .host
-        .timeout(TIMEOUT, context.awards.versions.all())
-        .await;
+    let found = context.bidder().await;
     if context.awards.is_void(&batch_name) {
         return Err(Problem::new(
             StatusCode::NOT_FOUND,
             "a refounding has declared that award void",
         ));
     }
-    found.ok_or_else(Problem::unreachable)?;
+    found?;
     if let Some((bidder, window)) = context.awards.origin_of(&batch_name) {
         let proving = bidder.client.prove_award(window, award.auction);
         return proofs::download(&bidder, &format!("award-{id}.json"), proving).await;

@@ -115,12 +115,13 @@ impl Bidder {
 
     /// An operator that was away may have brought what was lost.
     async fn ask_again_for(&self, round: u64) -> Result<()> {
-        for stage in 0..self.stages() {
+        let bidder = self.under_opened(round).await?;
+        for stage in 0..bidder.stages() {
             let window = self.window(round, stage);
             let (results, _) = self.fetch_results(window).await?;
-            self.keep_awards(window, &results).await?;
+            bidder.keep_awards(window, &results).await?;
             self.archive_if_new(window, &results).await?;
-            self.note_whether_lost(window, results.is_lost());
+            bidder.note_whether_lost(window, results.is_lost());
         }
         self.save_progress().await
     }
@@ -131,9 +132,11 @@ impl Bidder {
     }
 
     async fn read_round(&self, round: u64) -> Result<()> {
-        for stage in 0..self.stages() {
+        let bidder = self.under_opened(round).await?;
+        for stage in 0..bidder.stages() {
             let window = self.window(round, stage);
-            self.keep_awards(window, &self.results(window).await?)
+            bidder
+                .keep_awards(window, &self.results(window).await?)
                 .await?;
         }
         Ok(())
@@ -142,7 +145,7 @@ impl Bidder {
     /// The awards and events of all its stages must be on disk.
     pub async fn note_round_read(&self, round: u64) -> Result<()> {
         self.awards.progress.note(&self.name_in_progress(), round);
-        if self.awards.versions.have_caught_up() {
+        if self.awards.has_caught_up() {
             self.awards.batches.lineage.note_past_read()?;
             self.events.batches.lineage.note_past_read()?;
         }

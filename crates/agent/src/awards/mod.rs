@@ -23,7 +23,6 @@ use crate::{
     files,
     profiles::Profile,
     results::{AuctionResult, Results},
-    versions::Versions,
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_primitives::{AuctionId, Digest, Time, Window};
@@ -82,7 +81,8 @@ pub struct Award {
 pub struct Awards {
     /// Each source names a window, among those of all clusters and deployments.
     pub batches: Batches,
-    pub versions: Versions,
+    /// There is none until the operators have welcomed the agent.
+    pub bidder: parking_lot::Mutex<std::sync::Weak<Bidder>>,
     pub progress: Progress,
     /// The sources whose windows a refounding has undone. The events that say so keep this on disk.
     void: parking_lot::Mutex<BTreeSet<String>>,
@@ -112,19 +112,24 @@ impl Awards {
         Ok(Self {
             progress: Progress::open(folder.join(PROGRESS_FILE)),
             batches: Batches::open(folder)?,
-            versions: Versions::default(),
+            bidder: Default::default(),
             void: Default::default(),
         })
     }
 
-    /// The attended version whose number is in a batch's name.
-    pub fn version_of(&self, name: &str) -> Option<Arc<Bidder>> {
-        let deployment = window_of(name)?.deployment;
-        let mut versions = self.versions.so_far().into_iter();
-        versions.find(|it| it.client.welcome().deployment == deployment)
+    pub fn has_caught_up(&self) -> bool {
+        let bidder = self.bidder.lock().upgrade();
+        bidder.is_some_and(|it| it.has_caught_up())
     }
 
-    /// The window that a batch is named for, if it is of a version that the agent attends, and not void.
+    /// The agent's bidder, if its deployment's number is in a batch's name.
+    pub fn version_of(&self, name: &str) -> Option<Arc<Bidder>> {
+        let deployment = window_of(name)?.deployment;
+        let bidder = self.bidder.lock().upgrade();
+        bidder.filter(|it| it.client.welcome().deployment == deployment)
+    }
+
+    /// The window that a batch is named for, if it is of the agent's deployment, and not void.
     pub fn origin_of(&self, name: &str) -> Option<(Arc<Bidder>, Window)> {
         let window = window_of(name)?;
         let bidder = self.version_of(name)?;
@@ -160,6 +165,7 @@ impl Awards {
         };
         let (bidder, window) = self.origin_of(&batch.source).with_context(failure)?;
         let making = async {
+            let bidder = bidder.under(window.round).await?;
             bidder
                 .awards_in(window, &bidder.results(window).await?)
                 .await
@@ -365,6 +371,6 @@ impl Bidder {
         if window.round < schedule.round {
             return now;
         }
-        schedule.close_of(window, self.stages()).min(now)
+        schedule.close_of(window, &*self.client.rules()).min(now)
     }
 }

@@ -59,7 +59,7 @@ async fn offered(
     Path(Round { round }): Path<Round>,
     Query(checking): Query<Checking>,
 ) -> Result<Json<Vec<OfferedAuction>>, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round).await?;
     let Some(rule) = Confirming::of(bidder.interface()) else {
         let reason = "under this rule an award is final, and nobody confirms it";
         return Err(Problem::new(StatusCode::NOT_FOUND, reason));

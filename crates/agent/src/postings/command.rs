@@ -7,8 +7,8 @@ use super::{
 };
 use crate::bidder::ListSource;
 use anyhow::Result;
-use bulkhead_client::{Client, Config, Ending, Error, Focus, Post, Posted};
-use bulkhead_host::Host;
+use bulkhead_client::{Client, Ending, Focus, Post, Posted};
+
 use bulkhead_primitives::{AuctionId, Window};
 use serde_json::Value;
 use std::{path::Path, sync::Arc};
@@ -36,10 +36,11 @@ impl Source for Unattended<'_> {
             Err(bulkhead_client::Error::Lost(_)) => return Ok(None),
             outcome => outcome?,
         };
+        let rule = self.client.under(window.round).await?;
         let mut outputs = Vec::new();
         for result in published.results {
             if let Ending::Result { public, .. } = &result.ending {
-                outputs.push((result.auction, self.client.engine().public(public)?.into()));
+                outputs.push((result.auction, rule.engine().public(public)?.into()));
             }
         }
         Ok(Some(outputs))
@@ -52,35 +53,9 @@ pub struct Poster<'a> {
     pub home: &'a Path,
     /// Under the version that is being posted to.
     pub client: &'a Client,
-    /// That with which the client has started.
-    pub config: &'a Config,
-    pub host: &'a Host,
 }
 
 impl Poster<'_> {
-    async fn source_of<'a>(&self, client: &'a Client) -> Result<Unattended<'a>> {
-        let history = History::open(self.home, client).await?;
-        Ok(Unattended { client, history })
-    }
-
-    /// The oldest first.
-    async fn other_versions(&self) -> Result<Vec<Client>> {
-        let mut clients = Vec::new();
-        for deployment in self.client.other_versions().await {
-            let config = Config {
-                deployment,
-                observer: None,
-                ..self.config.clone()
-            };
-            match Client::start(self.host.clone(), config).await {
-                Err(Error::Unknown) => {}
-                started => clients.push(started?),
-            }
-        }
-        clients.sort_by_key(|it| it.welcome().deployment);
-        Ok(clients)
-    }
-
     /// Why these posts for a round may not be meant. A slip's row is its index among them. It takes as long as the
     /// operators do, and if it is given up, the next call goes on from the rounds that this one has read.
     pub async fn slips(
@@ -97,18 +72,13 @@ impl Poster<'_> {
         let references = doubts::to_look_up(&rows, &known, confirmed);
 
         let mut uses = Uses::default();
-        let mut others = Vec::new();
-        if !references.is_empty() {
-            others = self.other_versions().await?;
-        }
         let now = self.client.exchange_time();
         let asked = ListSource::Operators;
-        for client in &others {
-            let source = self.source_of(client).await?;
-            history::look_up_beside(&source, self.host, &references, asked, &mut uses).await?;
-        }
-        let source = self.source_of(self.client).await?;
-        history::look_up(&source, &references, Some(round), asked, &mut uses).await?;
+        let source = Unattended {
+            client: self.client,
+            history: History::open(self.home, self.client).await?,
+        };
+        history::look_up(&source, &references, round, asked, &mut uses).await?;
         Ok(doubts::find(
             round, &rows, &known, &uses, confirmed, interface, now,
         ))

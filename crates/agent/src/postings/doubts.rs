@@ -151,11 +151,7 @@ pub(super) fn find(
 /// that whoever posts unsold loads again does not also post one that has a carrier.
 pub(super) fn doubts_of(uses: &[Use], has_awards: bool) -> Vec<(Doubt, &Use)> {
     let mut doubts = Vec::new();
-    let has_left = |it: &Use| it.fate == Fate::Transferred && it.other_version.is_none();
-    if let Some(award) = uses
-        .iter()
-        .find(|it| it.fate.may_be_award() || has_left(it))
-    {
+    if let Some(award) = uses.iter().find(|it| it.fate.may_be_award()) {
         doubts.push((Doubt::Reaward, award));
     }
     if let Some(running) = uses.iter().rfind(|it| it.fate == Fate::Running) {
@@ -165,10 +161,7 @@ pub(super) fn doubts_of(uses: &[Use], has_awards: bool) -> Vec<(Doubt, &Use)> {
             doubts.push((Doubt::Reaward, running));
         }
     }
-    // Nothing says which of two versions' rounds came first.
-    let versions = uses.chunk_by(|one, other| one.other_version == other.other_version);
-    let mut lasts = versions.filter_map(<[_]>::last);
-    if let Some(cancellation) = lasts.rfind(|it| it.fate == Fate::Cancelled) {
+    if let Some(cancellation) = uses.last().filter(|it| it.fate == Fate::Cancelled) {
         doubts.push((Doubt::Revive, cancellation));
     }
     if doubts.is_empty() {
@@ -241,7 +234,7 @@ impl Bidder {
         Ok(self.known_postings(round).await?)
     }
 
-    /// Of these references, in all rounds but this one, and under every version of the rule.
+    /// Of these references, in all rounds but this one.
     pub(super) async fn uses_of(
         &self,
         round: u64,
@@ -252,48 +245,13 @@ impl Bidder {
         if references.is_empty() {
             return Ok(uses);
         }
-        let looking = async {
-            let mut others = self.awards.versions.all().await;
-            others.retain(|it| it.description.deployment != self.description.deployment);
-            others.sort_by_key(|it| it.client.welcome().deployment);
-            for other in others {
-                other.look_up_beside(references, source, &mut uses).await?;
-            }
-            history::look_up(self, references, Some(round), source, &mut uses).await
-        };
+        let looking = history::look_up(self, references, round, source, &mut uses);
         let outcome = self.host.timeout(TIMEOUT, Box::pin(looking)).await;
         outcome.ok_or_else(|| {
             let reason = "nothing was done, because the operators have not yet told what became of this party's earlier postings; try again";
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, reason)
         })??;
         Ok(uses)
-    }
-
-    /// Only the first request waits to learn that this version stands still.
-    async fn look_up_beside(
-        &self,
-        references: &BTreeSet<u64>,
-        mut source: ListSource,
-        uses: &mut Uses,
-    ) -> anyhow::Result<()> {
-        let is_stalled = &self.posting_cache.is_stalled;
-        if *is_stalled.borrow() {
-            source = ListSource::Unchecked;
-        }
-        if !history::look_up_beside(self, &self.host, references, source, uses).await? {
-            is_stalled.send_replace(true);
-        }
-        Ok(())
-    }
-
-    /// Notes when a version that has stood still answers again.
-    pub(super) async fn end_stalls(&self) -> anyhow::Result<Infallible> {
-        let is_stalled = &self.posting_cache.is_stalled;
-        loop {
-            is_stalled.subscribe().wait_for(|it| *it).await?;
-            self.client.catch_up(self.calendar().open.round).await?;
-            is_stalled.send_replace(false);
-        }
     }
 
     /// Reads each listing as it becomes final, so that an outage does not hide it.

@@ -36,12 +36,16 @@ pub struct DroppedPosting {
 pub enum Dropped {
     Void { round: u64 },
     Retired { round: u64, last_round: u64 },
+    NewVersion { round: u64 },
 }
 
 impl Dropped {
     pub fn of(client: &Client, round: u64) -> Option<Self> {
         if let Some(last_round) = client.known_calendar()?.retired_before(round) {
             return Some(Self::Retired { round, last_round });
+        }
+        if client.rules().begins_at(round) {
+            return Some(Self::NewVersion { round });
         }
         let sent_in = client.posting_window(round)?;
         let lineage = client.roster().lineage();
@@ -56,6 +60,10 @@ impl fmt::Display for Dropped {
             Self::Void { round } => write!(
                 out,
                 "the operators have refounded their cluster, so the postings for round {round} are void; post again for a later round"
+            ),
+            Self::NewVersion { round } => write!(
+                out,
+                "round {round} is the first under a new version of the rule, so nothing can be posted for it; post for a later round"
             ),
             Self::Retired { round, last_round } => write!(
                 out,
@@ -79,6 +87,7 @@ pub(super) fn mark(client: &Client, round: u64, postings: &mut [Posting]) {
             fate: match dropped {
                 Dropped::Void { .. } => OutcomeKind::Void,
                 Dropped::Retired { .. } => OutcomeKind::Retired,
+                Dropped::NewVersion { .. } => OutcomeKind::NewVersion,
             },
             auction: None,
             taken_by: None,
@@ -95,8 +104,15 @@ impl Bidder {
         }
     }
 
-    /// Ends once the rule is retired, and that is told.
+    /// Ends once the rule is retired or has a new version, and that is told.
     pub(super) async fn announce_dropped_postings(&self) -> Result<()> {
+        // The agent may have been away while those began.
+        for version in self.client.rules().before(self.first_round() + 1) {
+            if version.first_round > self.client.welcome().since.round {
+                let former = self.under(version.first_round - 1).await?;
+                former.announce_dropped_from(version.first_round).await?;
+            }
+        }
         if !self.may_post() {
             return Ok(());
         }
@@ -108,6 +124,9 @@ impl Bidder {
         }
         let mut calendar = self.calendar();
         loop {
+            if let (_, Some(end)) = self.rounds() {
+                return self.announce_dropped_from(end).await;
+            }
             if let Some(last_round) = calendar.last_round {
                 return self.announce_dropped_from(last_round + 1).await;
             }
@@ -162,7 +181,7 @@ impl Bidder {
     }
 
     async fn announce_dropped_from(&self, round: u64) -> Result<()> {
-        let Some(dropped) = Dropped::of(&self.client, round) else {
+        let Some(dropped) = Dropped::of(&self.client, round).filter(|_| self.may_post()) else {
             return Ok(());
         };
         self.client.catch_up(round - 1).await?;
@@ -170,7 +189,10 @@ impl Bidder {
         let mut events = Vec::new();
         for posting in self.known_postings(round).await? {
             let fate = posting.outcome.map(|it| it.fate);
-            if matches!(fate, Some(OutcomeKind::Void | OutcomeKind::Retired)) {
+            if matches!(
+                fate,
+                Some(OutcomeKind::Void | OutcomeKind::Retired | OutcomeKind::NewVersion)
+            ) {
                 let reference = posting.reference;
                 let news = News::PostingDropped(DroppedPosting {
                     deployment: self.description.deployment.clone(),

@@ -15,7 +15,6 @@ use bulkhead_protocol::posting::{Posted, PostingFate};
 use parking_lot::Mutex;
 use serde_json::Value;
 use std::{collections::BTreeMap, path::Path, sync::Arc};
-use tokio::sync::watch;
 
 /// For how many rounds the operators' word stays in memory. The archive has it by then.
 const CACHED_ROUNDS_MAX: usize = 8;
@@ -28,15 +27,13 @@ pub struct PostingCache {
     /// As [`Client::postings`] has given them.
     outcomes: Mutex<BTreeMap<u64, Option<Arc<[Posted]>>>>,
     history: History,
-    /// Whether this version's workers have been found to stand still.
-    pub(super) is_stalled: watch::Sender<bool>,
 }
 
 impl PostingCache {
     pub async fn open(home: &Path, client: &Client) -> Result<Self> {
         Ok(Self {
             outcomes: Mutex::default(),
-            is_stalled: watch::Sender::new(false),
+
             history: History::open(home, client).await?,
         })
     }
@@ -233,7 +230,13 @@ impl Bidder {
         listed: Option<Arc<[Posted]>>,
     ) -> Result<Vec<Posting>> {
         let own = self.client.own_postings(round).await?;
-        let mut postings = describe(&self.client, round, &own, listed.as_deref().unwrap_or(&[]));
+        let sender = self.under(round.saturating_sub(1)).await?;
+        let mut postings = describe(
+            &sender.client,
+            round,
+            &own,
+            listed.as_deref().unwrap_or(&[]),
+        );
         if listed.is_none() {
             postings.iter_mut().for_each(Posting::note_forgotten);
         }

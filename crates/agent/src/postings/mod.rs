@@ -27,7 +27,7 @@ use crate::{
     bidder::Bidder,
     bids::{BidStatus, canonical, judge},
 };
-use bulkhead_client::{Client, OwnPosting, Post};
+use bulkhead_client::{Client, OwnPosting};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
     posting::{self, Posted, PostingFate},
@@ -118,6 +118,8 @@ enum OutcomeKind {
     Void,
     /// The rule was retired before its round opened.
     Retired,
+    /// Its round runs another version of the rule than it was signed for.
+    NewVersion,
 }
 
 impl Posting {
@@ -168,8 +170,7 @@ impl Bidder {
             never = Box::pin(self.recall_listings()) => match never {},
             never = self.recall_references() => match never {},
             Err(error) = Box::pin(self.announce_dropped_postings()) => Err(error),
-            outcome = Box::pin(self.end_stalls()) => outcome,
-            outcome = Box::pin(self.transfer_loads()) => outcome,
+            Err(error) = Box::pin(self.end_former_loads()) => Err(error),
             outcome = Box::pin(self.run_loads()) => outcome,
         }
     }
@@ -184,6 +185,9 @@ impl Bidder {
             return None;
         }
         let round = first_round_from(window);
+        if self.rounds().1.is_some_and(|end| end <= round) {
+            return None;
+        }
         self.calendar()
             .retired_before(round)
             .is_none()
@@ -320,29 +324,19 @@ pub fn describe(
         posting.outcome = Some(outcome);
     }
     let mut postings = Vec::from_iter(postings.into_values());
-    for posting in &mut postings {
-        if posting.content.version == Post::TRANSFER_VERSION && posting.status == BidStatus::Saved {
-            posting.reason = Some("it is a load under a later version of the rule".into());
-        }
-    }
     dropped::mark(client, round, &mut postings);
     postings
 }
 
-/// Two folders may both have signed it, which lists no auction either.
-fn is_transfer(posted: &Posted) -> bool {
-    posted.version == Post::TRANSFER_VERSION && !matches!(posted.fate, PostingFate::Listed(_))
-}
-
 fn outcome(posted: &Posted) -> Outcome {
     let (fate, auction, taken_by) = match posted.fate {
-        _ if is_transfer(posted) => (OutcomeKind::Withdrawn, None, None),
         PostingFate::Listed(auction) => (OutcomeKind::Listed, Some(auction), None),
         PostingFate::Withdrawn => (OutcomeKind::Withdrawn, None, None),
         PostingFate::Equivocated => (OutcomeKind::Equivocated, None, None),
         PostingFate::KeyTaken(holder) => (OutcomeKind::KeyTaken, None, Some(holder)),
         PostingFate::TooManyKeys => (OutcomeKind::TooManyKeys, None, None),
         PostingFate::Overdrawn => (OutcomeKind::Overdrawn, None, None),
+        PostingFate::NewVersion => (OutcomeKind::NewVersion, None, None),
     };
     Outcome {
         fate,

@@ -97,7 +97,7 @@ async fn post(
     read: impl FnOnce(&Interface) -> Result<Parsed<table::Posting>, Problem>,
 ) -> Result<Response, Problem> {
     let arrival = context.arrivals.add(change.position);
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round.saturating_sub(1)).await?;
     bidder.check_poster()?;
     let Parsed { rows, notes } = read(bidder.interface())?;
     let confirmed = options.confirmed(is_single);
@@ -126,7 +126,7 @@ async fn list_postings(
     Path(Round { round }): Path<Round>,
     Query(checking): Query<Checking>,
 ) -> Result<Json<Vec<Posting>>, Problem> {
-    let bidder = context.bidder().await?;
+    let bidder = context.bidder_in(round.saturating_sub(1)).await?;
     let mut postings = bidder.postings(round, checking.source()).await?;
     bidder.note_loads_among(&mut postings).await;
     Ok(Json(postings))

@@ -95,11 +95,6 @@ impl StandingBids {
         self.changed.notify_one();
     }
 
-    /// It withdraws nothing that they have placed.
-    pub async fn remove_all(&self) -> Result<()> {
-        self.replace(self.lock().await, Vec::new()).await.map(drop)
-    }
-
     async fn lock(&self) -> Locked {
         self.all.clone().lock_owned().await
     }

@@ -185,6 +185,10 @@ impl Bidder {
     /// bid in the next round, which is open too. It is empty if there are no such bids.
     async fn at_stake_ahead(&self, market: &Market) -> Result<Vec<i64>, Problem> {
         let next = self.window(market.window.round + 1, 0);
+        // Those bids are for another version, under which these standing bids have ended.
+        if self.client.rules().begins_at(next.round) {
+            return Ok(Vec::new());
+        }
         let caught_up = self.host.timeout(TIMEOUT, self.catch_up(next.round)).await;
         caught_up.ok_or_else(Problem::unreachable)??;
         let held = self.bids_in_folder(next.round).await?;
@@ -202,7 +206,7 @@ impl Bidder {
 
     /// Those that have not expired by the window's close.
     pub(super) fn live_in(&self, window: Window, all: &[StandingBid]) -> Vec<StandingBid> {
-        let close = match self.calendar().close_of(window, self.client.program()) {
+        let close = match self.calendar().close_of(window) {
             // A window that is closed by hand has no time to compare an expiry with.
             Time::NEVER => self.client.exchange_time(),
             close => close,

@@ -33,7 +33,7 @@ async fn standing_on(
     terms["expires"] = "2999-01-01T00:00:00Z".into();
     let all =
         json!([{"name": "all", "terms": terms, "won": 0, "uncounted_round": 0, "refoundings": 0}]);
-    let file = boot().await.archive.standing_bids_file();
+    let file = boot().await.archive.files_of_version(0).standing_bids;
     let real_disk = tokio::runtime::Builder::new_current_thread().build();
     let writing = files::write_checked(file, &all);
     real_disk.unwrap().block_on(writing).unwrap();

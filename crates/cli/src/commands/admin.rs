@@ -1,7 +1,7 @@
 mod defaults;
 mod earlier_admission;
 mod limits;
-mod line;
+
 mod listing;
 mod pool;
 mod proposals;
@@ -26,12 +26,13 @@ use bulkhead_deployment::{
     sizing, this_release,
     time::{self, Windows},
 };
+use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Digest, Party, Time};
 use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
-    motion::{APPROVAL_ROUNDS, Change, Motion, Schedule},
+    motion::{APPROVAL_ROUNDS, Change, Motion, Program, Schedule},
     timing,
 };
 use std::{
@@ -122,7 +123,7 @@ enum Action {
         #[command(flatten)]
         room: limits::RoomOptions,
     },
-    /// Revoke a bidder's admission, to the rule's later versions too
+    /// Revoke a bidder's admission
     Revoke {
         /// The name under which the program is deployed
         deployment: String,
@@ -183,19 +184,12 @@ enum Action {
     /// five or six do. Run with the previous binary, it goes back to that one's circuits. Rounds that
     /// are open keep theirs.
     Release,
-    /// Offer a deployment's parties a later deployment as the rule's new version
+    /// Offer a deployment's parties a new version of its rule, or begin that version
     ///
-    /// They are admitted to it with the names and keys that they have, or under a new number if a name is taken. Each party's agent shows what
-    /// it releases differently, and bids nothing under it until the party accepts. The old rule runs
-    /// until it is retired. Run this again if it is cut short, or to carry over parties that were admitted since.
-    Succeed {
-        /// The name under which the old version is deployed
-        deployment: String,
-        /// The name under which the new one is
-        successor: String,
-        #[command(flatten)]
-        quota: limits::QuotaOptions,
-    },
+    /// The deployment keeps its parties, quotas and rounds. Each party's agent shows what the new version
+    /// releases differently, and signs nothing under it until the party accepts. So offer it first, and run
+    /// the same command with --begin once they have had time.
+    Succeed(successor::Options),
     Root(roster::Root),
     Replace(Box<roster::Replace>),
     /// Show or change the number of shards, from the first round that is not open
@@ -374,15 +368,7 @@ impl AdminSession {
             Action::Circuits { deployment, tuning } => {
                 self.move_circuits(&deployment, &tuning).await
             }
-            Action::Succeed {
-                deployment,
-                successor,
-                quota,
-            } => {
-                let done = self.succeed(&deployment, &successor, quota).await?;
-                self.warn_of_overrun(&successor).await?;
-                Ok(done)
-            }
+            Action::Succeed(options) => self.succeed(options).await,
             Action::Replace(replace) => self.replace(*replace).await,
             Action::Root(root) => self.give_root(root).await,
             Action::Shards { deployment, count } => self.reshard(&deployment, count).await,
@@ -411,7 +397,7 @@ impl AdminSession {
             .await?;
         self.fill_in_sizes(&mut compilation).await?;
         let default_time = sizing::default_auction_time(clock.period);
-        let time = *compilation.auction_time.get_or_insert(default_time);
+        compilation.auction_time.get_or_insert(default_time);
 
         let rule = compilation.compile_file(file)?;
         let name = name.unwrap_or_else(|| rule.interface().name.clone());
@@ -419,26 +405,8 @@ impl AdminSession {
         let mut program = compilation.describe(&name, &rule, workers);
         program.first_circuits.hash =
             bulkhead_deployment::first_circuits(this_release(), &self.ledger().await?, &name)?;
-        let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
-        ensure!(
-            most_bids > 0,
-            "one auction may exceed the budget whatever its bids; shorten the program's ranges, \
-             or raise --auction-budget or --auction-time"
-        );
         let memory_bytes = compilation.memory.unwrap_or(program.capacity.memory_bytes);
-        let in_memory = sizing::capacity(&program, &rule.engine, memory_bytes, 0);
-        ensure!(
-            in_memory.auctions > 0 && in_memory.bids > 0,
-            "the results of one auction may not fit the memory; output less, or raise --memory"
-        );
-        crate::deployment::check_disk(program.capacity)?;
-        if rule.engine.auction_time(most_bids.saturating_add(1)) > time {
-            eprintln!(
-                "An auction of more than {most_bids} bids could take over {} s on the declared \
-                 network, so the parties' slots may add up to no more.",
-                time.as_secs_f64()
-            );
-        }
+        check_budgets(&program, &rule.engine, memory_bytes)?;
 
         let mut done = format!("deployed `{name}`, program {}", program.hash);
         let schedule = self.schedule(clock, 0)?;
@@ -461,31 +429,13 @@ impl AdminSession {
     async fn revoke(&self, deployment: &str, name: &str) -> Result<String> {
         let (deployment, interface) = self.find(deployment).await?;
         let party = party(&interface, name)?;
-        self.enact_revocation(&deployment, party).await?;
-        let ledger = self.ledger().await?;
-        for (id, party) in ledger.in_later_versions(deployment.id, party) {
-            let version = &ledger.deployments()[id as usize];
-            // A motion is enacted only once, so it has not reached a key that was admitted since.
-            ensure!(
-                version
-                    .admission(party)
-                    .is_some_and(|it| it.until_round.is_some()),
-                "{name} is revoked, but its key is admitted to `{}`, which that did not cover; revoke it there too",
-                version.program.name
-            );
-        }
-        self.until_party_is_sealed(deployment.id, party).await?;
-        Ok(format!("revoked {name}"))
-    }
-
-    async fn enact_revocation(&self, deployment: &Deployment, party: Party) -> Result<()> {
         let revocation = Change::Revoke {
             deployment: deployment.id,
             party,
         };
-        self.enact(deployment, revocation).await?;
-        self.progress.notify_one();
-        Ok(())
+        self.enact(&deployment, revocation).await?;
+        self.until_party_is_sealed(deployment.id, party).await?;
+        Ok(format!("revoked {name}"))
     }
 
     async fn reschedule(&self, name: &str, clock: &Clock, round: Option<u64>) -> Result<String> {
@@ -536,13 +486,12 @@ impl AdminSession {
             self.is_alone || round.is_some(),
             "give --round, the same as the others do"
         );
-        let (deployment, interface) = self.find(name).await?;
-        let stages = interface.stages.len();
-        ensure!(
-            usize::from(stage) < stages,
-            "the program's last stage is {}",
-            stages - 1
-        );
+        let (deployment, _) = self.find(name).await?;
+        let stages = deployment
+            .rules()
+            .of(round.unwrap_or(deployment.first_open().round))
+            .stages;
+        ensure!(stage < stages, "the program's last stage is {}", stages - 1);
         let mut window = deployment.first_open();
         if let Some(round) = round {
             window.round = round;
@@ -654,7 +603,7 @@ impl AdminSession {
         self.check_beside_approved(std::slice::from_ref(&change))
             .await?;
         let serial = before.serials().next_for(&change);
-        self.read_back(&before.program.name, Motion { serial, change })
+        self.read_back(before.name(), Motion { serial, change })
             .await
     }
 
@@ -719,11 +668,7 @@ impl AdminSession {
     async fn find(&self, name: &str) -> Result<(Deployment, Interface)> {
         let ledger = self.ledger().await?;
         let deployment = ledger.deployment_named(name).with_context(|| {
-            let names: Vec<_> = ledger
-                .deployments()
-                .iter()
-                .map(|it| it.program.name.as_str())
-                .collect();
+            let names: Vec<_> = ledger.deployments().iter().map(Deployment::name).collect();
             format!(
                 "nothing is deployed as `{name}`; the deployments are [{}]",
                 names.join(", ")
@@ -750,6 +695,30 @@ impl AdminSession {
             period,
         })
     }
+}
+
+/// Fails unless a program's budgets and capacity pay for some bids.
+fn check_budgets(program: &Program, engine: &Engine, memory_bytes: u64) -> Result<()> {
+    let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
+    ensure!(
+        most_bids > 0,
+        "one auction may exceed the budget whatever its bids; shorten the program's ranges, \
+         or raise --auction-budget or --auction-time"
+    );
+    let in_memory = sizing::capacity(program, engine, memory_bytes, 0);
+    ensure!(
+        in_memory.auctions > 0 && in_memory.bids > 0,
+        "the results of one auction may not fit the memory; output less, or raise --memory"
+    );
+    crate::deployment::check_disk(program.capacity)?;
+    if engine.auction_time(most_bids.saturating_add(1)) > program.auction_time {
+        eprintln!(
+            "An auction of more than {most_bids} bids could take over {} s on the declared \
+             network, so the parties' slots may add up to no more.",
+            program.auction_time.as_secs_f64()
+        );
+    }
+    Ok(())
 }
 
 fn interface_of(deployment: &Deployment) -> Result<Interface> {

@@ -305,7 +305,7 @@ impl Registrar {
 
     fn memberships<'a>(&self, account: &'a AccountView) -> impl Iterator<Item = &'a Membership> {
         let all = account.memberships.iter();
-        all.filter(|it| it.deployment == self.deployment)
+        all.filter(|it| it.is_in(&self.deployment))
     }
 
     /// The account may have the application's record although that has not let it in here.

@@ -26,7 +26,7 @@ impl Market {
         Self::with_rule("lane")
     }
 
-    fn with_rule(rule: &str) -> Self {
+    pub fn with_rule(rule: &str) -> Self {
         let _turn = Turn::take();
         let folder = TempDir::new().unwrap();
         let cluster = folder.path().join("cluster");

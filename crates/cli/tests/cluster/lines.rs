@@ -1,4 +1,4 @@
-//! The versions of a rule share their parties' names and revocations.
+//! An account has one number, in every deployment and through every version of its rule.
 #![cfg(target_os = "linux")]
 
 use crate::{Expect, Running, accounts::Market, example};
@@ -72,15 +72,16 @@ impl Market {
 }
 
 #[test]
-fn a_successors_registrar_gives_no_number_twice_and_lets_nobody_back_in() {
+fn a_registrar_gives_no_number_twice_and_lets_nobody_back_in_under_a_new_version() {
     let market = Market::open();
-    market.admin(&market.desk("lane", "carrier=3")).succeeds();
+    market
+        .admin(&market.desk("lane", "carrier=3 shipper=1"))
+        .succeeds();
     let [gone, broker] = ["gone", "broker"].map(|home| market.join(home, "lane", "carrier"));
     market.admin("revoke lane carrier-100000").succeeds();
-    market.deploy("lane-2");
-    market.admin("succeed lane lane-2").succeeds();
     market
-        .admin(&market.desk("lane-2", "carrier=2 shipper=1"))
+        .admin("succeed lane --name lane-2 --begin")
+        .arg(example("lane"))
         .succeeds();
 
     let apply = |code, words| {
@@ -90,48 +91,41 @@ fn a_successors_registrar_gives_no_number_twice_and_lets_nobody_back_in() {
     };
     apply(&gone, "gone apply");
     market
-        .run("registrar desk-lane-2 accept gone/application.txt")
+        .run(&format!("bidder desk-lane init {}", at("lane-2")))
+        .succeeds();
+    market
+        .run("registrar desk-lane accept gone/application.txt")
         .fails();
-    assert!(market.parties("gone", "lane-2").is_empty());
+    assert!(market.parties("gone", "lane").is_empty());
     apply(&broker, "broker apply --role shipper");
     market
-        .run("registrar desk-lane-2 accept broker/application.txt")
+        .run("registrar desk-lane accept broker/application.txt")
         .succeeds();
     assert_eq!(
-        market.parties("broker", "lane-2"),
+        market.parties("broker", "lane"),
         ["carrier-100001", "shipper-100001"]
     );
-
-    market.join("new", "lane-2", "carrier");
-    market.join("late", "lane", "carrier");
-    let key = market
-        .run(&format!("bidder bare init {}", at("lane-2")))
-        .succeeds();
-    let said = market
-        .admin(&format!("admit lane-2 carrier-100003={}", key.trim()))
-        .fails();
-    assert!(said.contains("has another key in `lane`"), "{said}");
-    market.admin("succeed lane lane-2").succeeds();
-    assert_eq!(market.parties("late", "lane-2"), ["carrier-100003"]);
-
-    market
-        .admin("registrar lane-2 --dismiss --revoke-from 100003")
-        .succeeds();
-    assert!(market.parties("late", "lane-2").is_empty());
-    assert_eq!(market.parties("new", "lane-2"), ["carrier-100002"]);
 }
 
 #[test]
-fn a_party_whose_name_is_taken_in_the_successor_gets_another() {
+fn a_company_has_one_number_under_two_rules_and_no_number_means_two_companies() {
     let market = Market::open();
-    market.deploy("lane-2");
-    for (home, rule) in [("old", "lane"), ("new", "lane-2")] {
-        market.admin(&market.desk(rule, "carrier=1")).succeeds();
-        market.join(home, rule, "carrier");
+    market.deploy("other");
+    for rule in ["lane", "other"] {
+        market.admin(&market.desk(rule, "carrier=3")).succeeds();
     }
-    let said = market.admin("succeed lane lane-2").succeeds();
-    assert!(said.contains("carrier-100000 is carrier-100001"), "{said}");
-    assert_eq!(market.parties("old", "lane-2"), ["carrier-100001"]);
+    let [_, code] = ["first", "second"].map(|home| market.join(home, "lane", "carrier"));
+    market
+        .with_code(&code, &format!("account second apply {}", at("other")))
+        .succeeds();
+    market
+        .run("registrar desk-other accept second/application.txt")
+        .succeeds();
+    market.join("third", "other", "carrier");
+    for rule in ["lane", "other"] {
+        assert_eq!(market.parties("second", rule), ["carrier-100001"]);
+    }
+    assert_eq!(market.parties("third", "other"), ["carrier-100002"]);
 }
 
 #[test]
@@ -177,12 +171,8 @@ fn adopted_parties_keep_a_number_that_is_above_the_registrars_first() {
     for party in broker {
         market.adopt(party);
     }
-    for (old, new) in [("lane", "lane-2"), ("lane-2", "lane-3")] {
-        market.deploy(new);
-        market.admin(&format!("succeed {old} {new}")).succeeds();
-        for party in broker {
-            assert_eq!(market.parties(party, new), [party]);
-        }
+    for party in broker {
+        assert_eq!(market.parties(party, "lane"), [party]);
     }
 }
 
@@ -195,21 +185,13 @@ fn a_dismissal_spares_the_numbers_that_an_appointment_has_skipped() {
     market.admin(&market.desk("lane", "carrier=2")).succeeds();
     market.adopt(adopted);
     market.join("fake", "lane", "carrier");
-    market.deploy("lane-2");
-    market.admin("succeed lane lane-2").succeeds();
     market
-        .admin(&market.desk("lane-2", "carrier=1 --first-number 200000"))
+        .admin("registrar lane --dismiss --revoke-from 100000")
         .succeeds();
-    crate::processes::until(|| market.admin("release").status().unwrap().success());
-    for rule in ["lane", "lane-2"] {
-        market
-            .admin(&format!("registrar {rule} --dismiss --revoke-from 100000"))
-            .succeeds();
-        assert!(market.parties("fake", rule).is_empty());
-        assert_eq!(market.parties(adopted, rule), [adopted]);
-    }
+    assert!(market.parties("fake", "lane").is_empty());
+    assert_eq!(market.parties(adopted, "lane"), [adopted]);
     // Only an account shows whether its party is revoked.
     market.admin(&market.desk("lane", "carrier=1")).succeeds();
     market.adopt(bare);
-    assert_eq!(market.parties(bare, "lane-2"), [bare]);
+    assert_eq!(market.parties(bare, "lane"), [bare]);
 }

@@ -3,7 +3,6 @@
 mod changes;
 mod contests;
 mod references;
-mod versions;
 
 use crate::{
     Expect, Running, Turn,
@@ -147,21 +146,11 @@ impl Market {
         bulkhead(&format!("admin --cluster {{}} {words}"), &[&file])
     }
 
-    fn name_successor(&self) {
-        self.admin("deploy --any-network --name lane-2")
+    /// It begins with the first round that is not open. It has the same hash, so nobody need accept it.
+    fn begin_successor(&self) {
+        self.admin("succeed lane --name lane-2 --begin")
             .arg(example("lane"))
             .succeeds();
-        self.admin("succeed lane lane-2").succeeds();
-    }
-
-    fn accept_successor(&self) {
-        self.name_successor();
-        self.shipper.until("/v1/successor", |_| true);
-        let acceptance = r#"{"deployment": "lane-2"}"#;
-        assert_eq!(
-            self.shipper.ask("POST /v1/successor/accept", acceptance).0,
-            200
-        );
     }
 
     fn cancel(&self, reference: u64) -> u16 {
@@ -517,24 +506,33 @@ pub fn await_saved(agent: &Agent, round: u64, count: usize) {
 fn loads_end_with_their_version_of_the_rule() {
     let _turn = Turn::take();
     let market = Market::open();
-    let staying = Agent::at(market.cluster.join("bidders/shipper-1"));
-    let _running = [market.shipper.start(), staying.start()];
-    for shipper in [&market.shipper, &staying] {
-        let request = "POST /v1/loads?first_round=50&last_round=99";
-        assert_eq!(shipper.upload(request, "reference,miles\n1,1\n").0, 200);
+    let away = Agent::at(market.cluster.join("bidders/shipper-1"));
+    let running = [market.shipper.start(), away.start()];
+    let request = "POST /v1/loads?first_round=50&last_round=99";
+    assert_eq!(away.upload(request, "reference,miles\n1,1\n").0, 200);
+    for reference in [1, 2] {
+        assert_eq!(market.add(reference, "last_round=9").0, 200);
     }
-    market.accept_successor();
-    market.clear(0..1);
+    let [_running, gone] = running;
+    drop(gone);
+    market.begin_successor();
+    market.list(1, &[1, 2]);
+    assert_eq!(market.add(3, "last_round=9").0, 409);
+    market.bid(1, 1);
+    market.clear(1..2);
+    market.await_states(&["awarded", "expired"]);
+    assert_eq!(market.story(2, "load."), "expired");
+
     market
         .shipper
-        .until("/v1/loads/1", |it| it["cancel_requested"] == true);
-    market.admin("retire lane").succeeds();
-    market.clear(1..3);
-    await_states(&staying, &["expired"]);
-    market
-        .shipper
-        .until("/v1/loads/1", |it| it["state"] != "waiting");
-    assert_eq!(market.cancel(1), 200);
+        .until("/v1/status", |it| it["deployment"] == "lane-2");
+    assert_eq!(market.add(3, "last_round=9").0, 200);
+    market.list(3, &[3]);
+    market.bid(3, 3);
+    market.clear(3..4);
+    market.await_states(&["awarded", "expired", "awarded"]);
+    let _running = away.start();
+    await_states(&away, &["expired"]);
 }
 
 #[test]

@@ -203,14 +203,19 @@ fn a_shipper_of_the_old_release_can_post_under_a_successor() {
     site.refound(0..7, |command| drop(command.succeeds()));
     let _nodes = site.start(0..7);
     site.await_all_ready();
-    let mut deploy =
-        site.run("admin deploy --any-network --name lane-2 --memory 1GiB --disk 20GiB");
-    deploy.arg(crate::example("lane")).succeeds();
-    site.run("admin succeed lane lane-2").succeeds();
+    let mut succeed = site.run("admin succeed lane --name lane-2 --begin");
+    let said = succeed.arg(crate::example("lane")).succeeds();
+    let (_, rest) = said.split_once("runs from round ").unwrap();
+    let first_round: u64 = rest.split(' ').next().unwrap().parse().unwrap();
     site.run("bidder bidders/lane/shipper-0 init --cluster cluster.toml --deployment lane-2")
         .succeeds();
-    site.party("lane/shipper-0", 1, r#"post 17 {"miles":500}"#)
-        .succeeds();
+    site.run("admin close lane").succeeds();
+    site.party(
+        "lane/shipper-0",
+        first_round + 1,
+        r#"post 17 {"miles":500}"#,
+    )
+    .succeeds();
 }
 
 #[test]

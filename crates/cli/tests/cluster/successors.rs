@@ -7,11 +7,12 @@ use crate::{
     bulkhead, example,
 };
 use bulkhead_protocol::fixtures;
-use std::{fs, ops::Range};
+use serde_json::{Value as Json, json};
+use std::{fs, ops::Range, process::Command};
 use tempfile::TempDir;
 
 #[test]
-fn a_revocation_reaches_the_successor_and_a_retirement_waits_for_no_poster() {
+fn a_revocation_is_for_good_and_a_retirement_waits_for_no_poster() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
     let cluster = folder.path().join("cluster");
@@ -23,14 +24,6 @@ fn a_revocation_reaches_the_successor_and_a_retirement_waits_for_no_poster() {
         bulkhead(&format!("bidder {{}} {words}"), &[&home])
     };
 
-    admin("deploy --any-network --name lane-2")
-        .arg(example("lane"))
-        .succeeds();
-    let said = admin("succeed lane lane-2 --bids 1000000000").fails();
-    assert!(said.contains("more than the capacity"), "{said}");
-    admin("succeed lane lane-2").succeeds();
-    admin("limit lane-2 shipper-0 --postings 5").succeeds();
-
     // What was saved before the revocation is listed, and nothing after it.
     bidder("shipper-0", r#"post 1 {"miles":111} --round 1"#).succeeds();
     admin("revoke lane shipper-0").succeeds();
@@ -39,7 +32,7 @@ fn a_revocation_reaches_the_successor_and_a_retirement_waits_for_no_poster() {
         r#"post 2 {"miles":222} --round 1 --patience 2"#,
     )
     .fails();
-    let said = admin("limit lane-2 shipper-0 --postings 6").fails();
+    let said = admin("limit lane shipper-0 --postings 6").fails();
     assert!(said.contains("is revoked"), "{said}");
 
     // Round 1 is open, and takes postings for a round that the retirement then cancels.
@@ -64,6 +57,19 @@ impl Market {
         let options = "--any-network --memory 3GiB --disk 1TiB";
         self.admin(&format!("deploy rule.bh --name {name} {options}"))
             .succeeds();
+    }
+
+    fn succeed(&self, rule: &str, text: &str, options: &str) -> Command {
+        fs::write(self.folder.path().join("next.bh"), text).unwrap();
+        self.admin(&format!("succeed {rule} next.bh {options}"))
+    }
+
+    fn party(&self, party: &str, words: &str) -> Command {
+        self.run(&format!("bidder cluster/bidders/{party} {words}"))
+    }
+
+    fn pass(&self, rule: &str, windows: u8) {
+        (0..windows).for_each(|_| close(&self.folder.path().join("cluster"), rule));
     }
 
     fn admit_carriers(&self, rule: &str, numbers: Range<u32>) {
@@ -95,72 +101,253 @@ fn a_role_that_sent_nothing_can_post_under_the_successor() {
         }";
     let market = Market::open();
     market.deploy_text("old", LISTED);
-    market.deploy_text("new", &lane());
-    let init = "bidder own init --cluster cluster/cluster.toml --deployment new";
+    let init = "bidder own init --cluster cluster/cluster.toml --deployment old";
     let key = market.run(init).succeeds();
     market
         .admin(&format!("admit old shipper-0={} --slots 4", key.trim()))
         .succeeds();
-    let said = market.admin("succeed old new").succeeds();
+    let said = market.succeed("old", &lane(), "--begin").succeeds();
     assert!(said.contains(" 4 slots") && !said.contains(" 0 "), "{said}");
+    market.pass("old", 1);
     market
-        .run(r#"bidder own post 1 {"miles":5} --round 1"#)
+        .run(&format!("bidder own accept {}", hash_in(&said)))
+        .succeeds();
+    market
+        .run(r#"bidder own post 1 {"miles":5} --round 3"#)
         .succeeds();
 }
 
+fn hash_in(said: &str) -> &str {
+    &said.split_once("program ").unwrap().1[..64]
+}
+
+/// Other parameters, inputs and outputs, and one more stage.
+const STAGED: &str = "committee 7 tolerating 2; family Carrier; family Shipper;
+    program staged(weight: u8, shipper: Shipper, miles: u16) posted by shipper {
+        stage first {
+            input asks: [{ cents: u32 }] from Carrier {read: sender, trust: sender};
+            let asks = endorse asks to {trust: all};
+            let best = asks.min_by(|it| it.cents);
+            let winner = declassify best.map(|it| it.sender) to {read: all};
+            output winner to all;
+        }
+        stage second {
+            output cents to all = declassify best.map(|it| it.cents).or(0) to {read: all};
+        }
+    }";
+
 #[test]
-fn a_role_that_one_version_lacks_goes_on_in_the_next() {
+fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
     let market = Market::open();
-    let agent = Agent::at(market.folder.path().join("cluster/bidders/carrier-0"));
-    let running = agent.start();
-    agent.until("/v1/status", |it| it["has_all_awards"] == true);
-    market.deploy_text("mistake", &lane().replace("Carrier", "Hauler"));
-    market.deploy_text("mended", &lane());
-    let said = market.admin("succeed lane mistake").succeeds();
-    assert!(said.contains("has no role for carrier-0"), "{said}");
-    market.admin("revoke lane carrier-1").succeeds();
+    let home = |party: &str| market.folder.path().join("cluster/bidders").join(party);
+    let [shipper, carrier, doubter] =
+        ["shipper-0", "carrier-0", "carrier-1"].map(|it| Agent::at(home(it)));
+    let [_shipping, carrying, _doubting] = [&shipper, &carrier, &doubter].map(Agent::start);
+    let posting = r#"{"parameters": {"miles": 100}, "inputs": {"terms": {"reserve": 900, "max_transit": 48}}}"#;
+    let offer = r#"{"linehaul": 500, "fuel": 0, "transit": 4}"#;
+    assert_eq!(shipper.ask("PUT /v1/rounds/1/postings/7", posting).0, 200);
+    market.pass("lane", 1);
+    assert_eq!(
+        carrier.ask("PUT /v1/rounds/1/bids/offers/0/0", offer).0,
+        200
+    );
+    let standing = format!(
+        r#"{{"input": "offers", "value": {offer}, "limits": {{"miles": {{"max": 5}}}}, "expires": "2099-01-01T00:00:00Z", "wins_max": 5}}"#
+    );
+    assert_eq!(
+        carrier
+            .ask("PUT /v1/standing-bids/short?unmatched=true", &standing)
+            .0,
+        200
+    );
+    assert_eq!(
+        shipper
+            .ask(
+                "PUT /v1/rounds/3/postings/8",
+                r#"{"parameters": {"miles": 5}}"#
+            )
+            .0,
+        200
+    );
 
-    market.admin("succeed mistake mended").succeeds();
-    market.admin("limit mended carrier-0 --slots 2").succeeds();
-    market.admin("limit mended carrier-1 --slots 2").fails();
-    let again = market.admin("succeed mistake mended").succeeds();
-    assert!(again.contains("admitted 0"), "{again}");
+    market.succeed("lane", STAGED, "").succeeds();
+    for agent in [&shipper, &carrier] {
+        agent.until("/v1/successor", |it| {
+            it["deployment"] == "lane-2" && it["first_round"].is_null()
+        });
+        assert_eq!(
+            agent
+                .ask("POST /v1/successor/accept", r#"{"deployment": "lane-2"}"#)
+                .0,
+            200
+        );
+    }
+    // An administrator who is late starts no other motion.
+    for _ in 0..2 {
+        let said = market.succeed("lane", STAGED, "--begin").succeeds();
+        assert!(
+            said.contains("`lane-2`") && said.contains("from round 3 on"),
+            "{said}"
+        );
+    }
+    let events = shipper.until("/v1/events", |it| it[0].is_object());
+    assert_eq!(
+        [&events[0]["type"], &events[0]["data"]["reference"]],
+        [&json!("posting.dropped"), &json!(8)]
+    );
+    market.pass("lane", 2);
+    for agent in [&shipper, &carrier, &doubter] {
+        agent.until("/v1/status", |it| it["deployment"] == "lane-2");
+    }
+    assert_eq!(
+        carrier.ask("GET /v1/rounds/3/auctions", ""),
+        (200, json!([]))
+    );
+    assert_eq!(carrier.ask("GET /v1/standing-bids", ""), (200, json!([])));
+    let posting = r#"{"parameters": {"weight": 9, "miles": 5}}"#;
+    assert_eq!(shipper.ask("PUT /v1/rounds/4/postings/8", posting).0, 200);
+    market.pass("lane-2", 2);
 
-    agent.until("/v1/successor", |it| it["deployment"] == "mended");
-    let acceptance = r#"{"deployment": "mended"}"#;
-    assert_eq!(agent.ask("POST /v1/successor/accept", acceptance).0, 200);
-    agent.until("/v1/status", |it| it["deployment"] == "mended");
-    drop(running);
-    let _running = agent.start();
-    agent.until("/v1/status", |it| it["deployment"] == "mended");
+    let bid = "PUT /v1/rounds/4/bids/asks/0/0";
+    assert_eq!(doubter.ask(bid, r#"{"cents": 1}"#).0, 409);
+    assert_eq!(doubter.ask("GET /v1/successor", "").1["first_round"], 3);
+    let said = market
+        .party("carrier-2", r#"--round 4 bid asks 0 {"cents":1}"#)
+        .fails();
+    assert!(said.contains("has not accepted"), "{said}");
+    assert_eq!(
+        carrier
+            .ask_with(bid, "\r\nIf-Deployment: lane", r#"{"cents": 2}"#)
+            .0,
+        412
+    );
+    assert_eq!(
+        carrier
+            .ask_with(bid, "\r\nIf-Deployment: lane-2", r#"{"cents": 70}"#)
+            .0,
+        200
+    );
+    market.pass("lane", 2);
 
-    market.admin("revoke lane carrier-0").succeeds();
-    market.admin("limit mended carrier-0 --slots 1").fails();
+    // A new folder reads each round under its own version, and proves it so.
+    drop(carrying);
+    carrier.lose_folder();
+    let _carrying = carrier.start();
+    let stream = Vec::from_iter(carrier.events("/v1/results?from=0", "").take(7));
+    let windows = Json::from_iter(stream.iter().map(|it| json!([it["round"], it["stage"]])));
+    assert_eq!(
+        windows,
+        json!([[0, 0], [1, 0], [2, 0], [3, 0], [3, 1], [4, 0], [4, 1]])
+    );
+    assert_eq!(stream[1]["auctions"][0]["private"]["price"], 900);
+    assert_eq!(stream[6]["auctions"][0]["public"]["cents"], 70);
+    let awards = carrier.until("/v1/awards", |_| true);
+    let mut names = Vec::new();
+    for award in awards.as_array().unwrap() {
+        let proof = carrier.until(&format!("/v1/awards/{}/proof", award["id"]), |_| true);
+        fs::write(market.folder.path().join("proof.json"), proof.to_string()).unwrap();
+        market
+            .run("verify proof.json --cluster cluster/cluster.toml")
+            .succeeds();
+        names.push((award["round"].to_string(), award["deployment"].to_string()));
+    }
+    names.sort();
+    names.dedup();
+    assert_eq!(
+        json!(names),
+        json!([["1", "\"lane\""], ["4", "\"lane-2\""]])
+    );
+    market.party("carrier-2", "audit --out record").succeeds();
+    market.run("audit record").succeeds();
 }
 
 #[test]
-fn more_parties_are_carried_over_than_fit_one_motion() {
-    let market = Market::open();
-    for name in ["old", "new"] {
-        market.deploy_text(name, &lane());
-    }
-    market.admit_carriers("old", 0..26_000);
-    let said = market.admin("succeed old new").succeeds();
-    assert!(said.contains("admitted 26000"), "{said}");
-    let shown = market.admin("limit new").succeeds();
-    assert!(shown.contains("carrier-0 and 25999 more"), "{shown}");
+fn state_goes_on_where_its_type_agrees_and_is_never_dropped_unasked() {
+    let market = Market::with_rule("budget");
+    let budget = fs::read_to_string(example("budget")).unwrap();
+    // Its secret comes before the balance, which must therefore move within each carry.
+    let counting = budget
+        .replace("state per order;", "state per order; state spent: u16 {read: nobody, trust: all} = 5;")
+        .replace("balance -|= price;", "balance -|= price; spent +|= price as u16; output spent to Buyer = declassify spent to {read: Buyer};");
+    let wider = counting
+        .replace("spent: u16", "spent: u32")
+        .replace("price as u16", "price");
+    let trade = |round: u64, order: u32, deposit: u32| {
+        fs::write(
+            market.folder.path().join("orders.csv"),
+            format!("order\n{order}\n"),
+        )
+        .unwrap();
+        market
+            .admin(&format!("list budget orders.csv --round {round}"))
+            .succeeds();
+        market
+            .party(
+                "buyer-0",
+                &format!("--round {round} bid deposit 0 {deposit}"),
+            )
+            .succeeds();
+        market
+            .party(
+                "carrier-0",
+                &format!(r#"--round {round} bid offers 0 {{"price":10}}"#),
+            )
+            .succeeds();
+        market.pass("budget", 1);
+        let result: Json = market
+            .party("buyer-0", &format!("--round {round} results"))
+            .succeeds()
+            .parse()
+            .unwrap();
+        json!([result["private"]["left"], result["private"]["spent"]])
+    };
+    let begin = |text: &str, options: &str| {
+        let said = market.succeed("budget", text, options).succeeds();
+        for party in ["buyer-0", "carrier-0"] {
+            market
+                .party(party, &format!("accept {}", hash_in(&said)))
+                .succeeds();
+        }
+    };
+    assert_eq!(trade(0, 7, 100), json!([90, null]));
+    begin(&counting, "--begin");
+    assert_eq!(trade(1, 8, 50), json!([40, null]));
+    assert_eq!(trade(2, 7, 0), json!([80, null]));
+    // Order 8 rests through the new version's first round.
+    assert_eq!(trade(3, 7, 0), json!([70, 15]));
+    assert_eq!(trade(4, 8, 0), json!([30, 15]));
+
+    let said = market.succeed("budget", &wider, "--begin").fails();
+    assert!(said.contains("`spent` would be lost"), "{said}");
+    begin(&wider, "--begin --drop-state");
+    assert_eq!(trade(5, 7, 0), json!([60, 25]));
+    market.pass("budget", 1);
+    assert_eq!(trade(7, 7, 0), json!([50, 15]));
+    market.party("buyer-0", "audit").succeeds();
 }
 
 #[test]
-fn a_retired_deployment_is_refused_as_a_successor() {
+fn a_version_that_moves_the_roles_is_refused_and_so_is_a_deployments_name() {
     let market = Market::open();
-    for name in ["retired", "new"] {
-        market.deploy_text(name, &lane());
-    }
-    market.admin("retire retired").succeeds();
-    let said = market.admin("succeed lane retired").fails();
+    let said = market
+        .succeed("lane", &lane().replace("Carrier", "Hauler"), "")
+        .fails();
+    assert!(said.contains("`family Carrier; family Shipper;`"), "{said}");
+    market.deploy_text("lane-2", &lane());
+    let said = market.admin("succeed lane lane-2").fails();
+    assert!(said.contains("do not retire `lane`"), "{said}");
+    market.admin("retire lane-2").succeeds();
+    let said = market.succeed("lane-2", STAGED, "--begin").fails();
     assert!(said.contains("is retired"), "{said}");
-    market.admin("succeed lane new").succeeds();
+}
+
+#[test]
+fn more_parties_get_new_defaults_than_one_motion_could_name() {
+    let market = Market::open();
+    market.deploy_text("old", &lane());
+    market.admit_carriers("old", 0..26_000);
+    let said = market.succeed("old", STAGED, "--begin").succeeds();
+    assert!(said.contains("carrier-0 and 25999 more"), "{said}");
 }
 
 #[test]

@@ -40,11 +40,12 @@ impl Client {
         &self,
         published: &Published,
     ) -> Result<BTreeMap<AuctionId, Profiles>, Error> {
+        let client = self.under(published.head.statement.window.round).await?;
         let mut named = BTreeMap::new();
         let mut in_public = BTreeSet::new();
         let mut has_private = false;
         for result in &published.results {
-            let (public, private) = self.parties_in(result)?;
+            let (public, private) = client.parties_in(result)?;
             if private.is_none() && !public.contains(&self.party()) {
                 continue;
             }
@@ -52,7 +53,7 @@ impl Client {
             in_public.extend(&public);
             named.insert(result.auction, &public | &private.unwrap_or_default());
         }
-        let mut outputs = self.engine().interface().outputs.iter();
+        let mut outputs = client.engine().interface().outputs.iter();
         let may_name_in_secret = outputs.any(|it| !it.public && can_name_a_party(&it.shape));
         let select = |known: &Profiles| {
             let find = |party: &Party| Some((*party, known.get(party)?.clone()));

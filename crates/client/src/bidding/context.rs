@@ -13,7 +13,6 @@ use bulkhead_protocol::{
     bidder::Request,
     incarnation::{NewIncarnation, Scope},
     ledger::FormerKey,
-    motion::Program,
     sheet::SheetId,
     timing,
     versions::VersionRange,
@@ -29,7 +28,8 @@ pub(crate) struct Identity {
     pub former_secrets: Vec<SecretKey>,
     pub party: Party,
     pub deployment: DeploymentId,
-    pub program: Program,
+    /// How many shards the deployment began with.
+    pub first_shards: u16,
     /// It knows the round of every call.
     pub shards: Arc<KnownShards>,
     pub roster: LiveRoster,
@@ -44,8 +44,7 @@ impl Identity {
     /// The party's intake shard.
     pub fn shard(&self, window: Window) -> Shard {
         self.shards
-            .sharding(&self.program, window.round)
-            .intake_shard(self.party)
+            .intake_shard(self.party, self.first_shards, window.round)
             .in_window(window)
     }
 

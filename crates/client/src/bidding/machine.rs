@@ -132,7 +132,7 @@ impl Bidding {
             Input::Published(window) => {
                 self.open = self
                     .open
-                    .max(Some(window.next(context.me.program.form.stages)));
+                    .max(Some(window.next(&*context.me.shards.rules())));
                 self.fates.ask_for_verdicts(window, context);
                 self.fates.resends.expect_answers(window, context);
             }
@@ -208,11 +208,11 @@ impl Bidding {
             .set_pause_max(timing::resend_max(calendar.schedule.least_time()));
         if Some(calendar.open) > self.open {
             self.open = Some(calendar.open);
-            if let Some(agreed) = calendar.open.previous(me.program.form.stages) {
+            if let Some(agreed) = calendar.open.previous(&calendar.rules) {
                 self.fates.ask_for_verdicts(agreed, context);
             }
         }
-        for (window, close) in calendar.moved_closes(&me.program) {
+        for (window, close) in calendar.moved_closes() {
             if self.moved_closes.insert(window, close) == Some(close) {
                 continue;
             }

@@ -99,7 +99,7 @@ impl Outgoing {
         let mut late = Vec::new();
         for (window, queue) in &mut self.queues {
             let is_agreed = Some(*window) < open;
-            let close = |calendar: &Calendar| calendar.close_of(*window, &context.me.program);
+            let close = |calendar: &Calendar| calendar.close_of(*window);
             let has_closed =
                 is_agreed || calendar.is_some_and(|it| close(it) <= context.wall_clock);
             queue.closed_at = has_closed.then(|| queue.closed_at.unwrap_or(context.now));

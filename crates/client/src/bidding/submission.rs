@@ -27,6 +27,8 @@ pub(crate) const LIGHT_ORDERS: usize = 256;
 pub(crate) struct Submission {
     /// That of the bids or the postings.
     pub window: Window,
+    /// The version that its content was made for.
+    pub rule: Arc<crate::rule_versions::Rule>,
     /// That of the window's round.
     pub strict_quota: Option<Quota>,
     pub naming: Option<Naming>,
@@ -232,6 +234,7 @@ impl Submission {
         };
         let mut signer = Signer {
             me: &context.me,
+            program: &self.rule.program,
             register,
             random: &mut context.random,
             floor: range.floor,

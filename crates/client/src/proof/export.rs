@@ -6,7 +6,7 @@ use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_mpc_core::output_keys::OwnOutputKeys;
 use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Reply, Request},
+    bidder::{Reply, Request, Welcome},
     page::{self, PIECE_BYTES_MAX, PieceName},
     receipt::{Basis, Receipt},
     results::ProvedResults,
@@ -38,7 +38,8 @@ impl Client {
         let (result, disclosure) = self
             .download_result(window, auction, || Purpose::Award(keys.clone()))
             .await;
-        Ok(self.proof_of(Claim::Award { result, disclosure }))
+        let claim = Claim::Award { result, disclosure };
+        Ok(self.proof_of(window.round, claim).await)
     }
 
     /// Proves that this party's bids in one auction were saved. The receipts are on its own disk.
@@ -103,11 +104,12 @@ impl Client {
         if sheets.is_empty() {
             return Err(Error::NoReceipts(auction));
         }
-        Ok(self.proof_of(Claim::Bids {
+        let claim = Claim::Bids {
             auction,
             sheets,
             result,
-        }))
+        };
+        Ok(self.proof_of(round, claim).await)
     }
 
     /// With groups we cannot tell which shard has cleared the auction, so all are asked.
@@ -186,9 +188,13 @@ impl Client {
         receipts
     }
 
-    fn proof_of(&self, claim: Claim) -> Proof {
+    async fn proof_of(&self, round: u64, claim: Claim) -> Proof {
+        let subject = Welcome {
+            program: self.rule_of(round).await.program.clone(),
+            ..self.welcome().clone()
+        };
         Proof {
-            subject: self.welcome().clone(),
+            subject,
             rosters: self.0.operators.history(),
             claim,
         }

@@ -15,6 +15,7 @@ const BASIC: Quota = Quota {
     slots: 1,
     postings: 1,
     borrows: true,
+    is_default: false,
 };
 
 fn borrowers() -> Setup {

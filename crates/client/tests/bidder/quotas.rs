@@ -19,6 +19,7 @@ const QUOTA: Quota = Quota {
     slots: 256,
     postings: 12,
     borrows: false,
+    is_default: false,
 };
 
 fn lane(quota: Quota) -> Setup {

@@ -59,7 +59,7 @@ impl ControlNode {
         let Some(deployment) = self.ledger.deployment(window.deployment) else {
             return Ok(None);
         };
-        let exists = window.stage < deployment.program.form.stages;
+        let exists = deployment.has_stage(window);
         let is_near = window.round < deployment.first_future_round() + CLOSED_AHEAD_MAX;
         if !exists || !is_near {
             return Ok(None);
@@ -160,9 +160,7 @@ impl ControlNode {
 
     fn describe(&self, deployment: &Deployment) -> DeploymentStatus {
         let open = deployment.first_open();
-        let scheduled = deployment
-            .schedule
-            .close_of(open, deployment.program.form.stages);
+        let scheduled = deployment.schedule.close_of(open, deployment.rules());
         let close = deployment.close_of(open);
         let closes = if close == Time::NEVER {
             None
@@ -172,7 +170,7 @@ impl ControlNode {
         let closes_it = |window: &Window| window.deployment == deployment.id && *window >= open;
         DeploymentStatus {
             id: deployment.id,
-            name: deployment.program.name.clone(),
+            name: deployment.name().to_owned(),
             shards: deployment.most_shards(),
             circuits: deployment.circuits(),
             circuits_since: deployment.circuits_since(),

@@ -137,8 +137,13 @@ impl ControlNode {
             has_failed: false,
         });
         let series = results.series.clone();
-        let stages = deployment.program.form.stages.into();
-        let due = on_disk.volumes_older_than(cold.retention.keep_rounds.saturating_mul(stages));
+        // Rounds of a version with fewer stages stay a little longer.
+        let stages = deployment
+            .programs()
+            .map(|it| it.form.stages)
+            .fold(1, u8::max);
+        let due =
+            on_disk.volumes_older_than(cold.retention.keep_rounds.saturating_mul(stages.into()));
         if let Some(horizon) = series.horizon() {
             if horizon < on_disk.cold_volumes() {
                 series.report_fallen_horizon();

@@ -13,14 +13,15 @@
 
 use super::{ControlNode, proposals::Wanted, publishing::SHARDS_IN_A_FRAME};
 use crate::{message::ControlMessage, room::Room};
-use bulkhead_deployment::side_by_side;
+use bulkhead_deployment::{side_by_side, succession::Comparison};
 use bulkhead_host::{Sender, Task};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
     admin::{MOTION_BYTES_MAX, Reply},
     ledger::{Entry, Ledger, Rejection},
-    motion::{APPROVAL_ROUNDS, Approval, ApprovedMotion, Change, Motion},
+    motion::{APPROVAL_ROUNDS, Approval, ApprovedMotion, Change, Motion, Program},
     release::ProtocolVersion,
+    voucher::program_digest,
 };
 use bytes::Bytes;
 use std::{
@@ -258,23 +259,23 @@ impl Motions {
     }
 }
 
-fn check(motion: &Motion, committee: Committee) -> Verdict {
+/// `present` is the latest version of the rule that the motion is about, if the ledger has one.
+fn check(motion: &Motion, committee: Committee, present: Option<&Program>) -> Verdict {
     if codec::encode(motion).len() > MOTION_BYTES_MAX {
         return Err(format!(
             "a motion may have {MOTION_BYTES_MAX} bytes at most; split it"
         ));
     }
     let shards = match &motion.change {
-        Change::Deploy { program, .. } => program.shards,
         Change::Reshard { shards, .. } => *shards,
-        _ => return Ok(()),
+        change => change.program().map_or(0, |it| it.shards),
     };
     if usize::from(shards) > SHARDS_IN_A_FRAME {
         return Err(format!(
             "a deployment may have {SHARDS_IN_A_FRAME} shards at most"
         ));
     }
-    let Change::Deploy { program, .. } = &motion.change else {
+    let Some(program) = motion.change.program() else {
         return Ok(());
     };
     let engine = bulkhead_deployment::recompile(program).map_err(|error| error.to_string())?;
@@ -288,6 +289,15 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
             committee.faults(),
             size = committee.size()
         ));
+    }
+    if let Change::Succeed(succession) = &motion.change {
+        // The ledger enacts it only after that very version.
+        let followed = present.filter(|it| program_digest(it) == succession.follows);
+        let followed = followed.ok_or("the rule has another version than the motion follows")?;
+        let comparison = Comparison::new(followed, &engine);
+        comparison
+            .and_then(|it| it.check(succession))
+            .map_err(|error| error.to_string())?;
     }
     Ok(())
 }
@@ -350,8 +360,15 @@ impl ControlNode {
             let others = others.filter(|it| it.deployment() == motion.change.deployment());
             beside = Some((self.ledger.clone(), Vec::from_iter(others.cloned())));
         }
+        let mut present = None;
+        if let Change::Succeed(succession) = &motion.change {
+            present = self
+                .ledger
+                .deployment(succession.deployment)
+                .map(|it| it.program.clone());
+        }
         self.context.host.compute(move || {
-            check(&motion, committee)?;
+            check(&motion, committee, present.as_ref())?;
             let Some((ledger, others)) = beside else {
                 return Ok(());
             };

@@ -136,19 +136,15 @@ pub(super) struct Upkeep {
 
 /// How many of the deployment's windows come before this one.
 fn windows_before(deployment: &Deployment, window: Window) -> u64 {
-    let stages = deployment.program.form.stages.into();
-    let earlier_rounds = window.round.saturating_mul(stages);
-    earlier_rounds.saturating_add(window.stage.into())
+    window
+        .position(deployment.rules())
+        .try_into()
+        .unwrap_or(u64::MAX)
 }
 
 /// The inverse of [`windows_before`].
 fn window_after(deployment: &Deployment, skipped: u64) -> Window {
-    let stages = u64::from(deployment.program.form.stages);
-    Window {
-        deployment: deployment.id,
-        round: skipped / stages,
-        stage: (skipped % stages) as u8,
-    }
+    deployment.rules().window_at(deployment.id, skipped)
 }
 
 impl ControlNode {

@@ -15,7 +15,7 @@
 
 use super::lanes::{Lanes, Place};
 use crate::{
-    Auction, Error,
+    Auction, Engine, Error,
     bytes::{self, Finished, Piece, width},
     column::Column,
     data::Data,
@@ -141,16 +141,17 @@ fn state_bytes(compiled: &Compiled) -> StateBytes {
 impl UnmaskedCarry {
     /// Its `guilty` is whoever keeps this stage from starting.
     pub fn receive(
-        compiled: &Compiled,
+        engine: &Engine,
         stage: usize,
         auction: &Auction,
         key: StateKey,
         mpc: &mut impl MpcBackend,
     ) -> Result<Self, Error> {
+        let compiled = &*engine.compiled;
         let mut inheritance = if auction.carry.is_empty() {
             Self::initial(compiled, stage, key.clone())
         } else {
-            Self::unmask(compiled, &auction.carry, mpc)?
+            Self::unmask(engine, &auction.carry, mpc)?
         };
         // The labels promise a key's parties that its state stays theirs, whatever our caller has
         // mixed up.
@@ -165,7 +166,21 @@ impl UnmaskedCarry {
     }
 
     /// Takes the previous window's pad off a carry.
-    pub fn unmask(
+    pub fn unmask(engine: &Engine, carry: &[u8], mpc: &mut impl MpcBackend) -> Result<Self, Error> {
+        let Some(former) = &engine.former_state else {
+            return Self::unmask_as(&engine.compiled, carry, mpc);
+        };
+        let mut carry = Self::unmask_as(&former.compiled, carry, mpc)?;
+        if !holds_state(&former.compiled, &carry.key) {
+            return Err(BAD_CARRY);
+        }
+        (carry.clear, carry.secret) =
+            former.rearrange(&engine.compiled, &carry.clear, &carry.secret);
+        Ok(carry)
+    }
+
+    /// `compiled` has written the carry.
+    fn unmask_as(
         compiled: &Compiled,
         carry: &[u8],
         mpc: &mut impl MpcBackend,

@@ -118,7 +118,7 @@ impl Engine {
         let mut masked = Rows::default();
         let mut drafts = Vec::new();
         for Dormant { pad_number, carry } in dormant {
-            let inheritance = UnmaskedCarry::unmask(&self.compiled, carry, mpc)?;
+            let inheritance = UnmaskedCarry::unmask(self, carry, mpc)?;
             drafts.push(next_carry.write(
                 &inheritance,
                 Place::default(),

@@ -284,6 +284,7 @@ fn however_many_parties_appeal_they_take_turns_at_a_bounded_pace() {
             slots: 0,
             postings: 0,
             borrows: false,
+            is_default: false,
         },
     };
     let numbers = 100..200;

@@ -16,6 +16,7 @@ const BASIC: Quota = Quota {
     slots: 1,
     postings: 0,
     borrows: true,
+    is_default: false,
 };
 /// One party may borrow eight sheets, and each operator lends three slots of an auction.
 const POOL: Pool = Pool {

@@ -306,6 +306,7 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
             slots: 1,
             postings: 0,
             borrows: false,
+            is_default: false,
         },
     )];
     let lowering = motion(

@@ -44,6 +44,7 @@ impl Trading {
                 slots: if party.number == TRADER { 150 } else { 1 },
                 postings: 0,
                 borrows,
+                is_default: false,
             },
         };
         let bidders = (TRADER..TRADER + 3).map(party).map(bidder).collect();

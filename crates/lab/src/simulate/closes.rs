@@ -124,7 +124,7 @@ impl CloseChecker {
         };
         let stages = deployment.program.form.stages;
         for window in [calendar.open, calendar.open.next(stages)] {
-            let close = calendar.close_of(window, &deployment.program);
+            let close = calendar.close_of(window);
             if close != Time::NEVER {
                 self.seen
                     .lock()

@@ -100,6 +100,7 @@ impl Exchange {
         slots: 256,
         postings: 1_000,
         borrows: false,
+        is_default: false,
     };
 
     pub fn draw(
@@ -181,6 +182,7 @@ impl Exchange {
                 slots: 1,
                 postings: 1,
                 borrows: true,
+                is_default: false,
             };
             program.capacity.pool = Pool {
                 bids: 1 << 20,

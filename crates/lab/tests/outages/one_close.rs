@@ -76,7 +76,7 @@ impl Meddler for ToldCloses {
             && let Some(deployment) = insider.ledger.as_ref().and_then(|it| it.deployment(0))
             && let Some(party) = deployment.party_with_key(key)
         {
-            let close = calendar.close_of(FIRST, &deployment.program);
+            let close = calendar.close_of(FIRST);
             let mut told = self.0.lock();
             let latest = told.entry(party).or_insert(close);
             *latest = close.max(*latest);

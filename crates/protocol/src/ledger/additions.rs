@@ -1,7 +1,7 @@
 //! What a ledger has from protocol 13 on. A snapshot of protocol 12 must keep its bytes, so these
 //! follow all the rest, and only after the raise.
 
-use super::{State, accounts::ChosenNumbers, later_key_seals::LaterKeySeals};
+use super::{State, later_key_seals::LaterKeySeals};
 use crate::release::ProtocolVersion;
 use bulkhead_primitives::{OperatorId, SeedEpoch};
 use serde::{
@@ -15,7 +15,7 @@ const ADDITIONS_SINCE: ProtocolVersion = 13;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Additions {
     pub later_key_seals: LaterKeySeals,
-    pub chosen_numbers: ChosenNumbers,
+
     pub missed_seeds: BTreeSet<(SeedEpoch, OperatorId)>,
 }
 

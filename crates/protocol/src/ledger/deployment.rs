@@ -3,6 +3,7 @@
 mod circuits;
 mod cut_rounds;
 mod refounding;
+mod versions;
 
 pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
@@ -14,7 +15,7 @@ use crate::{
     circuits::{Circuits, CircuitsSerial},
     close::{MoveClose, Moves},
     limits::Capacity,
-    motion::{Program, Schedule, Serials, Successor},
+    motion::{Program, Schedule, Serials},
     party_seal::PartySeals,
     seal::Seal,
     shards::ShardPlan,
@@ -28,6 +29,7 @@ use bulkhead_primitives::{
 use circuits::CircuitsByRound;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
+use versions::Versions;
 
 /// The next round takes bids while this one closes, so nobody waits for the log in between.
 pub const OPEN_ROUNDS: u64 = 2;
@@ -48,7 +50,9 @@ const _: () = assert!(REMEMBERED_ROUNDS > BACKLOG_ROUNDS);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deployment {
     pub id: DeploymentId,
+    /// The latest version of the rule. A round runs [its own](Self::program_of).
     pub program: Program,
+    versions: Versions,
     pub schedule: Schedule,
     pub(super) serials: Serials,
     circuits: CircuitsByRound,
@@ -79,7 +83,7 @@ pub struct Deployment {
     /// For each operator, the first round that was not open when it last replaced a node's folder.
     replaced_before: BTreeMap<OperatorId, u64>,
     retired: bool,
-    pub(super) successor: Option<Successor>,
+
     refounded: Option<refounding::Refounded>,
 }
 
@@ -110,7 +114,8 @@ impl Deployment {
             former_capacities: BTreeMap::new(),
             circuits: CircuitsByRound::new(program.first_circuits),
             auction_bids_max: program.max_auction_bids.unwrap_or(u64::MAX),
-            admissions: Members::new(&program),
+            admissions: Members::new(program.shards),
+            versions: Versions::new(&program),
             program,
             schedule,
             registrar: Registrar::default(),
@@ -130,15 +135,14 @@ impl Deployment {
             first_future_round: OPEN_ROUNDS,
             replaced_before: BTreeMap::new(),
             retired: false,
-            successor: None,
+
             refounded: None,
         }
     }
 
     /// Whether a log of so many entries could have left its sizes and counts as they are.
     pub(super) fn is_possible_at(&self, height: u64) -> bool {
-        let stages = self.program.form.stages;
-        let is_ours = |window: Window| window.deployment == self.id && window.stage < stages;
+        let is_ours = |window: Window| window.deployment == self.id && self.has_stage(window);
         let counts = [
             self.first_open.round,
             self.serials.schedule,
@@ -148,7 +152,8 @@ impl Deployment {
             return false;
         }
         let horizon = self.first_open.round.max(1)..=self.first_open.round + OPEN_ROUNDS;
-        self.program.shards > 0
+        self.are_versions_possible()
+            && self.program.shards > 0
             && self.shard_plan.is_possible()
             && is_ours(self.first_remembered)
             && is_ours(self.first_open)
@@ -234,18 +239,17 @@ impl Deployment {
     }
 
     pub fn after(&self, window: Window) -> Window {
-        window.next(self.program.form.stages)
+        window.next(self.rules())
     }
 
     /// When a window that is not agreed closes: by the schedule, or later after an outage.
     pub fn close_of(&self, window: Window) -> Time {
-        self.moves
-            .close_of(&self.schedule, window, self.program.form.stages)
+        self.moves.close_of(&self.schedule, window, self.rules())
     }
 
     /// Whether an outage has put off the close of some window that is not agreed.
     pub fn has_moved_close(&self) -> bool {
-        let stages = self.program.form.stages;
+        let stages = self.rules();
         let mut open = self.windows().filter(|window| *window >= self.first_open);
         open.any(|window| self.close_of(window) != self.schedule.close_of(window, stages))
     }
@@ -313,13 +317,13 @@ impl Deployment {
     /// `None` if the auction is not listed, or the program has no groups.
     pub fn first_of_group(&self, round: u64, auction: AuctionId) -> Option<AuctionId> {
         let parameters = self.auctions(round).get(auction as usize)?;
-        let key = self.program.form.group_of(parameters)?;
+        let key = self.program_of(round).form.group_of(parameters)?;
         self.groups.get(&round)?.get(&key).copied()
     }
 
     /// How many auctions a round may list. They fall into the shards in turn.
     pub fn auctions_max(&self, round: u64) -> u64 {
-        self.capacity
+        self.capacity_of_version(round)
             .auctions
             .saturating_mul(self.sharding(round).even_parts().into())
     }
@@ -370,6 +374,11 @@ impl Deployment {
         }
     }
 
+    pub fn is_revoked(&self, party: Party) -> bool {
+        let admission = self.admission(party);
+        admission.is_some_and(|it| it.until_round.is_some())
+    }
+
     pub(super) fn revoke(&mut self, party: Party) {
         self.admissions.amend(party, |admission| {
             admission.until_round.get_or_insert(self.first_future_round);
@@ -392,7 +401,7 @@ impl Deployment {
             self.last_round().is_none_or(|last| round <= last),
             "the deployment is retired before that round",
         )?;
-        let fit = |words: &Vec<u64>| words.len() == self.program.form.parameters;
+        let fit = |words: &Vec<u64>| words.len() == self.program_of(round).form.parameters;
         require(
             parameters.iter().all(fit),
             "an auction has the wrong number of parameters",
@@ -405,7 +414,7 @@ impl Deployment {
             "the round would have more auctions than the capacity",
         )?;
         if !self.has_postings_for(round) {
-            let promised = self.postings_quota(round - 1);
+            let promised = self.postings_promised_for(round);
             require_now(
                 auctions.saturating_add(promised) <= self.auctions_max(round),
                 "the rest of the round's capacity is kept for the quotas of postings",
@@ -421,7 +430,8 @@ impl Deployment {
                             <= self.listed_ahead_max(self.capacity),
                     LISTED_TOO_FAR_AHEAD,
                 )?;
-                self.has_room_to_clear(self.capacity, &self.load_of(auctions, round, &[]))?;
+                let load = self.load_of(auctions, round, &[]);
+                self.has_room_to_clear(self.capacity_of_version(round), round, &load)?;
                 self.allows_state_keys(round, parameters)
             }
             std::cmp::Ordering::Greater => {
@@ -431,10 +441,10 @@ impl Deployment {
     }
 
     pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {
-        self.register_state_keys(parameters);
+        self.register_state_keys(round, parameters);
         let first_added = self.auctions(round).len() as AuctionId;
         for (auction, words) in (first_added..).zip(parameters) {
-            if let Some(key) = self.program.form.group_of(words) {
+            if let Some(key) = self.program_of(round).form.group_of(words) {
                 let groups = Arc::make_mut(self.groups.entry(round).or_default());
                 groups.entry(key).or_insert(auction);
             }
@@ -488,7 +498,7 @@ impl Deployment {
     /// more time.
     pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
         for (shard, _) in self.seals.range(self.first_open.shard(0)..) {
-            let new_close = schedule.close_of(shard.window, self.program.form.stages);
+            let new_close = schedule.close_of(shard.window, self.rules());
             require_now(
                 new_close <= self.close_of(shard.window),
                 "that would put off the close of a window that is being sealed; try again when it is agreed",
@@ -557,7 +567,7 @@ impl Deployment {
             _ => return Err(Rejection::Repeated),
         }
         // A move that this shard asks for in the previous window would put this one off too.
-        if let Some(previous) = shard.window.previous(self.program.form.stages)
+        if let Some(previous) = shard.window.previous(self.rules())
             && self.stand(previous) == WindowState::Open
             && self.seals(previous.shard(shard.index)).is_empty()
         {
@@ -590,9 +600,10 @@ impl Deployment {
             .all(|shard| self.seals(shard).len() == quorum)
         {
             self.first_open = self.after(self.first_open);
+            self.forget_keys_of_dropped_state();
         }
         self.moves
-            .drop_spent(&self.schedule, self.first_open, self.program.form.stages);
+            .drop_spent(&self.schedule, self.first_open, &self.versions.plan);
         let horizon = self.first_open.round + OPEN_ROUNDS;
         if horizon > self.first_future_round && !self.retired {
             // New seeds apply only to rounds that open now. Bidders have used the open rounds'

@@ -4,7 +4,7 @@
 //! parties go by *classes*: parties that are alike in role, intake shard and quotas.
 
 use super::{Admission, BACKLOG_ROUNDS, OPEN_ROUNDS};
-use crate::{input_schema::SenderRole, limits::Quota, motion::Program, shards::IntakeShard};
+use crate::{input_schema::InputSchema, limits::Quota, shards::IntakeShard};
 use bulkhead_primitives::{Party, PublicKey};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -15,7 +15,6 @@ use std::{
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Members {
-    posters: Option<SenderRole>,
     admissions: RedBlackTreeMapSync<Party, Admission>,
     by_key: RedBlackTreeMapSync<[u8; 32], Party>,
     revoked: RedBlackTreeSetSync<Party>,
@@ -39,21 +38,20 @@ struct Class {
 pub(super) struct Kind {
     pub role: u8,
     pub intake_shard: u16,
-    pub may_post: bool,
+    /// Whether its number is 0, which makes it the only sender of a role that is no family.
+    is_first: bool,
 }
 
 /// How many parties of each kind have each quota in one round. No count is zero.
 pub(super) type Census = BTreeMap<(Kind, Quota), u64>;
 
 impl Members {
-    pub(super) fn new(program: &Program) -> Self {
-        let posters = program.form.poster.as_ref().map(|poster| poster.role);
-        Self::empty(posters, [program.shards].into())
+    pub(super) fn new(shards: u16) -> Self {
+        Self::empty([shards].into())
     }
 
-    fn empty(posters: Option<SenderRole>, shard_counts: BTreeSet<u16>) -> Self {
+    fn empty(shard_counts: BTreeSet<u16>) -> Self {
         Self {
-            posters,
             admissions: RedBlackTreeMapSync::new_sync(),
             by_key: RedBlackTreeMapSync::new_sync(),
             revoked: RedBlackTreeSetSync::new_sync(),
@@ -135,7 +133,7 @@ impl Members {
             return;
         };
         for (&shards, sizes) in &mut self.class_sizes {
-            let kind = Kind::of(party, shards, self.posters);
+            let kind = Kind::of(party, shards);
             take_one(Arc::make_mut(sizes), &Class::of(kind, &admission));
         }
         let key = admission.key.to_bytes();
@@ -149,7 +147,7 @@ impl Members {
 
     fn put(&mut self, party: Party, admission: Admission) {
         for (&shards, sizes) in &mut self.class_sizes {
-            let class = Class::of(Kind::of(party, shards, self.posters), &admission);
+            let class = Class::of(Kind::of(party, shards), &admission);
             *Arc::make_mut(sizes).entry(class).or_default() += 1;
         }
         if admission.until_round.is_some() {
@@ -176,7 +174,7 @@ impl Members {
         }
         let mut sizes = BTreeMap::new();
         for (party, admission) in self.iter() {
-            let class = Class::of(Kind::of(*party, shards, self.posters), admission);
+            let class = Class::of(Kind::of(*party, shards), admission);
             *sizes.entry(class).or_default() += 1;
         }
         Arc::new(sizes)
@@ -196,7 +194,7 @@ impl Members {
             }
         }
         for (&party, &quota) in changes {
-            let kind = Kind::of(party, shards, self.posters);
+            let kind = Kind::of(party, shards);
             if let Some(before) = self.get(party).and_then(|it| it.quota(round)) {
                 take_one(&mut census, &(kind, before));
             }
@@ -217,7 +215,7 @@ impl Members {
         // Such parties fall into the shards in turn.
         for offset in 0..count.min(shards.into()) {
             let number = first.number.saturating_add(offset);
-            let kind = Kind::of(Party { number, ..first }, shards, self.posters);
+            let kind = Kind::of(Party { number, ..first }, shards);
             *census.entry((kind, quota)).or_default() +=
                 u64::from((count - offset).div_ceil(shards.into()));
         }
@@ -225,12 +223,19 @@ impl Members {
 }
 
 impl Kind {
-    fn of(party: Party, shards: u16, posters: Option<SenderRole>) -> Self {
+    fn of(party: Party, shards: u16) -> Self {
         Self {
             role: party.role,
             intake_shard: IntakeShard::of(party, shards).index(),
-            may_post: posters.is_some_and(|posters| posters.includes(party, &[])),
+            is_first: party.number == 0,
         }
+    }
+
+    pub fn may_post(self, form: &InputSchema) -> bool {
+        form.may_post(Party {
+            role: self.role,
+            number: (!self.is_first).into(),
+        })
     }
 }
 
@@ -267,22 +272,20 @@ fn take_one<K: Ord>(counts: &mut BTreeMap<K, u64>, key: &K) {
 impl Serialize for Members {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let shard_counts = Vec::from_iter(self.class_sizes.keys());
-        (shard_counts, self.posters, Vec::from_iter(self.iter())).serialize(serializer)
+        (shard_counts, Vec::from_iter(self.iter())).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Members {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (shard_counts, posters, admissions) =
-            <(BTreeSet<u16>, Option<SenderRole>, Vec<(Party, Admission)>)>::deserialize(
-                deserializer,
-            )?;
+        let (shard_counts, admissions) =
+            <(BTreeSet<u16>, Vec<(Party, Admission)>)>::deserialize(deserializer)?;
         let are_counts_possible = !shard_counts.contains(&0)
             && shard_counts.len() as u64 <= BACKLOG_ROUNDS + OPEN_ROUNDS + 1;
         if !are_counts_possible || !admissions.is_sorted_by(|one, next| one.0 < next.0) {
             return Err(serde::de::Error::custom("no log admits parties so"));
         }
-        let mut members = Self::empty(posters, shard_counts);
+        let mut members = Self::empty(shard_counts);
         for (party, admission) in admissions {
             members.insert(party, admission);
         }
@@ -302,8 +305,8 @@ mod tests {
         fn the_classes_add_up_to_the_parties_also_in_a_copy_that_was_sent(
             steps in prop::collection::vec((0..6_u32, 0..2_u8, 0..4_u64), 0..40),
         ) {
-            let posters = Some(SenderRole::Only(Party { number: 2, role: 1 }));
-            let mut members = Members::empty(posters, [3].into());
+
+            let mut members = Members::new(3);
             let mut changes = BTreeMap::new();
             for (round, (number, role, bids)) in (0..).zip(steps) {
                 let party = Party { number, role };
@@ -315,7 +318,7 @@ mod tests {
                     let quotas = vec![(round, quota)];
                     let since = Window::first(0);
                     let former_keys = Vec::new();
-                    members.insert(party, Admission { key, former_keys, quotas, since, until_round: None });
+                    members.insert(party, Admission { key, former_keys, quotas, since, until_round: None, registered_at: None });
                 } else if bids == 0 {
                     members.amend(party, |it| _ = it.until_round.get_or_insert(round));
                 } else {
@@ -326,7 +329,7 @@ mod tests {
                 let held = members.iter().filter_map(|(party, it)| Some((*party, it.quota(round)?)));
                 let mut one_by_one = Census::new();
                 for (party, quota) in BTreeMap::from_iter(held.chain(changes.clone())) {
-                    *one_by_one.entry((Kind::of(party, 3, posters), quota)).or_default() += 1;
+                    *one_by_one.entry((Kind::of(party, 3), quota)).or_default() += 1;
                 }
                 prop_assert_eq!(members.census(3, round, &changes), one_by_one);
             }

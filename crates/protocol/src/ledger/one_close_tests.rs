@@ -228,27 +228,3 @@ fn a_party_that_has_filled_the_largest_default_quota_is_sealed_in_one_of_four_sh
         [false, true]
     );
 }
-
-#[test]
-fn a_revocation_is_settled_only_once_the_key_is_sealed_in_the_successor_too() {
-    let mut ledger = ledger(2);
-    let mut program = Box::new(ledger.deployments()[0].program.clone());
-    program.name = "second".into();
-    let schedule = Schedule::BY_HAND;
-    enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
-    let change = Change::Succeed {
-        deployment: 0,
-        successor: 1,
-        bidders: vec![Bidder {
-            party: party(11),
-            key: bidder_key(party(0)).public().clone(),
-            quota: QUOTA,
-        }],
-    };
-    enact(&mut ledger, change).unwrap();
-    revoke(&mut ledger, party(0));
-    seal_party(&mut ledger, 0, party(0), &[]);
-    assert!(!ledger.is_party_sealed(0, party(0)));
-    seal_party(&mut ledger, 1, party(11), &[]);
-    assert!(ledger.is_party_sealed(0, party(0)));
-}

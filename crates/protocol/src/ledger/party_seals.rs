@@ -1,6 +1,6 @@
 //! The ledger's rules for a [`PartySeal`].
 
-use super::{Deployment, FormerKey, Ledger, Rejection, WindowState, require, successors};
+use super::{Deployment, FormerKey, Ledger, Rejection, WindowState, require};
 use crate::{
     account::KeyBytes,
     incarnation::Scope,
@@ -99,20 +99,10 @@ impl Ledger {
         )
     }
 
-    /// Whether the party is revoked, and no sheet that its key signs from now on can count in this
-    /// deployment or in a later version of it.
+    /// Whether the party is revoked, and no sheet that its key signs from now on can count.
     pub fn is_party_sealed(&self, deployment: DeploymentId, party: Party) -> bool {
-        let is_sealed = |(id, party): (DeploymentId, Party)| {
-            self.has_party_seals(&self.deployments()[id as usize], party)
-        };
-        let admission = self
-            .deployment(deployment)
-            .and_then(|it| it.admission(party));
-        admission.is_some_and(|it| it.until_round.is_some())
-            && self
-                .in_later_versions(deployment, party)
-                .into_iter()
-                .all(is_sealed)
+        self.deployment(deployment)
+            .is_some_and(|it| it.is_revoked(party) && self.has_party_seals(it, party))
     }
 
     /// Whether no window [wants](Self::wants_party_seals) any more of them.
@@ -121,15 +111,6 @@ impl Ledger {
             .windows()
             .map(|it| deployment.intake_shard(party, it));
         shards.all(|shard| !self.wants_party_seals(shard, party))
-    }
-
-    /// The party, and whichever has its key in each successor. A revocation covers them all.
-    pub fn in_later_versions(
-        &self,
-        first: DeploymentId,
-        party: Party,
-    ) -> Vec<(DeploymentId, Party)> {
-        successors::in_later_versions(self.deployments(), first, party)
     }
 
     /// Whether some key of the party is [unsealed](Self::unsealed_keys) in the shard.

@@ -49,11 +49,11 @@ impl Deployment {
     /// The most that a party may send in a round, with all that it could borrow. Like its quota, this is
     /// final for any round that is not in the future.
     pub fn ceiling(&self, party: Party, round: u64) -> Option<Quota> {
-        Some(self.ceiling_of(self.admission(party)?.quota(round)?))
+        Some(self.ceiling_of(self.admission(party)?.quota(round)?, round))
     }
 
-    pub fn ceiling_of(&self, quota: Quota) -> Quota {
-        let form = &self.program.form;
+    pub fn ceiling_of(&self, quota: Quota, round: u64) -> Quota {
+        let form = &self.program_of(round).form;
         let mut ceiling = quota;
         if !quota.borrows {
             return ceiling;
@@ -74,9 +74,9 @@ impl Deployment {
 
     /// What a quota of postings counts for in the capacity. Where a party overdraws only beyond its ceiling,
     /// each lender may let it have its quota again.
-    pub(super) fn counted_postings(&self, quota: Quota) -> u64 {
+    pub(super) fn counted_postings(&self, quota: Quota, round: u64) -> u64 {
         let with_all_lenders = quota.postings.saturating_mul(LENT_POSTING_WEIGHT);
-        with_all_lenders.min(self.ceiling_of(quota).postings)
+        with_all_lenders.min(self.ceiling_of(quota, round).postings)
     }
 
     /// It may grow while the round is open, but never shrinks.

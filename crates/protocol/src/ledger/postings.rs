@@ -79,7 +79,19 @@ fn references_max(quota: u64) -> u64 {
 impl Deployment {
     /// Whether all auctions that parties can post for this round are in its listing.
     pub fn has_postings_for(&self, round: u64) -> bool {
-        self.program.form.poster.is_none() || round <= self.postings.last_listed_round
+        round <= self.postings.last_listed_round || !self.takes_postings(round - 1)
+    }
+
+    fn takes_postings(&self, round: u64) -> bool {
+        self.program_of(round).form.poster.is_some()
+    }
+
+    /// For a new version from this round on, which is yet to be added. If the old one takes no postings, the new
+    /// one's first round has none to wait for.
+    pub(super) fn await_postings_from(&mut self, round: u64) {
+        if self.program.form.poster.is_none() {
+            self.postings.last_listed_round = round;
+        }
     }
 
     /// What became of the postings for a round. `None` before they are listed, and once the round
@@ -100,7 +112,12 @@ impl Deployment {
 
     /// This round goes without postings, and later ones wait for theirs.
     pub(super) fn void_postings_from(&mut self, round: u64) {
-        if self.program.form.poster.is_some() {
+        // Rounds under a version that takes no postings are passed over.
+
+        if !self.takes_postings(round) {
+            self.postings.last_listed_round = self.rules().latest().first_round;
+            self.postings.shards = Arc::default();
+        } else {
             self.postings.last_listed_round = round;
             self.postings.shards = Arc::default();
             self.postings.posted.retain(|of, _| *of < round);
@@ -115,7 +132,7 @@ impl Deployment {
     /// What turns a window's terms into bids. `None` before its postings are listed, and once it is
     /// forgotten.
     pub fn listed_postings(&self, window: Window) -> Option<ListedPostings> {
-        if self.program.form.poster.is_none() {
+        if !self.takes_postings(window.round) {
             return Some(ListedPostings::default());
         }
         // To take a forgotten round for one without postings would drop bids that peers have.
@@ -167,11 +184,15 @@ impl Deployment {
         let mut postings: u64 = 0;
         for ((kind, quota), count) in self.posters(shard.window.round) {
             if kind.intake_shard == shard.index {
-                let each = references_max(self.ceiling_of(quota).postings).saturating_add(1);
+                let each = references_max(self.ceiling_of(quota, shard.window.round).postings)
+                    .saturating_add(1);
                 postings = postings.saturating_add(each.saturating_mul(count));
             }
         }
-        PostingsPage::count_max(postings, self.program.form.parameters)
+        PostingsPage::count_max(
+            postings,
+            self.program_of(shard.window.round).form.parameters,
+        )
     }
 
     /// What the log is told of the postings in an agreed set of this round. They may come in any
@@ -209,11 +230,12 @@ impl Deployment {
             ..
         } = &self.postings;
         let first_open = self.first_open().round;
-        if self.program.form.poster.is_none() {
-            return self.postings == Postings::default();
+        if !self.takes_postings(*last_listed_round) {
+            return shards.is_empty() && *last_listed_round <= self.rules().latest().first_round;
         }
+        let ahead = self.rules().latest().first_round.max(first_open + 1);
         // A round is sealed only after its postings are listed, and those wait for the round before.
-        (first_open.saturating_sub(1)..=first_open + 1).contains(last_listed_round)
+        (first_open.saturating_sub(1)..=ahead).contains(last_listed_round)
             && shards
                 .keys()
                 .all(|index| self.sharding(*last_listed_round).has(*index))
@@ -312,9 +334,10 @@ impl Deployment {
     fn list_postings(&mut self, round: u64, resolved: Vec<Resolved>, protocol: ProtocolVersion) {
         let listed_before = self.auctions(round);
         work::charge(Work::Lookup, listed_before.len() + resolved.len());
+        let form = self.program_of(round).form.clone();
         let mut owners = BTreeMap::new();
         for (auction, parameters) in (0..).zip(listed_before) {
-            if let Some(key) = self.program.form.key_of(parameters) {
+            if let Some(key) = form.key_of(parameters) {
                 owners.insert(key, auction);
             }
         }
@@ -329,12 +352,14 @@ impl Deployment {
                 _ if overdrawn.contains(&posting.party) => PostingFate::Overdrawn,
                 Resolution::Withdrawn => PostingFate::Withdrawn,
                 Resolution::Equivocated => PostingFate::Equivocated,
+                // Its parameters and terms would get a meaning that its poster never signed for.
+                Resolution::Stands(_) if self.rules().begins_at(round) => PostingFate::NewVersion,
                 Resolution::Stands(parameters) => {
                     let mut fate = PostingFate::Listed(next_auction);
-                    if let Some(key) = self.program.form.key_of(&parameters) {
+                    if let Some(key) = form.key_of(&parameters) {
                         // Two auctions with one key would both start from its state, and each leave
                         // another. So the first to have a key keeps it, unless they are one group.
-                        let is_exclusive = !self.program.form.groups_own_state();
+                        let is_exclusive = !form.groups_own_state();
                         if is_exclusive && let Some(&owner) = owners.get(&key) {
                             fate = PostingFate::KeyTaken(owner);
                         } else if self.register_posted_key(

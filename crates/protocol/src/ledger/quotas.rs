@@ -33,6 +33,9 @@ pub struct Admission {
     pub since: Window,
     /// Set once the party is revoked: the first round in which its sheets are invalid.
     pub until_round: Option<u64>,
+    /// `None` if the administrators chose its number. Otherwise the last number that the registrar had
+    /// given out when it admitted the party, or the party's own if that is higher.
+    pub(super) registered_at: Option<u32>,
 }
 
 impl Admission {
@@ -112,7 +115,7 @@ impl Deployment {
     /// auctions beyond the capacity. Further bids only cost time, unless the program has groups: then
     /// the whole round is one computation, which must fit its budget.
     pub fn strict_quota(&self, party: Party, round: u64) -> Option<Quota> {
-        let form = &self.program.form;
+        let form = &self.program_of(round).form;
         let quota = self.ceiling(party, round)?;
         if form.group_key.is_some() {
             return Some(quota);
@@ -128,7 +131,7 @@ impl Deployment {
     pub fn overdrawn(&self, round: u64, bids: &BTreeMap<Party, u64>) -> BTreeSet<Party> {
         let mut overdrawn = BTreeSet::new();
         // No other rule has a strict quota of bids, and the clearing would wait for a look at every party.
-        if self.program.form.group_key.is_none() {
+        if self.program_of(round).form.group_key.is_none() {
             return overdrawn;
         }
         for (&party, &count) in bids {
@@ -177,8 +180,7 @@ impl Deployment {
         changes: &[(Party, Quota)],
         awaited: &[RoleBudget],
     ) -> Load {
-        let program = &self.program;
-        let form = &program.form;
+        let form = &self.program_of(round).form;
         let sharding = self.sharding(round);
         let clearing_shards = u64::from(sharding.even_parts());
         let changes = BTreeMap::from_iter(changes.iter().copied());
@@ -207,8 +209,12 @@ impl Deployment {
             let intake = &mut intakes[usize::from(kind.intake_shard)];
             add(&mut intake.sheets, quota.all_sheets(), count);
             add(&mut intake.bids, quota.bids, count);
-            if kind.may_post {
-                add(&mut intake.postings, self.counted_postings(quota), count);
+            if kind.may_post(form) {
+                add(
+                    &mut intake.postings,
+                    self.counted_postings(quota, round),
+                    count,
+                );
             }
         }
         let fullest = |part: fn(&Intake) -> u64| intakes.iter().map(part).fold(0, u64::max);
@@ -218,9 +224,9 @@ impl Deployment {
         let postings = total(|it| it.postings);
 
         let mut auctions = listed;
-        if !self.has_postings_for(round) {
+        if round >= self.first_future_round() || !self.has_postings_for(round) {
             // The round gets those of the round before, and stands for later ones, which get its own.
-            auctions = listed.saturating_add(postings.max(self.postings_quota(round - 1)));
+            auctions = listed.saturating_add(postings.max(self.postings_promised_for(round)));
         }
         let auctions = auctions.div_ceil(clearing_shards);
 
@@ -263,9 +269,17 @@ impl Deployment {
             self.sharding(round).count().into(),
         );
         for ((_, quota), count) in self.posters(round) {
-            add(&mut postings, self.counted_postings(quota), count);
+            add(&mut postings, self.counted_postings(quota, round), count);
         }
         postings
+    }
+
+    /// How many auctions the postings of the round before can add to this one, if they are not listed yet.
+    pub(super) fn postings_promised_for(&self, round: u64) -> u64 {
+        if self.has_postings_for(round) || self.rules().begins_at(round) {
+            return 0;
+        }
+        self.postings_quota(round - 1)
     }
 
     /// Of the parties that may post in a round.
@@ -273,7 +287,8 @@ impl Deployment {
         let mut census =
             self.admissions
                 .census(self.sharding(round).count(), round, &BTreeMap::new());
-        census.retain(|(kind, _), _| kind.may_post);
+        let form = &self.program_of(round).form;
+        census.retain(|(kind, _), _| kind.may_post(form));
         census
     }
 
@@ -325,9 +340,9 @@ impl Deployment {
             load.state_keys <= capacity.auctions || adds_no_keys(),
             "the keys of persistent state, with those that parties may post, would be more than the capacity",
         )?;
-        self.has_room_to_clear(capacity, &load)?;
+        self.has_room_to_clear(capacity, round, &load)?;
         require_now(
-            load.largest_auction <= self.auction_bids_max(),
+            load.largest_auction <= self.auction_bids_max_of(round),
             "with these parties' slots, one auction could exceed the deployment's budget",
         )
     }
@@ -336,6 +351,7 @@ impl Deployment {
     pub(super) fn has_room_to_clear(
         &self,
         capacity: Capacity,
+        round: u64,
         load: &Load,
     ) -> Result<(), Rejection> {
         require_now(
@@ -343,8 +359,8 @@ impl Deployment {
             "the outputs to every sender in every auction would be more than the capacity",
         )?;
         require_now(
-            self.program.form.group_key.is_none()
-                || load.largest_auction <= self.auction_bids_max(),
+            self.program_of(round).form.group_key.is_none()
+                || load.largest_auction <= self.auction_bids_max_of(round),
             "a round is cleared as one, and with so many bids or auctions it could exceed the deployment's budget",
         )
     }
@@ -376,13 +392,17 @@ impl Deployment {
         )
     }
 
-    pub(super) fn admit(&mut self, bidders: &[Bidder]) {
+    /// `registered_to` is the last number that the registrar had given out, if it is the one who admits.
+    pub(super) fn admit(&mut self, bidders: &[Bidder], registered_to: Option<u32>) {
         // The open rounds may have been promised to others in full, whose quotas are lowered only
         // after them.
         let newcomers = quotas_of(bidders);
         let mut open_rounds = self.first_open().round..self.first_future_round();
-        let last_full =
-            open_rounds.rfind(|round| self.fits(self.capacity, *round, &newcomers).is_err());
+        // Their quotas were cut, and their time was forecast, for the latest version alone.
+        let last_full = open_rounds.rfind(|round| {
+            self.runs_former_version(*round)
+                || self.fits(self.capacity, *round, &newcomers).is_err()
+        });
         let first_round = last_full.map_or(0, |round| round + 1);
         let since = self.first_open();
         for Bidder { party, key, quota } in bidders.iter().cloned() {
@@ -392,6 +412,7 @@ impl Deployment {
                 quotas: vec![(first_round, quota)],
                 since,
                 until_round: None,
+                registered_at: registered_to.map(|last| last.max(party.number)),
             };
             self.admissions.insert(party, admission);
         }
@@ -432,6 +453,7 @@ impl Deployment {
         let is_too_large = |round: &u64| {
             // Copies of the ledger forget the listings of agreed rounds at different times.
             *round < self.first_open().round
+                || self.runs_former_version(*round)
                 || capacity.pool.max(self.pool(*round)) != capacity.pool
                 || self.fits(capacity, *round, &[]).is_err()
                 || self.load(*round, &[]).auctions > capacity.auctions

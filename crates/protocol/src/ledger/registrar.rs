@@ -1,19 +1,13 @@
 //! A deployment's registrar: what it may still admit, and the numbers that its parties get.
 
-use super::{
-    Deployment, Ledger, Line, Rejection,
-    accounts::{Accounts, ChosenNumbers},
-    line::LINES_SINCE,
-    require, successors,
-};
+use super::{Deployment, Ledger, Rejection, require};
 use crate::{
     account::{Appointment, Mandate, RoleBudget, WorkingKey},
     motion::{ApprovedMotion, Bidder, Change},
-    release::ProtocolVersion,
 };
-use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Party, PublicKey};
+use bulkhead_primitives::{Digest, OperatorId, Party, PublicKey};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 pub(super) const NO_REGISTRAR: &str = "that key is not the deployment's registrar";
 
@@ -33,26 +27,12 @@ impl Registrar {
         self.mandate.as_ref().map_or(&[], |it| &it.budget)
     }
 
-    /// Under protocol 12, the number under which an applicant is known already.
-    pub(super) fn number_in_range(
-        &self,
-        deployment: &Deployment,
-        keys: &[WorkingKey],
-    ) -> Option<u32> {
-        // A lower number may be meant for somebody else in another role, and have outputs or state.
-        let own_numbers = self.mandate.as_ref()?.first_number..self.next_number;
-        let members = &deployment.admissions;
-        let admitted = keys.iter().filter_map(|it| members.with_key_bytes(&it.key));
-        let mut numbers = admitted.map(|party| party.number);
-        numbers.find(|number| own_numbers.contains(number))
-    }
-
-    /// Pays for a party for each of one account's keys that has a role in the mandate, has no party in the
-    /// deployment, and is not revoked. `number` is the account's, if it has one.
+    /// Pays for a party for each of one account's keys that has a role in the mandate, and no party in the
+    /// deployment. `number` is the account's, if it has one.
     pub(super) fn spend(
         &mut self,
+        ledger: &Ledger,
         deployment: &Deployment,
-        line: &Line,
         keys: &[WorkingKey],
         mut number: Option<u32>,
     ) -> Result<Vec<Bidder>, Rejection> {
@@ -65,20 +45,22 @@ impl Registrar {
             let Some(budget) = budget.filter(|_| members.with_key_bytes(key).is_none()) else {
                 continue;
             };
-            if line.revoked_in(key).is_some() {
-                continue;
-            }
+
             let left = budget.parties.checked_sub(1);
             budget.parties = left.ok_or(Rejection::NotNow(
                 "the registrar's budget has no room for another party of that role",
             ))?;
             let role = budget.role;
-            number.take_if(|&mut number| members.get(Party { number, role }).is_some());
+
             let number = *number.get_or_insert_with(|| {
-                let unused = line.first_unused_number(self.next_number);
+                let unused = ledger.first_unused_number(self.next_number);
                 self.next_number = unused.saturating_add(1);
                 unused
             });
+            require(
+                members.get(Party { number, role }).is_none(),
+                "another party has the account's number in that role",
+            )?;
             bidders.push(Bidder {
                 party: Party { number, role },
                 key: PublicKey::from_bytes(key).map_err(|_| Rejection::Unsigned)?,
@@ -101,9 +83,26 @@ impl Deployment {
         changed
     }
 
-    pub(super) fn parties_numbered(&self, numbers: Range<u32>) -> Vec<Party> {
-        let parties = self.admissions.iter().map(|(party, _)| *party);
-        parties.filter(|it| numbers.contains(&it.number)).collect()
+    /// The parties that an appointment with this [`Appointment::revoke_from`] would revoke now: those that
+    /// a registrar has admitted under such a number, or since it gave that one out.
+    pub fn registered_from(&self, first: u32) -> Vec<Party> {
+        let admissions = self.admissions.iter();
+        let reached = admissions.filter(|(_, it)| it.registered_at >= Some(first));
+        reached.map(|(party, _)| *party).collect()
+    }
+
+    pub(super) fn appoint(&mut self, appointment: &Appointment) {
+        self.registrar.appointments += 1;
+        self.registrar.mandate = appointment.mandate.clone();
+        if let Some(mandate) = &appointment.mandate {
+            let lowest = self.registrar.next_number.max(mandate.first_number);
+            self.registrar.next_number = self.admissions.first_unused_number(lowest);
+        }
+        if let Some(first) = appointment.revoke_from {
+            for party in self.registered_from(first) {
+                self.revoke(party);
+            }
+        }
     }
 
     pub(super) fn allows_appointment(&self, appointment: &Appointment) -> Result<(), Rejection> {
@@ -132,32 +131,10 @@ impl Deployment {
 }
 
 impl Ledger {
-    /// The parties that an appointment with this [`Appointment::revoke_from`] would revoke now.
-    pub fn revoked_from(&self, deployment: &Deployment, first: u32) -> Vec<Party> {
-        revoked_from(
-            self.deployments(),
-            &self.state.accounts,
-            &self.state.additions.chosen_numbers,
-            deployment,
-            first,
-            self.protocol(),
-        )
-    }
-
-    /// Those that it is meant to revoke. They are the same from protocol 13 on.
-    pub fn given_from(&self, deployment: &Deployment, first: u32) -> Vec<Party> {
-        self.state.accounts.given_from(
-            &self.state.additions.chosen_numbers,
-            self.deployments(),
-            deployment,
-            first,
-        )
-    }
-
     /// Whether an appointment was enacted without the approval of any of these operators. The same
     /// command names a registrar and fills its budget again, so this is what tells an administrator
-    /// who is late from one who asks anew. It is false for a motion of protocol 12, whose approvers
-    /// are not noted.
+    /// who is late from one who asks anew. It is false for a motion whose approvers
+    /// an earlier release did not note.
     pub fn was_appointed_without(&self, operators: &[OperatorId], motion: Digest) -> bool {
         let has_approved = |it| self.state.enacted.contains(&appointer_digest(it, motion));
         let are_noted = self.roster().committee().operators().any(has_approved);
@@ -165,7 +142,7 @@ impl Ledger {
     }
 
     pub(super) fn note_appointers(&mut self, approved: &ApprovedMotion) {
-        if self.has_lines() && matches!(approved.motion.change, Change::Registrar { .. }) {
+        if matches!(approved.motion.change, Change::Registrar { .. }) {
             let motion = approved.motion.id();
             for approval in &approved.approvals {
                 self.state
@@ -178,50 +155,4 @@ impl Ledger {
 
 pub(crate) fn appointer_digest(operator: OperatorId, motion: Digest) -> Digest {
     Digest::of("approver of an appointment", &(operator, motion))
-}
-
-fn revoked_from(
-    deployments: &[Deployment],
-    accounts: &Accounts,
-    chosen: &ChosenNumbers,
-    deployment: &Deployment,
-    first: u32,
-    protocol: ProtocolVersion,
-) -> Vec<Party> {
-    if protocol < LINES_SINCE {
-        return deployment.parties_numbered(first..deployment.registrar.next_number);
-    }
-    accounts.given_from(chosen, deployments, deployment, first)
-}
-
-pub(super) fn appoint(
-    deployments: &mut [Deployment],
-    accounts: &Accounts,
-    chosen: &ChosenNumbers,
-    id: DeploymentId,
-    appointment: &Appointment,
-    protocol: ProtocolVersion,
-) {
-    let mut revoked = Vec::new();
-    if let Some(first) = appointment.revoke_from {
-        revoked = revoked_from(
-            deployments,
-            accounts,
-            chosen,
-            &deployments[id as usize],
-            first,
-            protocol,
-        );
-    }
-    let deployment = &mut deployments[id as usize];
-    let registrar = &mut deployment.registrar;
-    registrar.appointments += 1;
-    registrar.mandate = appointment.mandate.clone();
-    if let Some(mandate) = &registrar.mandate {
-        let lowest = registrar.next_number.max(mandate.first_number);
-        registrar.next_number = deployment.admissions.first_unused_number(lowest);
-    }
-    for party in revoked {
-        successors::revoke(deployments, id, party);
-    }
 }

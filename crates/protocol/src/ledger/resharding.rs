@@ -16,7 +16,7 @@ impl Deployment {
 
     /// Final for any round that is not in the future.
     pub fn sharding(&self, round: u64) -> Sharding {
-        self.shard_plan.sharding(&self.program, round)
+        self.shard_plan.sharding(self.program_of(round), round)
     }
 
     /// That of the rounds that are not open yet.
@@ -30,7 +30,7 @@ impl Deployment {
     }
 
     pub fn has_shard(&self, Shard { window, index }: Shard) -> bool {
-        window.stage < self.program.form.stages && self.sharding(window.round).has(index)
+        self.has_stage(window) && self.sharding(window.round).has(index)
     }
 
     /// Whether no round from this one on is to have a shard of this index.
@@ -53,7 +53,7 @@ impl Deployment {
         let listing = self.listings.get(&round).cloned().unwrap_or_default();
         Some(Routing::new(
             self.sharding(round),
-            &self.program.form,
+            &self.program_of(round).form,
             listing,
         ))
     }
@@ -82,7 +82,7 @@ impl Deployment {
         require(shards > 0, "a deployment needs a shard")?;
         require(
             !self.shard_plan.is_full(),
-            "the number of shards has been changed too often; name a successor",
+            "the number of shards has been changed too often; deploy the rule under another name",
         )?;
         let changed = self.resharded(shards, capacity);
         changed.allows_limits(None, &[])?;
@@ -112,7 +112,7 @@ impl Deployment {
         let last_window = Window {
             deployment: self.id,
             round: old_round,
-            stage: self.program.form.stages - 1,
+            stage: self.rules().of(old_round).stages - 1,
         };
         let mut ended = self.sharding(round).count()..self.sharding(old_round).count();
         last_window >= self.first_in_log()

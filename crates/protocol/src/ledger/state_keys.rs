@@ -16,7 +16,7 @@ use crate::{
     release::ProtocolVersion,
 };
 use bulkhead_primitives::{
-    Party,
+    Party, Window,
     work::{self, Work},
 };
 use serde::{Deserialize, Serialize};
@@ -47,18 +47,21 @@ impl StateKeys {
 impl Ledger {
     /// A smaller capacity has a smaller surplus.
     pub(super) fn leaves_room_for_saved_postings(&self, change: &Change) -> Result<(), Rejection> {
-        let (Change::Limit {
-            deployment,
-            capacity: Some(capacity),
-            ..
-        }
-        | Change::Reshard {
-            deployment,
-            capacity,
-            ..
-        }) = change
-        else {
-            return Ok(());
+        let (deployment, capacity) = match change {
+            Change::Limit {
+                deployment,
+                capacity: Some(capacity),
+                ..
+            }
+            | Change::Reshard {
+                deployment,
+                capacity,
+                ..
+            } => (deployment, capacity),
+            Change::Succeed(it) if !it.kept_state.is_empty() => {
+                (&it.deployment, &it.program.capacity)
+            }
+            _ => return Ok(()),
         };
         let surplus = capacity.auctions.saturating_mul(QUOTAS_MAX - 1);
         require_now(
@@ -73,10 +76,12 @@ impl Deployment {
     /// The keys of persistent state that these auctions would be the first to list.
     pub fn new_state_keys<'a>(
         &self,
+        round: u64,
         auctions: impl IntoIterator<Item = &'a Vec<u64>>,
     ) -> BTreeSet<Vec<u64>> {
         let keys = auctions.into_iter();
-        keys.filter_map(|parameters| self.program.form.key_of(parameters))
+        let form = &self.program_of(round).form;
+        keys.filter_map(|parameters| form.key_of(parameters))
             .filter(|key| !self.state_keys.listed.contains(key))
             .collect()
     }
@@ -102,14 +107,15 @@ impl Deployment {
         round: u64,
         changes: &BTreeMap<Party, Quota>,
     ) -> u64 {
-        let listed = self.state_keys.listed.len() as u64;
-        if self.program.form.state_key.is_none() {
-            return listed;
+        let form = &self.program_of(round).form;
+        if form.state_key.is_none() {
+            return 0;
         }
+        let listed = self.state_keys.listed.len() as u64;
         let allowance = |quota: Quota| quota.postings.saturating_mul(STATE_KEYS_A_POSTING);
         let mut keys = u128::from(listed);
         for (&(kind, quota), &count) in census {
-            if kind.may_post {
+            if kind.may_post(form) {
                 keys += u128::from(allowance(quota)) * u128::from(count);
             }
         }
@@ -121,8 +127,9 @@ impl Deployment {
         keys.try_into().unwrap_or(u64::MAX)
     }
 
-    fn state_keys_left(&self, party: Party, quota: Option<Quota>) -> u64 {
-        let quota = quota.filter(|_| self.program.form.may_post(party));
+    fn state_keys_left(&self, party: Party, round: u64) -> u64 {
+        let quota = self.admission(party).and_then(|it| it.quota(round));
+        let quota = quota.filter(|_| self.program_of(round).form.may_post(party));
         let postings = quota.map_or(0, |quota| quota.postings);
         let posted = self.state_keys.posted.get(&party).copied().unwrap_or(0);
         postings
@@ -131,18 +138,19 @@ impl Deployment {
     }
 
     /// The room that is neither taken nor kept for a poster.
-    pub fn state_keys_spare(&self) -> u64 {
-        if self.program.form.state_key.is_none() || self.capacity.auctions == u64::MAX {
+    pub fn state_keys_spare(&self, round: u64) -> u64 {
+        let room = self.capacity_of_version(round).auctions;
+        if self.program_of(round).form.state_key.is_none() || room == u64::MAX {
             return u64::MAX;
         }
         let promised = self.state_keys_promised(self.first_future_round(), &BTreeMap::new());
-        self.capacity.auctions.saturating_sub(promised)
+        room.saturating_sub(promised.max(self.state_keys.listed.len() as u64))
     }
 
     /// The room for postings that were sent under a quota which has ended since.
     pub(super) fn state_keys_for_former_quotas(&self, protocol: ProtocolVersion) -> u64 {
         if protocol < SURPLUS_USED_SINCE {
-            return self.state_keys_spare();
+            return self.state_keys_spare(self.first_future_round());
         }
         u64::MAX
     }
@@ -168,7 +176,8 @@ impl Deployment {
         round: u64,
         added: &[Vec<u64>],
     ) -> Result<(), Rejection> {
-        let Some(key_words) = &self.program.form.state_key else {
+        let form = &self.program_of(round).form;
+        let Some(key_words) = &form.state_key else {
             return Ok(());
         };
         work::charge(Work::Lookup, self.auctions(round).len() + added.len());
@@ -183,20 +192,33 @@ impl Deployment {
                 }
             }
             require(
-                keys.insert(key) || self.program.form.groups_own_state(),
+                keys.insert(key) || form.groups_own_state(),
                 "two auctions of one round have the same key of persistent state",
             )?;
         }
         require_now(
-            self.new_state_keys(added).len() as u64 <= self.state_keys_spare(),
+            self.new_state_keys(round, added).len() as u64 <= self.state_keys_spare(round),
             "there would be more keys of persistent state than the capacity",
         )
     }
 
-    pub(super) fn register_state_keys(&mut self, auctions: &[Vec<u64>]) {
-        let new_keys = self.new_state_keys(auctions);
+    pub(super) fn register_state_keys(&mut self, round: u64, auctions: &[Vec<u64>]) {
+        let new_keys = self.new_state_keys(round, auctions);
         if !new_keys.is_empty() {
             Arc::make_mut(&mut self.state_keys).listed.extend(new_keys);
+        }
+    }
+
+    /// For when a window has just been agreed. The keys of state that a new version does not take keep
+    /// their room until the last round that has that state.
+    pub(super) fn forget_keys_of_dropped_state(&mut self) {
+        let Window { round, stage, .. } = self.first_open();
+        if stage > 0 || !self.rules().begins_at(round) || self.inherits_state(round) {
+            return;
+        }
+        self.state_keys = Arc::default();
+        for (of, listing) in self.listings.clone().split_off(&round) {
+            self.register_state_keys(of, &listing);
         }
     }
 
@@ -212,10 +234,7 @@ impl Deployment {
         if self.state_keys.listed.contains(key) {
             return true;
         }
-        let left_in = |round| {
-            let quota = self.admission(party).and_then(|it| it.quota(round));
-            self.state_keys_left(party, quota)
-        };
+        let left_in = |round| self.state_keys_left(party, round);
         if left_in(round) == 0 {
             return false;
         }

@@ -491,6 +491,7 @@ fn no_party_is_admitted_whose_slots_could_take_an_auction_beyond_the_budget() {
                 slots,
                 postings: 0,
                 borrows: false,
+                is_default: false,
             },
         };
         ledger

@@ -108,7 +108,8 @@ impl Reservation {
         };
         let deployment = ledger.deployment(deployment);
         deployment.is_some_and(|it| {
-            draw.stage < it.program.form.stages && draw.round < it.first_future_round()
+            draw.stage < it.program_of(draw.round).form.stages
+                && draw.round < it.first_future_round()
         })
     }
 

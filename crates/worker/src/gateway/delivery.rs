@@ -96,10 +96,10 @@ impl Gateway {
     ) {
         let view = self.worker.view();
         let deployment = view.deployment(account.deployment);
-        let program = &deployment.program;
+
         if window.deployment != account.deployment
             || window.round > deployment.first_future_round()
-            || window.stage >= program.form.stages
+            || !deployment.has_stage(window)
         {
             return;
         }

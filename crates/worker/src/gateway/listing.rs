@@ -37,7 +37,7 @@ pub fn by_number(
     let auctions = look_up(
         listing,
         &wanted,
-        listing_page_length(&deployment.program.form),
+        listing_page_length(&deployment.program_of(round).form),
     );
     let epoch = deployment.epoch_of(round);
     let mut strict_quota = deployment.strict_quota(asker.party, round);

@@ -96,7 +96,6 @@ fn answer(worker: &Worker, request: Request) -> Option<Reply> {
 }
 
 fn submit(worker: &Worker, ledger: &Ledger, entry: AccountEntry) -> Result<(), Rejection> {
-    ledger.allows_as_in_a_line(&entry)?;
     let entry = Entry::Account(entry);
     ledger.allows(&entry)?;
     // The control node checks no signature of its own workers'.

@@ -59,7 +59,7 @@ impl Selections {
         if listing.is_empty() && stand == WindowState::Forgotten {
             return Some(Frames::of(name, Vec::new()));
         }
-        let form = &deployment.program.form;
+        let form = &deployment.program_of(selection.round).form;
         if listing.len() < selection.range.end as usize || !selection.filter.fits(form) {
             return None;
         }
@@ -97,7 +97,7 @@ impl Selections {
         selection: &Selection,
         asker: Party,
     ) -> Vec<AuctionId> {
-        let form = &deployment.program.form;
+        let form = &deployment.program_of(selection.round).form;
         let round = selection.round;
         let mut found = Vec::new();
         match &selection.which {
@@ -184,7 +184,7 @@ fn page_of(
     } = selection;
     let listing = deployment.auctions(*round);
     auctions.retain(|it| range.contains(it) && filter.admits(&listing[*it as usize]));
-    auctions.truncate(selection.length(&deployment.program.form));
+    auctions.truncate(selection.length(&deployment.program_of(selection.round).form));
     if !filter.admits_all() {
         let first_of = |auction: &AuctionId| deployment.first_of_group(*round, *auction);
         auctions.extend(BTreeSet::from_iter(auctions.iter().filter_map(first_of)));

@@ -72,14 +72,13 @@ fn due_close(
     before: &Calendar,
     now: &Calendar,
 ) -> Option<Window> {
-    let program = &deployment.program;
     let expected = Calendar {
-        open: before.open.next(program.form.stages),
+        open: deployment.after(before.open),
         moves: now.moves.clone(),
         ..before.clone()
     };
     let has_moved = now.moves.total() != before.moves.total();
-    let was_due = before.close_of(before.open, program) <= gateway.worker.host.wall_clock();
+    let was_due = before.close_of(before.open) <= gateway.worker.host.wall_clock();
     (was_due && !has_moved && *now == expected).then_some(before.open)
 }
 

@@ -2,11 +2,11 @@
 
 use super::{OutputKeys, reach::Reach, window::Mailbox};
 use crate::{wire::Note, worker::Worker};
-use bulkhead_engine::Engine;
+
 use bulkhead_host::{DiskError, Latest, Mesh};
 use bulkhead_mpc_core::{Seeds, output_keys::HeldOutputKeys};
 use bulkhead_primitives::{DeploymentId, Instant, OperatorId, Party, Window, codec};
-use bulkhead_protocol::{feed::Report, ledger::Entry, motion::Program};
+use bulkhead_protocol::{feed::Report, ledger::Entry};
 use bulkhead_records::{RecordMessage, Records, Server, Setting};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -22,8 +22,7 @@ impl RecordsServer {
         self,
         deployment: DeploymentId,
         index: u16,
-        program: &Program,
-        engine: &Result<Engine, String>,
+        rules: &Arc<bulkhead_records::rules::Rules>,
     ) -> Result<Arc<Records>, DiskError> {
         let worker = &self.worker;
         let setting = Setting {
@@ -36,8 +35,7 @@ impl RecordsServer {
             retention: worker.config.retention.clone(),
             deployment,
             index,
-            program: program.clone(),
-            engine: engine.clone().ok(),
+            rules: rules.clone(),
         };
         Records::open(setting, Box::new(self)).await
     }

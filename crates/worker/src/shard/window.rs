@@ -37,6 +37,7 @@ use bulkhead_protocol::{
     results::Publication,
     stock::Continuation,
 };
+use bulkhead_records::rules::Rule;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use std::{
@@ -108,6 +109,7 @@ impl Mailbox {
 pub fn open(
     server: &Arc<ShardServer>,
     window: Window,
+    rule: Arc<Rule>,
     incarnation: Incarnation,
     start: Start,
 ) -> Task {
@@ -138,6 +140,7 @@ pub fn open(
     let live = WindowTask {
         server: server.clone(),
         window,
+        rule,
         mailbox,
     };
     worker.spawn_vital(live.see_through(incarnation, start, events))
@@ -155,6 +158,8 @@ fn standing(view: &FeedState, window: Window) -> Standing {
 pub struct WindowTask {
     pub server: Arc<ShardServer>,
     pub window: Window,
+    /// The version of the window's round.
+    pub rule: Arc<Rule>,
     pub mailbox: Arc<Mailbox>,
 }
 
@@ -307,7 +312,7 @@ impl WindowTask {
         results: oneshot::Sender<Computed>,
     ) -> CannotCompute {
         let worker = &self.server.worker;
-        let engine = match &self.server.clearing.engine {
+        let engine = match &self.rule.engine {
             Ok(engine) => engine,
             Err(reason) => return CannotCompute::OtherProgram(reason.clone()),
         };

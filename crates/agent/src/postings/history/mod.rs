@@ -7,11 +7,11 @@ mod store;
 
 pub use store::{History, UNSOLD_ROUNDS_MAX};
 
-use super::{describe, is_transfer};
-use crate::{bidder::ListSource, bids::BidStatus, standing::winning_output};
+use super::describe;
+use crate::{bidder::ListSource, standing::winning_output};
 use anyhow::Result;
-use bulkhead_client::{Client, Post, Posted, PostingFate, account::is_something};
-use bulkhead_host::Host;
+use bulkhead_client::{Client, Posted, PostingFate, account::is_something};
+
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::ledger::{OPEN_ROUNDS, REMEMBERED_ROUNDS};
@@ -21,10 +21,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     sync::Arc,
-    time::Duration,
 };
-
-const OTHER_VERSION_WAIT: Duration = Duration::from_secs(3);
 
 /// What one round has made of a reference.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,20 +30,17 @@ pub enum Fate {
     /// It is posted or listed, and has no result yet.
     Running,
     Unsold,
+    #[serde(alias = "transferred")]
     Cancelled,
     Awarded,
     /// It was posted, and its auction cannot be told from another.
     Unknown,
-    /// It has become a load under a later version of the rule.
-    Transferred,
 }
 
 #[derive(Clone)]
 pub struct Use {
     pub fate: Fate,
     pub round: u64,
-    /// The deployment's name, unless it is the one that is being posted to.
-    pub other_version: Option<Arc<str>>,
 }
 
 #[derive(Default, Clone)]
@@ -64,7 +58,7 @@ struct Reading {
     is_unrecorded: bool,
 }
 
-/// One version of the rule. The agent reads it through its archive, and a command from the operators.
+/// The agent reads the past through its archive, and a command from the operators.
 pub(crate) trait Source: Sync {
     fn client(&self) -> &Client;
 
@@ -82,7 +76,7 @@ pub(crate) trait Source: Sync {
 
 impl Fate {
     pub fn was_posted(self) -> bool {
-        !matches!(self, Self::Cancelled | Self::Transferred)
+        self != Self::Cancelled
     }
 
     pub fn may_be_award(self) -> bool {
@@ -99,10 +93,7 @@ impl Uses {
 
 impl Use {
     pub fn place(&self) -> String {
-        match &self.other_version {
-            Some(name) => format!("round {} of {name}", self.round),
-            None => format!("round {}", self.round),
-        }
+        format!("round {}", self.round)
     }
 }
 
@@ -117,10 +108,6 @@ impl fmt::Display for Use {
             ),
             Fate::Unsold => write!(out, "was posted for {place} too, and was not awarded"),
             Fate::Cancelled => write!(out, "was cancelled for {place}"),
-            Fate::Transferred => write!(
-                out,
-                "is a load under a later version of the rule, and may be awarded there"
-            ),
             Fate::Awarded => write!(out, "was awarded in {place}"),
             Fate::Unknown => write!(out, "may have been awarded in {place}"),
         }
@@ -148,14 +135,13 @@ pub(crate) async fn reread_unrecorded(source: &impl Source) -> Result<()> {
     Ok(())
 }
 
-/// Adds every use of these references under one version of the rule. `round_in_hand` is set for the version
-/// that is being posted to, and that round is left out.
+/// Adds every use of these references, but for those in the round that is being posted to.
 ///
 /// With [`ListSource::Unchecked`], the rounds that still take postings go by what this folder has.
 pub(crate) async fn look_up(
     source: &impl Source,
     references: &BTreeSet<u64>,
-    round_in_hand: Option<u64>,
+    round_in_hand: u64,
     open_rounds: ListSource,
     uses: &mut Uses,
 ) -> Result<()> {
@@ -168,12 +154,7 @@ pub(crate) async fn look_up(
         _ => client.calendar().await,
     };
     let open = calendar.open;
-    let name = Arc::<str>::from(client.program().name.as_str());
-    let use_in = |round, fate| Use {
-        fate,
-        round,
-        other_version: round_in_hand.is_none().then(|| name.clone()),
-    };
+    let use_in = |round, fate| Use { fate, round };
     let mut note = |reference, round, fate| {
         let own = uses.by_reference.entry(reference).or_default();
         own.push(use_in(round, fate));
@@ -188,7 +169,7 @@ pub(crate) async fn look_up(
     }
     let is_wanted = |reference| references.contains(&reference);
     for round in unread_round..=open.round + OPEN_ROUNDS {
-        if Some(round) == round_in_hand || calendar.retired_before(round).is_some() {
+        if round == round_in_hand || calendar.retired_before(round).is_some() {
             continue;
         }
         let reading = match open_rounds {
@@ -215,28 +196,6 @@ pub(crate) async fn look_up(
     Ok(())
 }
 
-/// As [`look_up`], for a version other than the one that is being posted to.
-///
-/// Its workers may stand still while the cluster answers, and that must stop no other version. It is then read as in
-/// an outage, which misses only what other folders have posted there and is not yet listed. No load's safety rests
-/// on that, but on its transfer. Gives whether the version has answered in time.
-pub(crate) async fn look_up_beside(
-    source: &impl Source,
-    host: &Host,
-    references: &BTreeSet<u64>,
-    open_rounds: ListSource,
-    uses: &mut Uses,
-) -> Result<bool> {
-    let mut found = uses.clone();
-    let asking = Box::pin(look_up(source, references, None, open_rounds, &mut found));
-    if let Some(outcome) = host.timeout(OTHER_VERSION_WAIT, asking).await {
-        *uses = found;
-        return outcome.map(|()| true);
-    }
-    look_up(source, references, None, ListSource::Unchecked, uses).await?;
-    Ok(false)
-}
-
 /// Only what it says of the wanted references is true.
 async fn closed_round(
     source: &impl Source,
@@ -254,6 +213,7 @@ async fn closed_round(
         .iter()
         .any(|it| has_run(it) && is_wanted(it.reference))
     {
+        let client = &client.under(round).await?;
         let names = awarding_outputs(client.engine().interface());
         for stage in 0..client.program().form.stages {
             let window = Window {
@@ -320,7 +280,6 @@ pub(super) async fn is_unrecorded(
 
 fn fates_of(postings: &[Posted], of_auction: impl Fn(AuctionId) -> Fate) -> Vec<(u64, Fate)> {
     let fate_of = |posted: &Posted| match posted.fate {
-        _ if is_transfer(posted) => Some((posted.reference, Fate::Transferred)),
         PostingFate::Listed(auction) => Some((posted.reference, of_auction(auction))),
         PostingFate::Withdrawn => Some((posted.reference, Fate::Cancelled)),
         _ => None,
@@ -351,14 +310,12 @@ async fn unlisted(source: &impl Source, round: u64) -> Result<Reading> {
 async fn signed(client: &Client, round: u64, if_posted: Fate) -> Result<Reading> {
     let own = client.own_postings(round).await?;
     let mut fates = Vec::new();
-    for posting in describe(client, round, &own, &[]) {
+    let sender = client
+        .under_program(client.rules().of(round.saturating_sub(1)).program)
+        .await?;
+    for posting in describe(&sender, round, &own, &[]) {
         if posting.may_run() {
             fates.push((posting.reference, if_posted));
-        } else if posting.content.version == Post::TRANSFER_VERSION {
-            // One that is not saved may miss the listing, and then stops nobody.
-            if posting.status == BidStatus::Saved {
-                fates.push((posting.reference, Fate::Transferred));
-            }
         } else if posting.content.withdrawn {
             fates.push((posting.reference, Fate::Cancelled));
         }

@@ -28,7 +28,7 @@ struct Summary {
     unread_round: u64,
     /// How many refoundings there had been when they were read.
     refoundings: usize,
-    /// By reference: its first award, or else its transfer, or else the last that became of it, with the round.
+    /// By reference: its first award,  or else the last that became of it, with the round.
     fates: BTreeMap<u64, (u64, Fate)>,
     /// All those whose postings are lost.
     #[serde(default)]
@@ -70,8 +70,8 @@ impl Summary {
         self.unrecorded_rounds = later.unrecorded_rounds;
         for (reference, new) in later.fates {
             let old = self.fates.entry(reference).or_insert(new);
-            let stays_transferred = old.1 == Fate::Transferred && !new.1.may_be_award();
-            if !old.1.may_be_award() && !stays_transferred {
+
+            if !old.1.may_be_award() {
                 *old = new;
             }
         }
@@ -117,7 +117,7 @@ impl Store {
         } else if !reading.is_unrecorded && unrecorded_rounds.remove(&round) {
             fates.retain(|(reference, fate)| {
                 let is_last = summary.fates.get(reference).is_none_or(|it| it.0 <= round);
-                is_last || fate.may_be_award() || *fate == Fate::Transferred
+                is_last || fate.may_be_award()
             });
         } else {
             // Two readers may have come to one round.

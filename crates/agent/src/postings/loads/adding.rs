@@ -4,7 +4,6 @@ use super::{
     Entry, Load,
     life::{Life, Timing},
     span::Span,
-    transfer::Transfer,
 };
 use crate::{
     bidder::Bidder,
@@ -18,11 +17,7 @@ use crate::{
     standing::winning_output,
 };
 use serde::Deserialize;
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
-    fmt::Display,
-};
+use std::{borrow::Cow, collections::BTreeSet, fmt::Display};
 use utoipa::IntoParams;
 
 /// With those that have ended and are still remembered. All are in memory.
@@ -113,7 +108,7 @@ impl Bidder {
             let old = store.contents.entries.get(&row.reference)?;
             let is_same = row.parameters.as_ref() == Some(&old.load.parameters)
                 && row.inputs == old.inputs
-                && (&span, &won_by, &market) == (&old.load.span, &old.won_by, old.first_market());
+                && (&span, &won_by, &market) == (&old.load.span, &old.won_by, &old.market);
             let state = old.load.life.state;
             if is_same {
                 None
@@ -138,6 +133,14 @@ impl Bidder {
 
         let open = self.calendar().open;
         let next_round = first_round_from(open);
+        if let (_, Some(end)) = self.rounds()
+            && end <= next_round
+        {
+            let reason = format!(
+                "nothing was kept, because a new version of the rule begins with round {end}; add the loads once that is open"
+            );
+            return Err(Problem::new(axum::http::StatusCode::CONFLICT, reason));
+        }
         let timing_of = self.timing_of(next_round);
         if timing_of(&span) == Timing::Late {
             return Err(Problem::invalid(format!(
@@ -156,16 +159,6 @@ impl Bidder {
             .extend(options.unrecorded.then_some(Doubt::Unrecorded));
         self.check_unused(next_round, &rows, &confirmed).await?;
 
-        let mut earlier_rounds = BTreeMap::new();
-        for version in self.versions_around().await.0 {
-            let open = version.calendar().open;
-            earlier_rounds.insert(open.deployment, first_round_from(open));
-        }
-        let transfer = if earlier_rounds.is_empty() {
-            Transfer::Done
-        } else {
-            Transfer::NotYetNeeded
-        };
         let expiry_mark = span.expiry_mark(&self.loads.mark_key);
         let entry_of = |row: ReadPosting| Entry {
             load: Load {
@@ -180,8 +173,7 @@ impl Bidder {
             expiry_mark,
             market: market.clone(),
             added_for_round: next_round,
-            earlier_rounds: Some(earlier_rounds.clone()),
-            transfer,
+            transfer: None,
             added_in: None,
             unrecorded_round: None,
         };

@@ -2,20 +2,12 @@
 //!
 //! A command or another device can post under any reference, and can amend any of the party's auctions.
 
-use super::{Entry, life::Listed, reading::OwnListing};
-use crate::{
-    bidder::{Bidder, TIMEOUT},
-    bids::canonical_value,
-    postings::history::Source,
-    results::AuctionResult,
-};
+use super::{Entry, reading::OwnListing};
+use crate::{bidder::Bidder, bids::canonical_value, results::AuctionResult};
 use anyhow::Result;
 use bulkhead_primitives::AuctionId;
 use serde_json::Value;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What all the party's folders have given as inputs in one round, by the inputs' names.
 #[derive(Default)]
@@ -91,56 +83,6 @@ impl Bidder {
             }
         }
         Ok(given)
-    }
-
-    /// The loads whose reference may have run with other values in any of the rounds that come with each.
-    pub(super) async fn amended_among(
-        &self,
-        loads: &[(&Entry, RangeInclusive<u64>)],
-    ) -> Result<BTreeSet<u64>> {
-        let mut amended = BTreeSet::new();
-        let first = loads.iter().map(|it| *it.1.start()).min().unwrap_or(0);
-        let end = loads.iter().map(|it| it.1.end() + 1).max().unwrap_or(0);
-        for round in first..end {
-            let due = loads.iter().filter(|it| it.1.contains(&round));
-            let mut entries = Vec::from_iter(due.map(|it| it.0));
-            entries.retain(|it| !amended.contains(&it.load.reference));
-            if entries.is_empty() {
-                continue;
-            }
-            // This version may never answer again. What cannot be compared counts as amended.
-            let comparing = Box::pin(self.keep_amended(round, &mut entries));
-            self.host.timeout(TIMEOUT, comparing).await.transpose()?;
-            amended.extend(entries.iter().map(|it| it.load.reference));
-        }
-        Ok(amended)
-    }
-
-    async fn keep_amended(&self, round: u64, entries: &mut Vec<&Entry>) -> Result<()> {
-        if let Some(listed) = self.listed(round).await {
-            let references = BTreeSet::from_iter(listed.iter().map(|it| it.reference));
-            entries.retain(|it| references.contains(&it.load.reference));
-        }
-        if entries.is_empty() {
-            return Ok(());
-        }
-        let listing = self.own_listing(round).await?;
-        let under = |entry: &Entry| listing.under(entry.load.reference);
-        entries.retain(|it| matches!(under(it), Listed::Auction(_) | Listed::Forgotten));
-        if entries.is_empty() {
-            return Ok(());
-        }
-        let given = self.given_inputs(&listing).await?;
-        let results = self.results(self.window(round, 0)).await?;
-        let results = BTreeMap::from_iter(results.auctions.iter().map(|it| (it.auction, it)));
-        entries.retain(|entry| {
-            let Listed::Auction(auction) = under(entry) else {
-                return true;
-            };
-            let result = results.get(&auction);
-            result.is_none_or(|it| self.may_be_amended(entry, it, &given))
-        });
-        Ok(())
     }
 
     pub(super) fn may_be_amended(

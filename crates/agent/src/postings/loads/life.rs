@@ -174,6 +174,12 @@ impl Life {
         self.cancel_requested |= self.state.is_live();
     }
 
+    pub fn hold(&mut self) {
+        if self.state.is_live() {
+            self.state = LoadState::Held;
+        }
+    }
+
     pub fn resume(&mut self) {
         if self.state == LoadState::Held {
             self.state = match self.auction() {

@@ -1,8 +1,7 @@
 //! Loads: postings that the agent repeats under one reference until they are awarded, expire or are cancelled.
 //!
 //! [`life`] says why none is awarded twice, or after its end. [`reading`] gives each life the operators'
-//! word, [`signing`] signs what it asks for, and [`store`] keeps them all. [`transfer`] keeps each to one
-//! version of the rule.
+//! word, [`signing`] signs what it asks for, and [`store`] keeps them all.  A load ends with its version of the rule.
 
 mod adding;
 mod amendments;
@@ -17,7 +16,6 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod traces;
-mod transfer;
 
 pub use life::LoadState;
 pub use routes::routes;
@@ -28,14 +26,14 @@ use crate::{
     events::{Event, News},
 };
 use anyhow::Result;
-use bulkhead_primitives::DeploymentId;
+
 use bulkhead_protocol::ledger::OPEN_ROUNDS;
 use life::Life;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use span::Span;
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
-use transfer::Transfer;
+use std::{convert::Infallible, time::Duration};
+
 use utoipa::ToSchema;
 
 /// How long a sheet may take to be saved, and the pause after a failure.
@@ -66,30 +64,16 @@ struct Entry {
     /// The first round that took postings when it was added.
     #[serde(default)]
     added_for_round: u64,
-    /// The same, in each earlier version of the rule. `None` if an earlier release has added it.
-    earlier_rounds: Option<BTreeMap<DeploymentId, u64>>,
+    /// An earlier release has set it unless the load was safe from the deployments that were then its rule's other versions.
     #[serde(default)]
-    transfer: Transfer,
-    /// Its first market, once another folder has taken it out of that. This one then posts it no more.
+    transfer: Option<String>,
+    /// An earlier release has set it if another folder had taken the load here. This one then never posts it.
     added_in: Option<String>,
-    /// A lost round, of any version, in which another folder may have had it awarded. Its owner has yet to deny that.
+    /// A lost round in which another folder may have had it awarded. Its owner has yet to deny that.
     unrecorded_round: Option<u64>,
 }
 
-/// Each version of the rule has both, and each may be held up.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Task {
-    Signing,
-    Transferring,
-}
-
 impl Entry {
-    /// Whether it takes in its version's listings and results.
-    fn is_reading(&self) -> bool {
-        let stands_still = matches!(self.transfer, Transfer::Needed | Transfer::Outgoing);
-        self.load.life.state.is_live() && !stands_still
-    }
-
     /// It is not called free while it may have an award.
     fn life_after(&self, edit: impl FnOnce(&mut Life)) -> Life {
         let mut life = self.load.life;
@@ -99,10 +83,6 @@ impl Entry {
             life.state = LoadState::Unknown;
         }
         life
-    }
-
-    fn first_market(&self) -> &String {
-        self.added_in.as_ref().unwrap_or(&self.market)
     }
 
     /// The first round since its last result in which it could have run.
@@ -151,23 +131,48 @@ impl Entry {
 
 impl Bidder {
     fn market(&self) -> String {
-        super::market_of(&self.client)
+        self.market_from(self.first_round())
     }
 
-    /// To configure a later version of the rule is to leave this one.
-    pub(crate) async fn cancel_loads_if_before(&self, configured: &Self) -> Result<()> {
-        if self.client.welcome().deployment < configured.client.welcome().deployment {
-            self.cancel_all_loads().await?;
+    /// That of the version which begins with this round.
+    fn market_from(&self, first_round: u64) -> String {
+        let market = super::market_of(&self.client);
+        match first_round {
+            0 => market,
+            _ => format!("{market}-from-{first_round}"),
+        }
+    }
+
+    /// Takes earlier versions' loads through the last of their rounds.
+    pub(super) async fn end_former_loads(&self) -> Result<()> {
+        for version in self.client.rules().before(self.first_round()) {
+            let market = self.market_from(version.first_round);
+            let mut changes = self.loads.subscribe();
+            if self.loads.first_unread_round(&market).await?.is_none() {
+                continue;
+            }
+            let former = self.under(version.first_round).await?;
+            let ending = async {
+                while self.loads.first_unread_round(&market).await?.is_some() {
+                    changes.changed().await?;
+                }
+                anyhow::Ok(())
+            };
+            tokio::select! {
+                biased;
+                Err(error) = Box::pin(former.run_loads()) => return Err(error),
+                ended = ending => ended?,
+            }
         }
         Ok(())
     }
 
-    /// For an owner who leaves this version of the rule.
+    /// For a rule that a refounding has lost.
     pub(crate) async fn cancel_all_loads(&self) -> Result<()> {
         let market = self.market();
         let cancelling = self.loads.change(|contents, change| {
             let entries = contents.entries.values();
-            for entry in entries.filter(|it| *it.first_market() == market) {
+            for entry in entries.filter(|it| it.market == market) {
                 change.edit(entry, Life::cancel);
             }
             Ok(())
@@ -191,11 +196,15 @@ impl Bidder {
                     .or_insert(round),
             );
         }
-        self.last_round().into_iter().chain(revoked_after).min()
+        let last_of_version = self.rounds().1.map(|end| end - 1);
+        [self.last_round(), revoked_after, last_of_version]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
-    fn note_hindrance(&self, task: Task, hindrance: Option<String>) {
-        let key = (self.client.welcome().deployment, task);
+    fn note_hindrance(&self, hindrance: Option<String>) {
+        let key = self.first_round();
         let mut hindrances = self.loads.hindrances.lock();
         match hindrance {
             Some(hindrance) => hindrances.insert(key, hindrance),
@@ -212,7 +221,7 @@ impl Bidder {
         loop {
             changes.mark_unchanged();
             let Some(round) = self.loads.first_unread_round(&market).await? else {
-                self.note_hindrance(Task::Signing, None);
+                self.note_hindrance(None);
                 changes.changed().await?;
                 continue;
             };
@@ -222,7 +231,7 @@ impl Bidder {
             };
             let calendar = self.calendar();
             let last_round = self.last_listed_round().await;
-            self.halt_for_transfers(listing, last_round).await?;
+
             self.leave_traces(listing, last_round).await;
             if round < awaited.borrow_and_update().round {
                 self.read_for_loads(listing, last_round).await?;

@@ -5,15 +5,10 @@ use super::{
     life::{Finding, Life, Listed, Step},
     signing::Steps,
     store::Contents,
-    transfer::Transfer,
 };
-use crate::{
-    bidder::Bidder,
-    postings::{history, is_transfer},
-    results::AuctionResult,
-};
+use crate::{bidder::Bidder, postings::history, results::AuctionResult};
 use anyhow::Result;
-use bulkhead_client::{Post, account::is_something};
+use bulkhead_client::account::is_something;
 use bulkhead_protocol::posting::PostingFate;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,8 +19,6 @@ pub(super) struct OwnListing {
     fates: Option<BTreeMap<u64, PostingFate>>,
     /// The version that is listed under each of those.
     pub versions: BTreeMap<u64, u64>,
-    /// The references that have gone to a later version of the rule.
-    transfers: BTreeSet<u64>,
     /// In the place of `fates`: the references under which any of the party's folders is known to have signed.
     signed: BTreeSet<u64>,
 }
@@ -47,6 +40,7 @@ impl OwnListing {
             PostingFate::KeyTaken(_) => Some("another auction had its key of state"),
             PostingFate::TooManyKeys => Some("this party may add no more keys of state"),
             PostingFate::Equivocated => Some("two postings were signed as one version"),
+            PostingFate::NewVersion => Some("a new version of the rule began"),
             PostingFate::Overdrawn => Some("over twice the quota of postings was signed"),
         }
     }
@@ -58,23 +52,7 @@ impl OwnListing {
     }
 
     fn is_next_for(&self, entry: &Entry) -> bool {
-        entry.is_reading() && entry.load.life.is_at(self.round)
-    }
-
-    /// What must be done before a load takes this listing in.
-    fn transfer_for(&self, entry: &Entry, last_round: Option<u64>) -> Option<Transfer> {
-        let reference = entry.load.reference;
-        if self.transfers.contains(&reference) {
-            return Some(Transfer::Outgoing);
-        }
-        // It must not end here while an earlier version can still award it.
-        let has_news =
-            self.under(reference) != Listed::Nothing || self.is_last_for(entry, last_round);
-        (has_news && entry.transfer != Transfer::Done).then_some(Transfer::Needed)
-    }
-
-    fn is_taken_in_by(&self, entry: &Entry, last_round: Option<u64>) -> bool {
-        self.is_next_for(entry) && self.transfer_for(entry, last_round).is_none()
+        entry.load.life.is_at(self.round)
     }
 
     /// `last_round` is the last that can list anything of the party's.
@@ -99,20 +77,11 @@ impl Bidder {
         if self.calendar().retired_before(round).is_some() {
             postings = Some(Vec::new());
         }
-        let mut transfers = BTreeSet::new();
         let mut signed = BTreeSet::new();
-        if let Some(postings) = &postings {
-            let listed = postings.iter().filter(|it| is_transfer(it));
-            transfers.extend(listed.map(|it| it.reference));
-        } else {
-            // To follow a load is safe even if its transfer has not counted.
+        if postings.is_none() {
             self.client.catch_up(round.saturating_sub(1)).await?;
-            for posting in self.client.own_postings(round).await? {
-                signed.insert(posting.latest.reference);
-                if posting.latest.version == Post::TRANSFER_VERSION {
-                    transfers.insert(posting.latest.reference);
-                }
-            }
+            let own = self.client.own_postings(round).await?;
+            signed.extend(own.iter().map(|it| it.latest.reference));
         }
         let versions = postings
             .iter()
@@ -124,7 +93,6 @@ impl Bidder {
             round,
             fates,
             versions,
-            transfers,
             signed,
         })
     }
@@ -136,43 +104,28 @@ impl Bidder {
         let ancestors = self.client.roster().lineage().0.clone();
         let deployment = self.client.welcome().deployment;
         let rounds = Vec::from_iter(ancestors.iter().map(|it| it.first_void_round(deployment)));
+        let holding = self.loads.change(|contents, change| {
+            let is_in_doubt = |it: &&Entry| it.transfer.as_ref().is_some_and(|it| it != "done");
+            for entry in contents.of_market(&market).filter(is_in_doubt) {
+                change.revise(entry, |entry| {
+                    entry.transfer = None;
+                    entry.load.life.hold();
+                });
+            }
+            anyhow::Ok(())
+        });
+        holding.await?;
         let voiding = self.loads.change(|contents, change| {
             let new = rounds.iter().skip(contents.refoundings_of(&market).len());
             if let Some(&round) = new.min() {
                 for entry in contents.of_market(&market) {
-                    let life = change.edit(entry, |life| life.void_from(round));
-                    // Its transfer may be void too.
-                    if life.state.is_live() && entry.transfer == Transfer::Done {
-                        change.revise(entry, |entry| {
-                            entry.load.life = life;
-                            entry.transfer = Transfer::Needed;
-                        });
-                    }
+                    change.edit(entry, |life| life.void_from(round));
                 }
                 change.refoundings.insert(market.clone(), rounds);
             }
             Ok(())
         });
         voiding.await
-    }
-
-    pub(super) async fn halt_for_transfers(
-        &self,
-        listing: &OwnListing,
-        last_round: Option<u64>,
-    ) -> Result<()> {
-        let market = self.market();
-        let halting = self.loads.change(|contents, change| {
-            for entry in contents.of_market(&market) {
-                if listing.is_next_for(entry)
-                    && let Some(transfer) = listing.transfer_for(entry, last_round)
-                {
-                    change.revise(entry, |entry| entry.transfer = transfer);
-                }
-            }
-            Ok(())
-        });
-        halting.await
     }
 
     /// For a round that has no results yet. Gives what the loads want in the next listing.
@@ -184,28 +137,21 @@ impl Bidder {
         let round = listing.round;
         let market = self.market();
         let timing_of = self.timing_of(round + 1);
-        let has_left = self.accepted_successor()?.is_some();
+
         let seeing = self.loads.change(|contents, change| {
             let mut steps = Steps::default();
             for entry in contents.of_market(&market) {
                 let load = &entry.load;
-                if !listing.is_taken_in_by(entry, last_round) {
+                if !listing.is_next_for(entry) {
                     continue;
                 }
                 let is_last = listing.is_last_for(entry, last_round);
                 let life = change.edit(entry, |life| {
                     life.see(listing.under(load.reference), is_last);
-                    if has_left {
-                        life.cancel();
-                    }
                 });
                 match life.step(round, timing_of(&load.span)) {
                     // This round's result ends it.
                     _ if is_last => {}
-                    Some(_) if entry.transfer != Transfer::Done => change.revise(entry, |entry| {
-                        entry.load.life = life;
-                        entry.transfer = Transfer::Needed;
-                    }),
                     Some(Step::Posting) if entry.added_in.is_some() => {
                         steps.hindrance = Some(format!(
                             "load {} is posted only by the folder that has taken it to {}",
@@ -283,9 +229,7 @@ impl Bidder {
         let given = self.given_inputs(listing).await?;
         let reading = self.loads.change(|contents, change| {
             let due = contents.of_market(&market);
-            let due: Vec<_> = due
-                .filter(|it| listing.is_taken_in_by(it, last_round))
-                .collect();
+            let due: Vec<_> = due.filter(|it| listing.is_next_for(it)).collect();
             // Without the listing, only its parameters say whose an award may be.
             let mut unclaimed = BTreeSet::new();
             if listing.fates.is_none() {

@@ -3,7 +3,7 @@
 //! Whatever is lost or refused, the next listing shows it. Two folders with the same loads sign at the same
 //! moment, and contest each other's sheets. Each then reads what the other has signed, and signs what is left.
 
-use super::{TRY_AGAIN, Task};
+use super::TRY_AGAIN;
 use crate::{
     bidder::{Bidder, ListSource, TIMEOUT},
     postings::{check, history::Fate},
@@ -46,8 +46,7 @@ pub(super) struct Signing {
 pub(super) enum Row {
     Posting,
     Withdrawal,
-    /// A withdrawal that nothing replaces.
-    Transfer,
+
     /// A withdrawal that replaces nothing which an agent has posted.
     Trace,
 }
@@ -80,7 +79,7 @@ impl Bidder {
         let failure = self.sign_steps(window, steps, signing).await.err();
         let hindrance = failure.as_ref().map(|it| format!("{it:#}"));
         let hindrance = hindrance.or(signing.refusal.clone()).or(foreseen);
-        self.note_hindrance(Task::Signing, hindrance);
+        self.note_hindrance(hindrance);
         let failure = failure.filter(|it| !is_refusal(it))?;
         if is_contest(&failure) {
             let pauses = Duration::ZERO..CONTEST_PAUSE_MAX;
@@ -140,7 +139,7 @@ impl Bidder {
         taken_back.and(withdrawn)
     }
 
-    /// A load reads the listings of its own version, up to this round. Another folder may have used its reference
+    /// A load reads the listings up to this round. Another folder may have used its reference
     /// beyond those. Gives the reason for one that is dropped.
     async fn drop_rivalled(&self, round: u64, references: &mut Vec<u64>) -> Result<Option<String>> {
         let wanted = references.iter().copied().collect();
@@ -151,7 +150,7 @@ impl Bidder {
         let mut reason = None;
         references.retain(|reference| {
             let others = uses.of(*reference).iter();
-            let mut unread = others.filter(|it| it.other_version.is_some() || it.round > round);
+            let mut unread = others.filter(|it| it.round > round);
             let Some(rival) = unread.find(|it| it.fate == Fate::Running || it.fate.may_be_award())
             else {
                 return true;
@@ -215,7 +214,7 @@ impl Bidder {
         let mut rest = &references[..];
         let mut size = match row {
             Row::Posting => self.first_request_size(window, rest.len()).await?,
-            Row::Withdrawal | Row::Transfer | Row::Trace => 1,
+            Row::Withdrawal | Row::Trace => 1,
         };
         let mut is_growing = true;
         while !rest.is_empty() {
@@ -232,7 +231,7 @@ impl Bidder {
             let posts = match row {
                 Row::Posting => self.posts_of(some).await?,
                 Row::Withdrawal => some.iter().copied().map(Post::withdrawal).collect(),
-                Row::Transfer => some.iter().copied().map(Post::transfer).collect(),
+
                 Row::Trace => some.iter().map(|it| self.trace_of(*it)).collect(),
             };
             match self.save_posts(window, posts).await {
@@ -298,14 +297,12 @@ impl Bidder {
     }
 }
 
-/// Whether another process of the party has come between, with higher versions or with a transfer.
+/// Whether another process of the party has come between, with higher versions .
 fn is_contest(error: &anyhow::Error) -> bool {
     let Some(Error::Orders(complaints)) = error.downcast_ref() else {
         return false;
     };
-    complaints
-        .iter()
-        .all(|(_, reason)| reason == CONTESTED || reason == Post::TRANSFERRED)
+    complaints.iter().all(|(_, reason)| reason == CONTESTED)
 }
 
 /// Whether the client would not sign the rows, as beyond the quota.

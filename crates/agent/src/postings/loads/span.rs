@@ -41,7 +41,7 @@ impl Bidder {
     pub(super) fn timing_of(&self, round: u64) -> impl Fn(&Span) -> Timing + use<> {
         let calendar = self.calendar();
         let last_window = self.window(round, self.stages() - 1);
-        let close = match calendar.close_of(last_window, self.client.program()) {
+        let close = match calendar.close_of(last_window) {
             Time::NEVER => self.client.exchange_time(),
             close => close,
         };

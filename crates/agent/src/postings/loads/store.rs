@@ -3,10 +3,10 @@
 //! A change is on disk before its events are added. Those of the last change are added again before the
 //! next, so a crash in between neither loses nor repeats one.
 
-use super::{Entry, Task, life::Life, span::MarkKey};
+use super::{Entry, life::Life, span::MarkKey};
 use crate::{changes::ChangeFile, events::Events, platform};
 use anyhow::Result;
-use bulkhead_primitives::{DeploymentId, SecretKey};
+use bulkhead_primitives::SecretKey;
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap, path::Path, sync::Arc};
 use tokio::sync::{Mutex, MutexGuard, RwLock, watch};
@@ -56,8 +56,8 @@ pub struct Loads {
     pub(super) mark_key: MarkKey,
     /// Shared while a posting is signed by hand. Loads are added alone, so that no reference gets both uses.
     pub(in crate::postings) claiming: RwLock<()>,
-    /// Why some that are due have not been posted or withdrawn.
-    pub(super) hindrances: parking_lot::Mutex<BTreeMap<(DeploymentId, Task), String>>,
+    /// By the first round of a version: why some that are due have not been posted or withdrawn.
+    pub(super) hindrances: parking_lot::Mutex<BTreeMap<u64, String>>,
     /// By market: the last round that can list what the party signed before it was revoked.
     pub(super) revoked_after: parking_lot::Mutex<BTreeMap<String, u64>>,
 }
@@ -215,7 +215,7 @@ impl Loads {
         let reading = store
             .contents
             .of_market(market)
-            .filter(|it| it.is_reading());
+            .filter(|it| it.load.life.state.is_live());
         Ok(reading.map(|it| it.load.life.unread_round).min())
     }
 }

@@ -1,7 +1,7 @@
-//! Telling default quotas from those that the administrators chose.
+//! The default quotas that `admit` may have given out a little earlier, for [`super::earlier_admission`].
 //!
-//! The ledger has only the numbers. So the defaults are worked out again, for each capacity, number of
-//! shards and size of a role that it shows the deployment to have had.
+//! They are worked out again, for each capacity, number of shards and size of a role that the ledger shows
+//! the deployment to have had.
 
 use super::limits::resized;
 use anyhow::Result;
@@ -48,12 +48,6 @@ impl Defaults {
         Ok(Self(known))
     }
 
-    pub fn has(&self, role: u8, quota: Quota) -> bool {
-        self.0
-            .iter()
-            .any(|shares| shares.get(&role) == Some(&quota))
-    }
-
     pub fn into_shares(self) -> impl Iterator<Item = Shares> {
         self.0.into_iter()
     }
@@ -73,7 +67,7 @@ pub(super) fn exceeds(quota: Quota, times: u64, other: Quota) -> bool {
 }
 
 /// Stand-ins for those whom the registrar may still admit, and for whom the shares are cut already.
-fn awaited(deployment: &Deployment) -> Vec<Party> {
+pub(super) fn awaited(deployment: &Deployment) -> Vec<Party> {
     let registrar = deployment.registrar();
     let mut parties = Vec::new();
     for budget in registrar.budget() {
@@ -109,9 +103,13 @@ fn as_roles_grow(program: &Program, capacity: Capacity, parties: &[Party]) -> Ve
 
 /// The deployment with its first and its present memory and disk, and each number of shards that it has had.
 fn states(deployment: &Deployment) -> Vec<Deployment> {
-    let first = (deployment.program.shards, deployment.program.capacity);
+    let since = deployment.rules().latest().first_round;
+    let first = (
+        deployment.sharding(since).count(),
+        deployment.program.capacity,
+    );
     let present = (deployment.next_sharding().count(), deployment.capacity());
-    let rounds = 0..=deployment.first_future_round();
+    let rounds = since..=deployment.first_future_round();
     let counts = BTreeSet::from_iter(rounds.map(|round| deployment.sharding(round).count()));
     let mut stated = vec![first, present];
     stated.dedup();

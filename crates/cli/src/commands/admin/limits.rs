@@ -1,10 +1,6 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
-use super::{
-    AdminSession,
-    defaults::{Defaults, exceeds},
-    line, party, pool,
-};
+use super::{AdminSession, defaults::exceeds, party, pool};
 use crate::{
     access,
     deployment::{Compilation, check_disk},
@@ -93,6 +89,7 @@ impl QuotaOptions {
             slots: self.slots.unwrap_or(other.slots),
             postings: self.postings.unwrap_or(other.postings),
             borrows: self.borrow.unwrap_or(other.borrows),
+            is_default: other.is_default && self == Self::default(),
         }
     }
 }
@@ -187,7 +184,7 @@ impl AdminSession {
         // Nobody's quota is lowered, and no batch is admitted, if some newcomer cannot come.
         let newcomers = batches.concat();
         deployment.are_newcomers(&newcomers)?;
-        line::check_newcomers(&self.ledger().await?, deployment.id, &interface, &newcomers)?;
+
         if let Some(earlier) = self
             .earlier_admission(&deployment, &newcomers, options)
             .await?
@@ -343,7 +340,7 @@ pub(super) fn resized(
     let least_mib = program.capacity.memory_bytes >> 20;
     ensure!(
         memory_bytes >= program.capacity.memory_bytes,
-        "the auction budget and the batches were set for {least_mib} MiB; less takes a new deployment"
+        "the auction budget and the batches were set for {least_mib} MiB; less takes a new version of the rule"
     );
     ensure!(
         memory_bytes > 0 && disk_bytes.unwrap_or(before.disk_bytes) > 0,
@@ -416,23 +413,20 @@ pub(super) fn plan(
     let mut larger = Vec::new();
     for (party, quota) in members {
         let default = share_of(party).unwrap_or(crowd::founders_quota(quota));
-        if capacity.pool != Pool::NONE || quota == default {
+        if !quota.is_default || capacity.pool != Pool::NONE || quota == default {
             continue;
         }
         if quota == old_defaults[&party.role] {
             lowered.push((party, default));
         } else if exceeds(quota, 1, default) {
-            larger.push((party, quota, default));
+            larger.push((party, default));
         }
     }
     // An earlier default that is smaller stays, or it would take the room that was made for others.
-    if !larger.is_empty() {
-        let defaults = Defaults::of(deployment, &[])?;
-        larger.retain(|(party, quota, _)| defaults.has(party.role, *quota));
-    }
+
     if !larger.is_empty() {
         let mut all = lowered.clone();
-        all.extend(larger.iter().map(|(party, _, default)| (*party, *default)));
+        all.extend(larger);
         // Today's default may have more of another kind, whose room has gone to chosen quotas.
         if let Ok(plan) = fitted(deployment, all, newcomers.clone()) {
             return Ok(plan);

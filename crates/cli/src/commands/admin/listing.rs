@@ -15,9 +15,20 @@ use std::path::Path;
 
 impl AdminSession {
     pub(super) async fn list(&self, name: &str, file: &Path, round: Option<u64>) -> Result<String> {
-        let (deployment, interface) = self.find(name).await?;
+        let (deployment, _) = self.find(name).await?;
         let round = round.unwrap_or(deployment.first_open().round);
+        let program = deployment.program_of(round);
+        let interface = bulkhead_deployment::load(program)?.interface().clone();
         let auctions = tables::read_auctions(file, &interface, round)?;
+        if let Some(other) = auctions
+            .iter()
+            .find(|it| deployment.program_of(it.round).name != program.name)
+        {
+            anyhow::bail!(
+                "nothing was listed: rounds {round} and {} run different versions of the rule; list each version's from a file of its own, with --round",
+                other.round
+            );
+        }
         check_numbering(&auctions, &deployment)?;
         check_horizon(&auctions, &deployment)?;
         check_keys(&auctions, &deployment, &interface)?;
@@ -53,7 +64,7 @@ impl AdminSession {
             .context("nothing was listed")?;
 
         let approver = self.approver().await;
-        let at_once = Admin::auctions_in_a_motion(deployment.program.form.parameters);
+        let at_once = Admin::auctions_in_a_motion(program.form.parameters);
         for run in auctions.chunk_by(is_next).flat_map(|it| it.chunks(at_once)) {
             // The patience is for each motion, since a listing within the limits may take hundreds.
             self.progress.notify_one();
@@ -118,7 +129,10 @@ fn check_horizon(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
 }
 
 fn check_results(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
-    let capacity = deployment.capacity();
+    let Some(first) = auctions.first().map(|it| it.round) else {
+        return Ok(());
+    };
+    let capacity = deployment.capacity_of_version(first);
     for listings in auctions.chunk_by(|one, next| one.round == next.round) {
         let round = listings[0].round;
         let listed = listings.iter().map(|it| u64::from(it.auction) + 1).max();
@@ -131,15 +145,15 @@ fn check_results(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
             capacity.sender_entries
         );
         ensure!(
-            deployment.program.form.group_key.is_none()
-                || load.largest_auction <= deployment.auction_bids_max(),
+            deployment.program_of(round).form.group_key.is_none()
+                || load.largest_auction <= deployment.auction_bids_max_of(round),
             "nothing was listed: round {round} is cleared as one, and with {} auctions, postings included, it \
              could exceed its budget; list fewer, or lower --postings with `admin limit`",
             load.auctions
         );
     }
-    let new_keys = deployment.new_state_keys(auctions.iter().map(|it| &it.parameters));
-    let spare = deployment.state_keys_spare();
+    let new_keys = deployment.new_state_keys(first, auctions.iter().map(|it| &it.parameters));
+    let spare = deployment.state_keys_spare(first);
     ensure!(
         new_keys.len() as u64 <= spare,
         "nothing was listed: {} more keys would have persistent state, and the memory and the disk pay \

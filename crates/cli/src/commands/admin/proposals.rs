@@ -68,7 +68,13 @@ impl AdminSession {
         let mut change = self.fetch(id).await?.change;
         let summary = summary(&self.ledger().await?, &change);
         let mut source = String::new();
-        if let Change::Deploy { program, .. } = &mut change {
+        let program = match &mut change {
+            Change::Deploy { program, .. } => Some(&mut **program),
+            Change::Offer { program, .. } => program.as_deref_mut(),
+            Change::Succeed(succession) => Some(&mut succession.program),
+            _ => None,
+        };
+        if let Some(program) = program {
             source = std::mem::take(&mut program.source);
             // Our control node approves it only if its own compiler makes the same of the source.
             program.compiled = None;
@@ -90,16 +96,6 @@ impl AdminSession {
             }
             Err(error) => bail!(error),
         };
-        if let Change::Succeed {
-            deployment,
-            successor,
-            ..
-        } = motion.change
-            && let Some(old) = ledger.deployment(deployment)
-            && let Some(new) = ledger.deployment(successor)
-        {
-            super::successor::check_link(old, new)?;
-        }
         let changes = std::slice::from_ref(&motion.change);
         if self.is_alone {
             side_by_side::check(&ledger, &[], changes)?;
@@ -118,11 +114,10 @@ impl AdminSession {
                 deployment,
                 appointment,
             } => {
-                if let Some(first) = appointment.revoke_from {
-                    self.finish_revoking(*deployment, first).await?;
+                if appointment.revoke_from.is_some() {
+                    self.until_all_revoked_are_sealed(*deployment).await?;
                 }
             }
-            Change::Succeed { successor, .. } => _ = self.revoke_escaped(*successor).await?,
             Change::Reschedule { deployment, .. } => self.until_in_force(*deployment).await?,
             _ => {}
         }
@@ -191,19 +186,14 @@ fn summary(ledger: &Ledger, change: &Change) -> String {
             schedule.period.as_secs_f64()
         ),
         Change::Retire { .. } => "retire it".into(),
-        Change::Succeed {
-            deployment,
-            bidders,
-            ..
-        } => {
-            let old = ledger
-                .deployment(*deployment)
-                .map_or("", |it| &it.program.name);
-            format!(
-                "make it the successor of {old:?}, with {} parties",
-                bidders.len()
-            )
-        }
+        Change::Offer { program, .. } => match program {
+            Some(it) => format!("offer the version {:?}, program {}", it.name, it.hash),
+            None => "withdraw the offer of a new version".into(),
+        },
+        Change::Succeed(it) => format!(
+            "begin the version {:?}, program {}, and drop all persistent state but {:?}",
+            it.program.name, it.program.hash, it.kept_state
+        ),
         Change::Registrar { appointment, .. } => super::registrar::summary(appointment),
         other => format!("{other:?}"),
     };
@@ -212,7 +202,7 @@ fn summary(ledger: &Ledger, change: &Change) -> String {
         line += "... (cut short)";
     }
     match deployment {
-        Some(deployment) => format!("in {:?}: {line}", deployment.program.name),
+        Some(deployment) => format!("in {:?}: {line}", deployment.name()),
         None => line,
     }
 }

@@ -4,17 +4,16 @@ use super::{
     AdminSession,
     limits::{Plan, QuotaOptions, RoomToMake, describe, plan},
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 use bulkhead_protocol::{
     account::{Appointment, FIRST_NUMBER, Mandate, RoleBudget},
-    ledger::{Deployment, Ledger, Line},
+    ledger::{Deployment, Ledger},
     limits::Quota,
     motion::Change,
     timing,
 };
-use std::collections::BTreeSet;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -35,7 +34,7 @@ pub struct Options {
     /// Leave the deployment without a registrar. Its accounts stay
     #[arg(long, conflicts_with = "key")]
     dismiss: bool,
-    /// Also revoke the parties from this number on that a registrar of any version has numbered
+    /// Also revoke the parties that a registrar has admitted since it gave out this number
     #[arg(long, value_name = "N", requires = "dismiss")]
     revoke_from: Option<u32>,
     #[command(flatten)]
@@ -122,21 +121,10 @@ impl AdminSession {
         deployment: &Deployment,
         revoke_from: Option<u32>,
     ) -> Result<Vec<String>> {
-        let ledger = self.ledger().await?;
-        let mut reached = Vec::new();
-        if let Some(first) = revoke_from {
-            reached = ledger.revoked_from(deployment, first);
-            reached.retain(|it| !deployment.is_revoked(*it));
-            let given = BTreeSet::from_iter(ledger.given_from(deployment, first));
-            if let Some(Party { number, .. }) = reached.iter().rfind(|it| !given.contains(it)) {
-                bail!(
-                    "under protocol 12 that would also revoke the party with number {number}, which no registrar gave out; give a higher number, and use `admin revoke` for those below it"
-                );
-            }
-        }
+        let reached = revoke_from.map_or_else(Vec::new, |first| deployment.registered_from(first));
         let registrar = deployment.registrar();
         // An administrator who comes after the others have done it must not start another motion.
-        if !reached.is_empty() || registrar.mandate.is_some() {
+        if reached.iter().any(|it| !deployment.is_revoked(*it)) || registrar.mandate.is_some() {
             let appointment = Appointment {
                 serial: registrar.appointments,
                 mandate: None,
@@ -145,37 +133,19 @@ impl AdminSession {
             self.enact(deployment, change(deployment, appointment))
                 .await?;
         }
-        match revoke_from {
-            Some(first) => self.finish_revoking(deployment.id, first).await,
-            None => Ok(Vec::new()),
-        }
-    }
-
-    /// Under protocol 12 a dismissal may miss parties that another version has numbered. Each of
-    /// those takes a motion of its own.
-    pub(super) async fn finish_revoking(
-        &self,
-        id: DeploymentId,
-        first: u32,
-    ) -> Result<Vec<String>> {
-        let ledger = self.ledger().await?;
-        let deployment = &ledger.deployments()[id as usize];
-        let parties = ledger.given_from(deployment, first);
-        if parties.is_empty() {
+        let Some(first) = revoke_from else {
+            return Ok(Vec::new());
+        };
+        let (deployment, _) = self.find(deployment.name()).await?;
+        if deployment.registered_from(first).is_empty() {
             return Ok(vec![format!(
                 "nobody is revoked, since no party has a registrar's number from {first} on"
             )]);
         }
-        for &party in parties.iter().filter(|it| !deployment.is_revoked(**it)) {
-            self.enact_revocation(deployment, party).await?;
-        }
-        let mut lines = self.revoke_escaped(id).await?;
-        self.until_all_revoked_are_sealed(id).await?;
-        lines.insert(
-            0,
-            format!("revoked the registrar's parties from number {first} on"),
-        );
-        Ok(lines)
+        self.until_all_revoked_are_sealed(deployment.id).await?;
+        Ok(vec![format!(
+            "revoked the registrar's parties from number {first} on"
+        )])
     }
 
     pub(super) async fn until_all_revoked_are_sealed(&self, id: DeploymentId) -> Result<()> {
@@ -272,9 +242,9 @@ fn show(ledger: &Ledger, id: DeploymentId, interface: &Interface) -> Vec<String>
     let deployment = &ledger.deployments()[id as usize];
     let registrar = deployment.registrar();
     let Some(mandate) = &registrar.mandate else {
-        return vec![format!("`{}` has no registrar", deployment.program.name)];
+        return vec![format!("`{}` has no registrar", deployment.name())];
     };
-    let number = Line::of(ledger.deployments(), &[id]).next_number(deployment);
+    let number = ledger.first_unused_number(registrar.next_number);
     let quotas = mandate.budget.iter().map(|it| {
         (
             Party {

@@ -1,363 +1,251 @@
-//! `admin succeed`: carrying a deployment's parties over to the rule's next version.
+//! `admin succeed`: offering a new version of a deployment's rule, and beginning it.
 
 use super::{
-    AdminSession,
-    defaults::{Defaults, members_of},
-    interface_of,
-    limits::{QuotaOptions, RoomToMake, check_fit, describe},
+    AdminSession, check_budgets,
+    limits::{check_fit, describe},
     pool,
 };
-use anyhow::{Context, Result, ensure};
-use bulkhead_deployment::{crowd, sizing, time::Windows};
-use bulkhead_primitives::{DeploymentId, Party};
-use bulkhead_protocol::{
-    admin::BIDDERS_IN_A_MOTION,
-    ledger::{Deployment, Ledger, Line},
-    limits::Quota,
-    motion::{Bidder, Change, Program},
+use crate::{
+    deployment::{Compilation, Rule},
+    rule::Selection,
+    values::{seconds, size},
 };
-use std::collections::BTreeMap;
+use anyhow::{Context, Result, ensure};
+use bulkhead_compiler::Options as CompilerOptions;
+use bulkhead_deployment::{crowd, succession::Comparison, time::Windows};
+use bulkhead_primitives::{Party, codec};
+use bulkhead_protocol::{
+    ledger::Deployment,
+    limits::{Capacity, Pool, Quota},
+    motion::{Change, Program, Succession},
+};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-/// The parties of one version that a later one still lacks.
-struct Remaining {
-    /// Under their new numbers, with their old quotas.
-    bidders: Vec<Bidder>,
-    /// A line for each that is left out.
-    left_out: Vec<String>,
-    /// The names of those whose accounts can have no number of their own.
-    stuck: Vec<String>,
-}
-
-#[derive(Default)]
-struct Report {
-    lines: Vec<String>,
-    admitted: Vec<(Party, Quota)>,
-    stuck: Vec<String>,
+#[derive(Debug, Default, clap::Args)]
+pub struct Options {
+    /// The name under which the rule is deployed
+    deployment: String,
+    /// The new version's program
+    #[arg(required_unless_present = "withdraw")]
+    file: Option<PathBuf>,
+    /// What to call the new version. Any version's name stands for the deployment [default: its first name,
+    /// with the version's number, as in lane-2]
+    #[arg(long)]
+    name: Option<String>,
+    /// Run it from the first round that is not open. Nothing can be posted for that round, and earlier loads end
+    #[arg(long)]
+    begin: bool,
+    /// Begin it although some persistent state cannot go on. That state is lost for good
+    #[arg(long, requires = "begin")]
+    drop_state: bool,
+    /// Take the offer back
+    #[arg(long, conflicts_with_all = ["file", "name", "begin"])]
+    withdraw: bool,
+    /// The memory that one shard may take at each worker, as in 8GiB [default: as it is]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    memory: Option<u64>,
+    /// The same for its disk [default: as it is]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    disk: Option<u64>,
+    /// The memory that one auction may take [default: as it is]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    auction_budget: Option<u64>,
+    /// The time that one auction may take on the declared network [default: as it is]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    auction_time: Option<Duration>,
 }
 
 impl AdminSession {
-    pub(super) async fn succeed(
-        &self,
-        old_name: &str,
-        new_name: &str,
-        options: QuotaOptions,
-    ) -> Result<String> {
-        let (old, _) = self.find(old_name).await?;
-        let (new, new_interface) = self.find(new_name).await?;
-        check_link(&old, &new)?;
-        let mut report = Report::default();
-        self.carry_over(old.id, new.id, options, &mut report)
-            .await?;
-        // A version in between may have lacked a role that the new one has again.
-        let ledger = self.ledger().await?;
-        for earlier in ledger.deployments().iter().rev() {
-            if later_versions(&ledger, earlier).any(|it| it.id == old.id) {
-                self.carry_over(earlier.id, new.id, options, &mut report)
-                    .await?;
-            }
-        }
-
-        let Report {
-            mut lines,
-            admitted,
-            stuck,
-        } = report;
-        lines.extend(self.revoke_escaped(new.id).await?);
-        lines.push(format!(
-            "`{new_name}` succeeds `{old_name}`; admitted {} to it",
-            admitted.len()
-        ));
-        lines.extend(describe(&new_interface, &admitted));
-        let done = lines.join("\n");
-        ensure!(
-            stuck.is_empty(),
-            "{done}\nbut not {}: in `{new_name}`, two accounts share a number. Deploy another version, and let it succeed `{new_name}`",
-            stuck.join(", ")
-        );
-        Ok(done)
-    }
-
-    /// Each motion follows from the ledger alone, so an administrator who comes late arrives at the others' next one.
-    async fn carry_over(
-        &self,
-        from: DeploymentId,
-        to: DeploymentId,
-        options: QuotaOptions,
-        report: &mut Report,
-    ) -> Result<()> {
-        let mut carried = BTreeMap::new();
-        loop {
-            let ledger = self.ledger().await?;
-            let version = |id| ledger.deployment(id).context("the log lacks a version");
-            let old = version(from)?;
-            let new = version(to)?;
-            let Remaining {
-                mut bidders,
-                left_out,
-                stuck,
-            } = Remaining::of(&ledger, old, new)?;
-            if old.successor().is_some() && bidders.is_empty() {
-                report.lines.extend(left_out);
-                report.stuck.extend(stuck);
-                return report.add_admitted(old, new, carried.into_values());
-            }
-
-            let old_parties = bidders.iter().filter_map(|it| old.party_with_key(&it.key));
-            let old_roles = Vec::from_iter(old_parties.map(|party| party.role));
-            // No batch is admitted unless all fit.
-            let room = choose_quotas(old, new, &mut bidders, &old_roles, options)?;
-            let change = room.change(new).unwrap_or_else(|| {
-                keep_first_batch(&mut bidders);
-                carried.extend(bidders.iter().map(|it| (it.party, it.clone())));
-                if is_next(old, new) {
-                    Change::Succeed {
-                        deployment: from,
-                        successor: to,
-                        bidders,
-                    }
-                } else {
-                    Change::Admit {
-                        deployment: to,
-                        bidders,
-                    }
-                }
-            });
-            ensure!(
-                !ledger.has_enacted(&ledger.next_motion(change.clone()).id()),
-                "these parties were carried over before, and `{}` no longer knows their keys",
-                new.program.name
-            );
-            self.enact(new, change).await?;
-            self.progress.notify_one();
-        }
-    }
-}
-
-/// A link is for good, and nothing is changed for one that the ledger will refuse.
-pub(super) fn check_link(old: &Deployment, new: &Deployment) -> Result<()> {
-    ensure!(new.id > old.id, "a successor must have been deployed later");
-    match old.successor() {
-        Some(successor) => ensure!(
-            successor.id == new.id,
-            "the deployment has another successor, `{}`; give that one a successor of its own",
-            successor.name
-        ),
-        None => ensure!(
-            new.last_round().is_none(),
-            "`{}` is retired, and a successor cannot be replaced; deploy the rule under another --name",
-            new.program.name
-        ),
-    }
-    Ok(())
-}
-
-/// Whether no version lies between the two.
-fn is_next(old: &Deployment, new: &Deployment) -> bool {
-    old.successor().is_none_or(|it| it.id == new.id)
-}
-
-fn later_versions<'a>(
-    ledger: &'a Ledger,
-    version: &'a Deployment,
-) -> impl Iterator<Item = &'a Deployment> {
-    let next = |it: &&Deployment| ledger.deployment(it.successor()?.id);
-    std::iter::successors(Some(version), next).skip(1)
-}
-
-/// Parties that share a number go in one motion, so that they go on sharing it.
-fn keep_first_batch(bidders: &mut Vec<Bidder>) {
-    let mut numbers = Vec::from_iter(bidders.iter().map(|it| it.party.number));
-    numbers.sort_unstable();
-    if let Some(&end) = numbers.get(BIDDERS_IN_A_MOTION) {
-        bidders.retain(|it| it.party.number < end);
-    }
-}
-
-/// The members whose role the next version lacks, and that have got into no later one.
-fn stranded(ledger: &Ledger, old: &Deployment, new: &Deployment) -> Result<Vec<Party>> {
-    let later = Vec::from_iter(later_versions(ledger, old));
-    ensure!(
-        later.iter().any(|it| it.id == new.id),
-        "the deployment has got another successor meanwhile"
-    );
-    let interface = interface_of(old)?;
-    let next = interface_of(later[0])?;
-    let mut members = members_of(old);
-    members.retain(|&member| {
-        next.party_named(&interface.party_name(member)).is_none()
-            && ledger.in_later_versions(old.id, member) == [(old.id, member)]
-    });
-    Ok(members)
-}
-
-impl Remaining {
-    fn of(ledger: &Ledger, old: &Deployment, new: &Deployment) -> Result<Self> {
-        let old_interface = interface_of(old)?;
-        let new_interface = interface_of(new)?;
-        let new_name = &new.program.name;
-        let line = Line::of(ledger.deployments(), &[old.id, new.id]);
-        let members = if is_next(old, new) {
-            members_of(old)
-        } else {
-            stranded(ledger, old, new)?
+    pub(super) async fn succeed(&self, options: Options) -> Result<String> {
+        let (deployment, _) = self.find(&options.deployment).await?;
+        let Some(file) = &options.file else {
+            self.offer(&deployment, None).await?;
+            return Ok(format!(
+                "`{}` has no new version on offer",
+                options.deployment
+            ));
         };
-
-        // Parties go by name, since the new rule may declare its roles in another order.
-        let mut named = Vec::new();
-        let mut left_out = Vec::new();
-        for member in members {
-            let name = old_interface.party_name(member);
-            let admission = old.admission(member).context("a member has no admission")?;
-            let quota = admission
-                .quota(old.first_future_round())
-                .context("a member has no quota")?;
-            let key = admission.key.clone();
-            if new.party_with_key(&key).is_some() {
-                continue;
-            }
-            let Some(party) = new_interface.party_named(&name) else {
-                left_out.push(format!("`{new_name}` has no role for {name}"));
-                continue;
-            };
-            if let Some(version) = line.revoked_in(&key.to_bytes()) {
-                left_out.push(format!("{name} is revoked in `{}`", version.program.name));
-                continue;
-            }
-            named.push(Bidder { party, key, quota });
+        ensure!(
+            file.exists()
+                || self
+                    .ledger()
+                    .await?
+                    .deployment_named(&file.to_string_lossy())
+                    .is_none(),
+            "a new version is no deployment of its own: give the file of its program, and do not retire `{}`",
+            options.deployment
+        );
+        let compilation = options.compilation(&deployment)?;
+        let rule = compilation.compile_file(file)?;
+        let name = options.name_for(&deployment, &rule);
+        // An administrator who comes after the others have begun it must not start another motion.
+        if deployment.program.name == name && is_made_of(&deployment.program, &rule) {
+            return Ok(has_begun(&deployment));
         }
-        // Only the members of a family can have another number.
-        let is_member = |party: Party| new_interface.roles[usize::from(party.role)].family;
-        let numbers = ledger.numbers_in_successor(old, new, &named, is_member);
-        let mut bidders = Vec::new();
-        let mut stuck = Vec::new();
-        for (mut bidder, number) in named.into_iter().zip(numbers) {
-            let name = new_interface.party_name(bidder.party);
-            let Some(number) = number else {
-                stuck.push(name);
-                continue;
-            };
-            if number != bidder.party.number {
-                // The ledger checks a new number only in a succession from the version just before.
-                if !is_next(old, new) {
-                    left_out.push(format!(
-                        "{name} of `{}` cannot keep its number in `{new_name}`; give it another with `admin admit`",
-                        old.program.name
-                    ));
-                    continue;
-                }
-                bidder.party.number = number;
-                let renamed = new_interface.party_name(bidder.party);
-                // Only the members of a family have numbers.
-                if new_interface.party_named(&renamed).is_none() {
-                    left_out.push(format!("{name} has another key in `{new_name}`"));
-                    continue;
-                }
-            }
-            bidders.push(bidder);
+        let comparison = Comparison::new(&deployment.program, &rule.engine)?;
+        let succession = plan(&deployment, &compilation, &name, &rule, &comparison)?;
+        let dropped = listed(&comparison.dropped_state());
+        if !options.begin {
+            let hash = succession.program.hash;
+            self.offer(&deployment, Some(succession.program)).await?;
+            let mut lines = vec![format!(
+                "offered `{name}`, program {hash}; it runs once you add --begin"
+            )];
+            lines.extend(dropped.map(|it| format!("it cannot take over the state {it}")));
+            return Ok(lines.join("\n"));
         }
-        Ok(Self {
-            bidders,
-            left_out,
-            stuck,
-        })
+        if let Some(dropped) = dropped.filter(|_| !options.drop_state) {
+            anyhow::bail!(
+                "the state {dropped} would be lost, since the new version lacks it, or has it with another type or key, or in public; \
+                 mend that, or add --drop-state"
+            );
+        }
+        check(&deployment, &succession)?;
+        let after = self
+            .enact(&deployment, Change::Succeed(succession.into()))
+            .await?;
+        self.warn_of_overrun(&name).await?;
+        let quotas = Vec::from_iter(after.quotas(after.first_future_round()));
+        let mut lines = vec![has_begun(&after)];
+        lines.extend(describe(rule.interface(), &quotas));
+        Ok(lines.join("\n"))
     }
-}
 
-impl Report {
-    fn add_admitted(
-        &mut self,
-        old: &Deployment,
-        new: &Deployment,
-        bidders: impl Iterator<Item = Bidder>,
-    ) -> Result<()> {
-        let old_interface = interface_of(old)?;
-        let new_interface = interface_of(new)?;
-        for Bidder { party, key, quota } in bidders {
-            self.admitted.push((party, quota));
-            if let Some(former) = old
-                .party_with_key(&key)
-                .filter(|it| it.number != party.number)
-            {
-                self.lines.push(format!(
-                    "{} is {} in `{}`, so that each owner has one number of its own",
-                    old_interface.party_name(former),
-                    new_interface.party_name(party),
-                    new.program.name
-                ));
-            }
+    async fn offer(&self, deployment: &Deployment, program: Option<Program>) -> Result<()> {
+        // Likewise one who comes after the others have offered it.
+        if deployment.offer() != program.as_ref() {
+            let offer = Change::Offer {
+                deployment: deployment.id,
+                program: program.map(Box::new),
+            };
+            self.enact(deployment, offer).await?;
         }
         Ok(())
     }
 }
 
-/// Format 11 gave a party in every shard what one shard gives today, and kept no sheets back for
-/// withdrawals. The refounding has added the shards' sheets up.
-fn is_default_of_format_11(old: &Deployment, quota: Quota, in_one_shard: Quota) -> bool {
-    const SHEETS_MAX: u64 = 20_000;
-    let sheets = quota.sheets / u64::from(old.program.shards);
-    let are_sheets_default = sheets == SHEETS_MAX
-        || [sheets, Quota::sheets_within(sheets)].contains(&in_one_shard.sheets);
-    are_sheets_default && (quota.bids, quota.slots) == (in_one_shard.bids, in_one_shard.slots)
-}
+impl Options {
+    /// The deployment's own settings, but for those that are given.
+    pub(super) fn compilation(&self, deployment: &Deployment) -> Result<Compilation> {
+        let old = &deployment.program;
+        let compiled_with: CompilerOptions = codec::decode(&old.options)?;
+        let network = deployment.circuits().network;
+        let stated = Some(deployment.capacity()).filter(|it| *it != Capacity::UNLIMITED);
+        Ok(Compilation {
+            selection: Selection {
+                naive: compiled_with.naive,
+                for_rtt_ms: Some(network.round_trip_micros / 1_000),
+                for_mbit: Some(network.megabits_per_second),
+            },
+            shards: Some(deployment.next_sharding().count()),
+            streams: Some(old.shape.streams()),
+            memory: self.memory.or(stated.map(|it| it.memory_bytes)),
+            disk: self.disk.or(stated.map(|it| it.disk_bytes)),
+            auction_budget: self.auction_budget.or(Some(old.auction_bytes)),
+            auction_time: self.auction_time.or(Some(old.auction_time)),
+        })
+    }
 
-/// Turns the bidders' old quotas into their new ones, if those fit the capacity and the window. A
-/// quota that the administrators chose stays. A default becomes the new rule's default.
-pub(super) fn choose_quotas(
-    old: &Deployment,
-    new: &Deployment,
-    bidders: &mut [Bidder],
-    old_roles: &[u8],
-    options: QuotaOptions,
-) -> Result<RoomToMake> {
-    let old_defaults = Defaults::of(old, &[])?;
-    let one_shard_defaults = old.carried_program(0).map(|_| {
-        let program = Program {
-            shards: 1,
-            ..old.program.clone()
-        };
-        sizing::default_quotas(&program, program.capacity, members_of(old))
-    });
-    let mut everyone = members_of(new);
-    everyone.extend(bidders.iter().map(|it| it.party));
-    let defaults = Windows::of(new)?.default_quotas(&everyone);
-    let mut quotas = Vec::new();
-    for (bidder, old_role) in bidders.iter_mut().zip(old_roles) {
-        let default = defaults[&bidder.party.role];
-        let former = Party {
-            role: *old_role,
-            ..bidder.party
-        };
-        let is_former_default =
-            |it: &BTreeMap<u8, Quota>| is_default_of_format_11(old, bidder.quota, it[old_role]);
-        if old_defaults.has(*old_role, bidder.quota)
-            || one_shard_defaults.as_ref().is_some_and(is_former_default)
-        {
-            bidder.quota = default;
-        } else {
-            let usual = if bidder.quota.borrows {
-                crowd::basic_quota(new, bidder.party)
-            } else {
-                default
-            };
-            // Nobody can choose no bids or no sheets. They are the default of a role that sends nothing.
-            if bidder.quota.bids == 0 {
-                bidder.quota.bids = usual.bids;
-            }
-            if bidder.quota.sheets == 0 {
-                bidder.quota.sheets = usual.sheets;
-            }
-            // Nor has anybody chosen a number of postings for a party that could not post.
-            if bidder.quota.postings == 0 && !old.program.form.may_post(former) {
-                bidder.quota.postings = usual.postings;
+    /// It follows from the ledger and the rule alone, and is the same before and after the version has begun.
+    fn name_for(&self, deployment: &Deployment, rule: &Rule) -> String {
+        if let Some(name) = &self.name {
+            return name.clone();
+        }
+        if let Some(offer) = deployment.offer().filter(|it| is_made_of(it, rule)) {
+            return offer.name.clone();
+        }
+        if is_made_of(&deployment.program, rule) {
+            return deployment.program.name.clone();
+        }
+        let mut number = deployment.programs().count();
+        loop {
+            number += 1;
+            let name = format!("{}-{number}", deployment.name());
+            if !deployment.has_name(&name) && deployment.offered_as(&name).is_none() {
+                return name;
             }
         }
-        bidder.quota = options.or(bidder.quota);
-        quotas.push((bidder.party, bidder.quota));
     }
-    let capacity = pool::opened_for(new, new.capacity(), &quotas)?;
-    check_fit(new, capacity.unwrap_or(new.capacity()), &quotas)?;
-    Ok(RoomToMake {
-        lowered: Vec::new(),
-        capacity,
-    })
+}
+
+fn is_made_of(program: &Program, rule: &Rule) -> bool {
+    program.source == rule.source && program.hash == rule.engine.program().hash()
+}
+
+fn has_begun(deployment: &Deployment) -> String {
+    let Program { name, hash, .. } = &deployment.program;
+    let round = deployment.rules().latest().first_round;
+    format!("`{name}`, program {hash}, runs from round {round} on")
+}
+
+fn listed(variables: &[String]) -> Option<String> {
+    (!variables.is_empty()).then(|| format!("`{}`", variables.join("`, `")))
+}
+
+/// The motion that begins a version: its capacity, and what the default quotas become.
+pub(super) fn plan(
+    deployment: &Deployment,
+    compilation: &Compilation,
+    name: &str,
+    rule: &Rule,
+    comparison: &Comparison,
+) -> Result<Succession> {
+    let old = &deployment.program;
+    let mut priced = compilation.describe(name, rule, 1);
+    check_budgets(&priced, &rule.engine, priced.capacity.memory_bytes)?;
+    // A rehearsal states no capacity.
+    if compilation.memory.is_none() {
+        priced.capacity = Capacity::UNLIMITED;
+    }
+    let mut succession = Succession {
+        deployment: deployment.id,
+        follows: deployment.rules().latest().program,
+        kept_state: comparison.kept_state(),
+        keeps_parameters: comparison.keeps_parameters(),
+        program: Program {
+            shards: old.shards,
+            shape: old.shape,
+            first_circuits: old.first_circuits,
+            ..priced
+        },
+        defaults: BTreeMap::new(),
+    };
+    succession.defaults = defaults(
+        &deployment.succeeded(&succession),
+        deployment.capacity().pool,
+    )?;
+    let changed = deployment.succeeded(&succession);
+    let quotas = Vec::from_iter(changed.quotas(changed.first_future_round()));
+    let budget = changed.registrar().budget().iter().map(|it| it.quota);
+    if quotas
+        .iter()
+        .map(|(_, it)| *it)
+        .chain(budget)
+        .any(|it| it.borrows)
+    {
+        succession.program.capacity =
+            pool::resized(&changed, changed.capacity(), &[], crowd::POOL_PERCENT)?;
+    }
+    Ok(succession)
+}
+
+/// By role, what `admit` would give if all members came now, with those whom the registrar may still admit.
+fn defaults(changed: &Deployment, former_pool: Pool) -> Result<BTreeMap<u8, Quota>> {
+    let mut parties = super::defaults::members_of(changed);
+    parties.extend(super::defaults::awaited(changed));
+    let changed = &changed.without_registrar();
+    let was_crowd = former_pool != Pool::NONE && crowd::suits(changed);
+    if was_crowd || pool::is_crowd(changed, &parties) {
+        let basic = |party: &Party| (party.role, crowd::basic_quota(changed, *party));
+        return Ok(parties.iter().map(basic).collect());
+    }
+    Ok(Windows::of(changed)?.default_quotas(&parties))
+}
+
+/// The ledger's own check of the quotas, with the numbers and the remedies, and then that of the time.
+pub(super) fn check(deployment: &Deployment, succession: &Succession) -> Result<()> {
+    let changed = deployment.succeeded(succession);
+    let fitting = check_fit(&changed, changed.capacity(), &[])
+        .and_then(|()| Windows::of(&changed)?.check(&Windows::of(deployment)?, &[]));
+    fitting.context("the quotas do not fit the new version; lower those that you chose with `admin limit`, or give it more --memory")
 }

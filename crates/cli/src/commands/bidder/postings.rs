@@ -1,7 +1,7 @@
 //! `bidder post`, `unpost`, `post-file` and `postings`.
 
 use super::{Bidder, check_not_retired};
-use crate::{home, print_line, tables};
+use crate::{print_line, tables};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_agent::postings::{self, Confirmed, Doubt, Dropped, Poster};
 use bulkhead_client::{Error, Post};
@@ -237,8 +237,6 @@ impl Bidder {
         let poster = Poster {
             home: &self.home,
             client: &self.client,
-            config: &home::read(&self.home)?,
-            host: &self.host,
         };
         let slips = poster.slips(round, posts, confirmed);
         let slips = self.patiently(Box::pin(slips)).await.context(

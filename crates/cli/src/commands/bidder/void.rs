@@ -2,7 +2,7 @@
 
 use super::Bidder;
 use crate::print_line;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bulkhead_client::Error;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{ledger::OPEN_ROUNDS, results::Head};
@@ -41,15 +41,26 @@ impl Bidder {
         Ok(Head::superseded(window))
     }
 
+    /// The hash may be that of the present version, of one that is to begin, or of the offer.
     pub(super) async fn accept(&self, hash: &str) -> Result<()> {
-        let program = self.client.program();
-        ensure!(
-            program.hash.to_string() == hash,
-            "nothing was accepted: the hash of `{}` is {}",
-            program.name,
-            program.hash
-        );
-        Ok(self.client.accept_rule().await?)
+        let calendar = self.patiently(self.client.calendar()).await?;
+        let present = calendar.rules.index_of(calendar.open.round);
+        let begun = calendar.rules.versions()[present..]
+            .iter()
+            .map(|it| it.program);
+        let mut others = Vec::new();
+        for digest in begun.chain(calendar.offer) {
+            let client = self.patiently(self.client.under_program(digest)).await??;
+            let program = client.program();
+            if program.hash.to_string() == hash {
+                return Ok(client.accept_rule().await?);
+            }
+            others.push(format!(
+                "the hash of `{}` is {}",
+                program.name, program.hash
+            ));
+        }
+        anyhow::bail!("nothing was accepted: {}", others.join(", and "))
     }
 
     pub(super) async fn tell_of_void_sheets(&self, round: u64) -> Result<()> {

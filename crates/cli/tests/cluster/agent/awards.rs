@@ -97,11 +97,11 @@ impl Market {
         )
     }
 
-    fn name_successor(&self) {
-        self.admin("deploy --any-network --name lane-2")
+    /// It begins with the first round that is not open.
+    fn begin_successor(&self, name: &str) {
+        self.admin(&format!("succeed lane --name {name} --begin"))
             .arg(example("lane"))
             .succeeds();
-        self.admin("succeed lane lane-2").succeeds();
     }
 
     fn configure(&self, agent: &Agent, deployment: &str) {
@@ -160,12 +160,12 @@ fn the_command_for_results_takes_no_award_from_the_agent() {
 #[test]
 fn an_empty_folder_learns_the_awards_of_every_version_whichever_it_is_set_up_for() {
     let market = Market::with_an_award();
-    market.name_successor();
+    market.begin_successor("lane-2");
     let agents = [&market.shipper, &market.carrier];
-    agents.iter().for_each(|it| market.configure(it, "lane-2"));
-    market.post(1, 8);
+    market.close("lane", 2);
+    market.post(5, 8);
     market.close("lane-2", 1);
-    market.deal(1, 0);
+    market.deal(5, 0);
     market.close("lane-2", 1);
 
     for (agent, references) in agents.into_iter().zip([json!([7, 8]), json!([null, null])]) {
@@ -183,7 +183,7 @@ fn an_empty_folder_learns_the_awards_of_every_version_whichever_it_is_set_up_for
                 json!(["lane", "lane-2"])
             );
             assert_eq!(sorted("/v1/awards", "/reference"), references);
-            assert_eq!(agent.ask("GET /v1/status", "").1["deployment"], deployment);
+            assert_eq!(agent.ask("GET /v1/status", "").1["deployment"], "lane-2");
             sorted("/v1/events", "/key")
         });
         assert!(old == new && old[1].is_string(), "{old} {new}");
@@ -193,7 +193,8 @@ fn an_empty_folder_learns_the_awards_of_every_version_whichever_it_is_set_up_for
 #[test]
 fn an_award_can_be_proved_after_the_folder_is_set_up_for_a_successor() {
     let market = Market::with_an_award();
-    market.name_successor();
+    market.begin_successor("lane-2");
+    market.close("lane", 2);
     market.configure(&market.carrier, "lane-2");
     let _agent = market.carrier.start();
     let awards = market.carrier.until("/v1/awards", |it| it[0].is_object());
@@ -265,40 +266,18 @@ impl Agent {
 }
 
 #[test]
-fn a_reader_of_results_skips_no_round_of_a_version_that_the_folder_is_set_up_for_later() {
+fn a_reader_of_results_skips_no_round_of_any_version() {
     let market = Market::open();
-    market.name_successor();
-    market.close("lane", 2);
-    market.close("lane-2", 3);
-    let running = market.carrier.start();
-    assert_eq!(market.carrier.id_after("0-0"), "1-0");
-    drop(running);
-    market.configure(&market.carrier, "lane-2");
+    for name in ["lane-2", "lane-3"] {
+        market.begin_successor(name);
+        market.close("lane", 3);
+    }
+    market.configure(&market.carrier, "lane-3");
     let _running = market.carrier.start();
-    assert_eq!(market.carrier.id_after("1-0"), "0-0@1");
-    assert_eq!(market.carrier.id_after("0-0@1"), "1-0@1");
-}
-
-#[test]
-fn a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new_one() {
-    let market = Market::open();
-    market.name_successor();
-    market.close("lane", 2);
-    market.close("lane-2", 1);
-    market.configure(&market.carrier, "lane-2");
-    let _running = market.carrier.start();
-    assert_eq!(market.carrier.id_after("0-0"), "1-0");
     let rest = market
         .carrier
         .events("/v1/results", "\r\nLast-Event-ID: 0-0");
-    assert_eq!(rest.count(), 1);
-    assert_eq!(market.carrier.id_after("1-0"), "0-0@1");
-
-    let mut later = market
-        .carrier
-        .events("/v1/results?deployment=lane", "\r\nLast-Event-ID: 1-0");
-    market.close("lane", 1);
-    assert_eq!(later.next().unwrap()["round"], 2);
+    assert!(rest.take(5).map(|it| it["round"].clone()).eq(1..6));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::{ALL, Exchange, once, postings::with_a_shipper};
 use crate::{
     Expect,
     agent::Agent,
-    example, files_in,
+    files_in,
     loads::{await_saved, await_states},
     processes::until,
 };
@@ -363,39 +363,6 @@ fn a_load_is_held_if_a_round_before_its_first_is_lost_with_its_postings() {
     await_saved(&agent, 9, 2);
     exchange.pass("lane", 8..9);
     await_states(&agent, &["open", "unknown"]);
-}
-
-fn accept_successor(exchange: &Exchange, agent: &Agent) {
-    let mut deploy = exchange.run("admin deploy --any-network --name lane-2");
-    deploy.arg(example("lane")).succeeds();
-    exchange.ok("admin succeed lane lane-2");
-    agent.until("/v1/successor", |_| true);
-    let acceptance = r#"{"deployment": "lane-2"}"#;
-    assert_eq!(agent.ask("POST /v1/successor/accept", acceptance).0, 200);
-}
-
-#[test]
-fn a_load_is_neither_free_nor_resumed_unasked_after_a_lost_round_of_the_old_version() {
-    let (mut exchange, agent) = with_a_shipper();
-    let running = agent.start();
-    accept_successor(&exchange, &agent);
-    for reference in [1, 2] {
-        assert_eq!(add_load(&agent, reference, 9).0, 200);
-    }
-    drop(running);
-    exchange.pass("lane", 0..8);
-    exchange.lose_record(0);
-    exchange.refound_without(1);
-
-    let _running = agent.start();
-    await_states(&agent, &["held"; 2]);
-    assert_eq!(agent.ask("POST /v1/loads/cancel", "[1, 2]").0, 200);
-    await_saved(&agent, 1, 2);
-    let (_, problem) = agent.ask("POST /v1/loads/resume", "[1]");
-    assert_eq!(problem["confirm"], json!(["unrecorded"]), "{problem}");
-    exchange.ok("shipper shipper resume 1 --unrecorded");
-    exchange.ok("admin close lane-2");
-    await_states(&agent, &["cancelled", "unknown"]);
 }
 
 #[test]

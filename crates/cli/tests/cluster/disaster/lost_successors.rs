@@ -25,7 +25,7 @@ fn refounded(loses_successor: bool) -> (Exchange, Agent) {
         exchange.copy(&format!("operator-{it}"), &format!("early-{it}"));
     }
     exchange.start(ALL);
-    succeed(&exchange, "");
+    succeed(&exchange, "output far to all = miles > 500;");
 
     let agent = Agent::at(exchange.path("carrier-0"));
     let running = agent.start();
@@ -39,6 +39,7 @@ fn refounded(loses_successor: bool) -> (Exchange, Agent) {
     agent.until("/v1/status", |it| it["successor"] == "lane-2");
     stand();
     accept(&agent);
+    pass_to_successor(&exchange, &agent);
     stand();
     drop(running);
 
@@ -58,8 +59,7 @@ fn succeed(exchange: &Exchange, addition: &str) {
     assert!(source.contains(line));
     let source = source.replace(line, &format!("{line}{addition}"));
     fs::write(exchange.path("next.bh"), source).unwrap();
-    exchange.ok("admin deploy --any-network next.bh --name lane-2");
-    exchange.ok("admin succeed lane lane-2");
+    exchange.ok("admin succeed lane next.bh --name lane-2 --begin");
 }
 
 fn succeed_with_public_prices(exchange: &Exchange) {
@@ -70,8 +70,15 @@ fn succeed_with_public_prices(exchange: &Exchange) {
 }
 
 fn accept(agent: &Agent) {
-    agent.until("/v1/status", |it| it["successor"] == "lane-2");
-    assert_eq!(agent.ask("POST /v1/successor/accept", ACCEPTANCE).0, 200);
+    let offer = agent.until("/v1/successor", |it| it["deployment"] == "lane-2");
+    let acceptance = json!({"deployment": "lane-2", "hash": offer["program"]["hash"]}).to_string();
+    assert_eq!(agent.ask("POST /v1/successor/accept", &acceptance).0, 200);
+}
+
+fn pass_to_successor(exchange: &Exchange, agent: &Agent) {
+    for round in 1..3 {
+        exchange.ok(&format!("admin close lane --round {round}"));
+    }
     agent.until("/v1/status", |it| it["deployment"] == "lane-2");
 }
 
@@ -91,6 +98,7 @@ fn another_rule_of_the_accepted_name_inherits_no_acceptance_and_no_standing_bid(
     let _running = agent.start();
     assert_eq!(version(&agent), "lane");
     accept(&agent);
+    pass_to_successor(&exchange, &agent);
     assert_eq!(standing_bids(&agent), 0);
 }
 
@@ -102,7 +110,6 @@ fn a_carrier_whose_successor_is_lost_trades_under_the_rule_that_runs() {
     let _running = agent.start();
     assert_eq!(version(&agent), "lane");
     assert_eq!(agent.ask("GET /v1/awards", ""), (200, json!([])));
-    assert_eq!(standing_bids(&agent), 0);
     assert_eq!(agent.ask("PUT /v1/rounds/1/bids/offers/0/0", OFFER).0, 200);
 }
 
@@ -137,9 +144,10 @@ fn a_folder_that_never_noted_its_rule_passes_on_no_standing_bid() {
     succeed_with_public_prices(&exchange);
     let _running = agent.start();
     accept(&agent);
+    pass_to_successor(&exchange, &agent);
     assert_eq!(standing_bids(&agent), 0, "a lost rule's standing bid runs");
     list_a_load(&exchange);
-    assert_eq!(agent.ask("PUT /v1/rounds/0/bids/offers/0/0", OFFER).0, 200);
+    assert_eq!(agent.ask("PUT /v1/rounds/3/bids/offers/0/0", OFFER).0, 200);
 }
 
 #[test]
@@ -153,7 +161,7 @@ fn it_keeps_the_standing_bid_of_a_rule_that_is_kept() {
 
 fn list_a_load(exchange: &Exchange) {
     fs::write(exchange.path("loads.csv"), "shipper,miles\nshipper-0,500\n").unwrap();
-    exchange.ok("admin list lane-2 loads.csv --round 0");
+    exchange.ok("admin list lane-2 loads.csv --round 3");
 }
 
 /// The carrier's settings name the lost rule, and another has that name.
@@ -171,7 +179,7 @@ fn with_a_name_taken() -> (Exchange, Agent) {
 fn a_configured_name_keeps_to_the_rule_that_it_stood_for() {
     let (exchange, _) = with_a_name_taken();
     let bid = || {
-        let mut bid = exchange.run("bidder carrier-0 --round 0 bid offers 0");
+        let mut bid = exchange.run("bidder carrier-0 --round 3 bid offers 0");
         bid.arg(OFFER).output().unwrap()
     };
     let refusal = bid();
@@ -193,7 +201,7 @@ fn so_it_does_for_an_agent_on_an_earlier_releases_folder() {
     let (exchange, agent) = with_a_name_taken();
     remove_notes_of_rules(&exchange);
     let running = agent.start();
-    let bid = || agent.ask("PUT /v1/rounds/0/bids/offers/0/0", OFFER).0;
+    let bid = || agent.ask("PUT /v1/rounds/3/bids/offers/0/0", OFFER).0;
     assert_eq!(bid(), 409);
     assert_eq!(standing_bids(&agent), 0);
     assert_eq!(agent.ask("POST /v1/successor/accept", ACCEPTANCE).0, 409);

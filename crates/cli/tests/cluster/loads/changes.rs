@@ -5,55 +5,8 @@ use crate::{Expect, Turn, agent::Agent, bulkhead};
 use serde_json::{Value as Json, json};
 use std::{
     fs,
-    path::Path,
     time::{Duration, UNIX_EPOCH},
 };
-
-#[test]
-fn accepting_a_successor_takes_the_next_rounds_postings_back() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let other = market.back_up("other");
-    let _running = market.shipper.start();
-    assert_eq!(market.add(1, "last_round=9").0, 200);
-    await_saved(&market.shipper, 1, 1);
-    market.accept_successor();
-    let load = market.shipper.ask("GET /v1/loads/1", "").1;
-    assert_eq!(load["cancel_requested"], true);
-    assert_cancelled_unlisted(&market, &other);
-}
-
-#[test]
-fn a_folder_that_is_moved_to_a_successor_cancels_its_loads() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let other = market.back_up("other");
-    let running = market.shipper.start();
-    assert_eq!(market.add(1, "last_round=9").0, 200);
-    await_saved(&market.shipper, 1, 1);
-    drop(running);
-    market.name_successor();
-    let init = "bidder {} init --deployment lane-2 --cluster {}";
-    bulkhead(
-        init,
-        &[&market.shipper.home, &market.cluster.join("cluster.toml")],
-    )
-    .succeeds();
-    let _running = market.shipper.start();
-    assert_cancelled_unlisted(&market, &other);
-}
-
-/// `other` is a folder that has stayed with the old version.
-fn assert_cancelled_unlisted(market: &Market, other: &Path) {
-    let postings = || bulkhead("bidder {} --round 1 postings", &[&other]).succeeds();
-    let is_withdrawn = (0..300).any(|_| {
-        let posting: Json = postings().parse().unwrap();
-        posting["withdrawn"] == true && posting["status"] == "saved"
-    });
-    assert!(is_withdrawn);
-    market.clear(0..1);
-    market.await_states(&["cancelled"]);
-}
 
 #[test]
 fn a_revoked_shippers_loads_end() {

@@ -119,19 +119,16 @@ fn a_new_version_of_the_rule_does_not_free_a_reference() {
     let _turn = Turn::take();
     let market = Market::open();
     market.end_three_loads();
+    market.begin_successor();
+    let open = market.carrier.until("/v1/status", |_| true)["window"]["round"]
+        .as_u64()
+        .unwrap();
+    market.clear(open..open + 2);
     market.shipper.lose_folder();
-    let running = market.shipper.start();
-    market.accept_successor();
-    assert_knows_their_ends(&market, 1);
-
-    drop(running);
-    market.shipper.lose_folder();
-    let mut init = market.by_command("init --deployment lane-2 --cluster");
-    init.arg(market.cluster.join("cluster.toml")).succeeds();
-    assert_command_knows_their_ends(&market, 1);
+    assert_command_knows_their_ends(&market, open + 3);
     market.shipper.lose_folder();
     let _running = market.shipper.start();
-    assert_knows_their_ends(&market, 1);
+    assert_knows_their_ends(&market, open + 3);
 }
 
 #[test]
@@ -233,39 +230,6 @@ fn another_folder_knows_of_a_load_that_expired_without_ever_running() {
 }
 
 #[test]
-fn a_load_that_is_cancelled_under_one_version_does_not_run_under_another() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let first = market.back_up("first");
-    let running = market.shipper.start();
-    market.accept_successor();
-    for reference in [1, 2] {
-        assert_eq!(market.add(reference, "first_round=2&last_round=9").0, 200);
-    }
-    drop(running);
-    let second = market.back_up("second");
-
-    let running = market.restore(&first);
-    assert_eq!(market.add(1, "first_round=2&last_round=9").0, 200);
-    assert_eq!(market.cancel(1), 202);
-    market.await_withdrawals(1, 1);
-    market.list(1, &[]);
-    market.await_states(&["cancelled"]);
-    drop(running);
-
-    market.admin("close lane-2").succeeds();
-    let _running = market.restore(&second);
-    let has = |all: &Json, reference: u64| {
-        let mut all = all.as_array().unwrap().iter();
-        all.any(|it| it["reference"] == reference && it["withdrawn"] == false)
-    };
-    let posted = market
-        .shipper
-        .until("/v1/rounds/2/postings", |all| has(all, 2));
-    assert!(!has(&posted, 1), "a cancelled load is posted");
-}
-
-#[test]
 fn a_file_of_unsold_loads_that_is_sent_twice_across_a_close_runs_once() {
     let _turn = Turn::take();
     let market = Market::open();
@@ -282,62 +246,6 @@ fn a_file_of_unsold_loads_that_is_sent_twice_across_a_close_runs_once() {
         post(&market.shipper, 4, "3?repost=true&reaward=true")[0],
         200
     );
-}
-
-/// Load 1 waits under a successor, while another folder posts 1 mile as its reference under the old version.
-fn state_after_an_old_auction(market: &Market, load: &str, is_won: bool) -> Json {
-    let other = Agent::at(market.back_up("other"));
-    let _running = [market.shipper.start(), other.start()];
-    let shipper = &market.shipper;
-    shipper.until("/v1/successor", |_| true);
-    let acceptance = r#"{"deployment": "lane-2"}"#;
-    assert_eq!(shipper.ask("POST /v1/successor/accept", acceptance).0, 200);
-    assert_eq!(
-        shipper
-            .upload("POST /v1/loads?first_round=2&last_round=9", load)
-            .0,
-        200
-    );
-    let posting =
-        r#"{"parameters": {"miles": 1}, "inputs": {"terms": {"reserve": 600, "max_transit": 48}}}"#;
-    assert_eq!(other.ask("PUT /v1/rounds/1/postings/1", posting).0, 200);
-    market.clear(0..1);
-    if is_won {
-        market.bid(1, 1);
-    }
-    market.clear(1..2);
-    market.admin("close lane-2").succeeds();
-    let is_posted = || shipper.ask("GET /v1/rounds/2/postings", "").1[0].is_object();
-    shipper.until("/v1/loads/1", |it| it["state"] != "waiting" || is_posted())["state"].clone()
-}
-
-#[test]
-fn a_load_is_held_if_its_reference_has_run_with_other_terms_under_the_old_version() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    market.name_successor();
-    let load = "reference,miles,terms.reserve,terms.max_transit\n1,1,900,48\n";
-    assert_eq!(state_after_an_old_auction(&market, load, false), "held");
-}
-
-#[test]
-fn a_load_takes_no_award_whose_parameters_cannot_be_compared_with_its_own() {
-    let _turn = Turn::take();
-    let market = Market::open();
-    let source = fs::read_to_string(crate::example("lane")).unwrap();
-    let rule = market.folder.path().join("lane.bh");
-    fs::write(
-        &rule,
-        source.replace("miles: u16)", "miles: u16, weight: u16)"),
-    )
-    .unwrap();
-    market
-        .admin("deploy --any-network --name lane-2")
-        .arg(rule)
-        .succeeds();
-    market.admin("succeed lane lane-2").succeeds();
-    let load = "reference,miles,weight,terms.reserve,terms.max_transit\n1,900,40,900,48\n";
-    assert_eq!(state_after_an_old_auction(&market, load, true), "unknown");
 }
 
 #[test]

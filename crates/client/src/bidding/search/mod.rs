@@ -304,6 +304,12 @@ impl World {
     }
 }
 
+static RULE: std::sync::LazyLock<Arc<crate::rule_versions::Rule>> =
+    std::sync::LazyLock::new(|| {
+        let ledger = bulkhead_protocol::fixtures::ledger(1);
+        crate::rule_versions::Rule::new(ledger.deployments()[0].program.clone())
+    });
+
 fn post(first_call: Option<CallId>) -> Call {
     let post = PostDraft {
         reference: 7,
@@ -314,6 +320,7 @@ fn post(first_call: Option<CallId>) -> Call {
     Call::Submit(Arc::new(Submission {
         mark: None,
         window: WINDOW,
+        rule: RULE.clone(),
         strict_quota: None,
         naming: None,
         first_call,

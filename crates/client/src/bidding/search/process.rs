@@ -71,7 +71,8 @@ impl Process {
             schedule: Schedule::BY_HAND,
             moves: Default::default(),
             last_round: None,
-            successor: None,
+            offer: None,
+            rules: bulkhead_protocol::rules::RulePlan::new(&super::RULE.program),
         };
         let inputs = vec![
             Input::Recall(WINDOW.round, records),

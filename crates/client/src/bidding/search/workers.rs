@@ -54,19 +54,16 @@ impl Workers {
     }
 
     pub fn identity(&self) -> Identity {
+        let shards = crate::known_shards::KnownShards::default();
+        shards.believe_rules(self.ledger.deployments()[0].rules().versions());
         Identity {
-            shards: Default::default(),
+            shards: shards.into(),
             key: bidder_key(PARTY),
             former_keys: Vec::new(),
             former_secrets: Vec::new(),
             party: PARTY,
             deployment: WINDOW.deployment,
-            program: self
-                .ledger
-                .deployment(WINDOW.deployment)
-                .unwrap()
-                .program
-                .clone(),
+            first_shards: 1,
             roster: self.ledger.roster().clone().into(),
         }
     }

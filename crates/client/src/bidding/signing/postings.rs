@@ -2,7 +2,6 @@
 
 use super::signer::{Signer, Value};
 use crate::{
-    Post,
     bidding::{context::Rejection, names::Versioned},
     sheet::Origin,
 };
@@ -46,10 +45,7 @@ pub(in crate::bidding) fn give_versions(
                     .register
                     .highest_posting_version(window, post.reference)
             });
-        // A lower version would be saved, and never count.
-        if *highest == Post::TRANSFER_VERSION && post.version != Some(*highest) {
-            return Err(Rejection::of([index], Post::TRANSFERRED));
-        }
+
         let mut version = post.version;
         if version.is_none() {
             let signed = signer.register.of(window).postings(post.reference).iter();

@@ -49,6 +49,8 @@ pub(in crate::bidding) struct Signing {
 /// Makes the sheets of one request.
 pub(in crate::bidding) struct Signer<'a> {
     pub me: &'a Identity,
+    /// The version of the rule that the request was made for.
+    pub program: &'a bulkhead_protocol::motion::Program,
     pub register: &'a Register,
     pub random: &'a mut Rng,
     /// The version after which our range begins.
@@ -83,7 +85,7 @@ impl Signer<'_> {
     /// has such an entry in the header.
     pub(super) fn rows_max<Entry>(&self) -> usize {
         let mut heaviest = 0;
-        for input in &self.me.program.form.inputs {
+        for input in &self.program.form.inputs {
             heaviest = heaviest.max(input.plaintext_bytes + input.ciphertext_bytes);
         }
         (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Entry>())).max(1)
@@ -97,7 +99,7 @@ impl Signer<'_> {
     /// One without rows.
     pub(super) fn header(&mut self, window: Window, epoch: SeedEpoch) -> Header {
         Header {
-            program: self.me.program.hash,
+            program: self.program.hash,
             epoch,
             shard: self.me.shard(window),
             party: self.me.party,

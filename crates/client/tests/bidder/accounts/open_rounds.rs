@@ -379,6 +379,7 @@ fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
             slots: 1,
             postings: 1,
             borrows: true,
+            is_default: false,
         };
         let (code, mut record) = open_account_with(&exchange, quota).await;
         let (thief, _) = start(&exchange, "phone", &record).await.unwrap();

@@ -6,12 +6,11 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub(super) use numbers::ChosenNumbers;
 pub(super) use store::Accounts;
 
 use super::{
-    Deployment, Ledger, Line, Registrar, Rejection, is_next, line::LINES_SINCE,
-    registrar::NO_REGISTRAR, require, require_now,
+    Deployment, Ledger, Registrar, Rejection, is_next, registrar::NO_REGISTRAR, require,
+    require_now,
 };
 use crate::{
     account::{
@@ -40,9 +39,6 @@ const KEY_IN_USE: &str = "a key belongs to another account or party";
 
 impl Ledger {
     pub(super) fn allows_account_entry(&self, entry: &AccountEntry) -> Result<(), Rejection> {
-        if self.has_lines() {
-            self.require_true_adoptions(entry)?;
-        }
         self.require_present_codes(entry)?;
         match entry {
             AccountEntry::Declared(declaration) => self.allows_own_change(declaration),
@@ -83,22 +79,6 @@ impl Ledger {
             require(record.keys != old.keys, "a new code takes new working keys")?;
         }
         Ok(())
-    }
-
-    /// Whether an entry that the ledger allows would do the same under the rules for a [`Line`].
-    /// Gateways pass on no other, which protects a cluster whose protocol is yet to be raised.
-    pub fn allows_as_in_a_line(&self, entry: &AccountEntry) -> Result<(), Rejection> {
-        self.require_true_adoptions(entry)?;
-        let acceptance = match entry {
-            AccountEntry::Accepted(acceptance) if !self.has_lines() => acceptance,
-            _ => return Ok(()),
-        };
-        let mut raised = self.clone();
-        raised.state.releases.raise_protocol(LINES_SINCE);
-        require_now(
-            raised.admissions_by(acceptance)?.0 == self.admissions_by(acceptance)?.0,
-            "under protocol 12 the account would get a wrong number; accept it again once the operators have finished their upgrade",
-        )
     }
 
     /// The administrators may have approved a motion before one of its keys was stolen.
@@ -215,11 +195,6 @@ impl Ledger {
         let mut registrar = deployment.registrar.clone();
         let mut bidders = Vec::new();
         let mut claimed = BTreeSet::new();
-        let line = if self.has_lines() {
-            Line::of(self.deployments(), &[deployment.id])
-        } else {
-            Line::of_only(deployment)
-        };
         for declaration in &acceptance.declarations {
             let adopted = self.allows_application(deployment, declaration)?;
             let record = &declaration.record;
@@ -228,23 +203,12 @@ impl Ledger {
             require(keys.all(|key| claimed.insert(key)), KEY_IN_USE)?;
             let newcomers = &record.keys[usize::from(adopted.is_some())..];
             let keys = Vec::from_iter(record.keys.iter().map(|it| it.key).chain(adopted));
-            let number = if self.has_lines() {
-                self.number_of_applicant(&line, deployment, newcomers, &bidders)
-                    .or_else(|| numbers::number_left_to_registrar(&line, deployment, &keys))
-            } else {
-                registrar.number_in_range(deployment, newcomers)
-            };
-            let admitted = registrar.spend(deployment, &line, newcomers, number)?;
-            if self.has_lines() {
-                require(
-                    number.is_none_or(|number| admitted.iter().all(|it| it.party.number == number)),
-                    "another party has the account's number in that role",
-                )?;
-                if admitted.is_empty() {
-                    require_a_party(&line, deployment, &keys)?;
-                }
-                numbers::require_one_number(deployment, &keys, &admitted)?;
+            let number = self.number_of_applicant(deployment, &keys, &bidders);
+            let admitted = registrar.spend(self, deployment, newcomers, number)?;
+            if admitted.is_empty() {
+                require_a_party(deployment, &keys)?;
             }
+            numbers::require_one_number(deployment, &keys, &admitted)?;
             bidders.extend(admitted);
         }
         deployment.allows_admitting(&bidders)?;
@@ -260,7 +224,7 @@ impl Ledger {
         let new = &declaration.record;
         let application = declaration.application.as_ref();
         let application = application
-            .filter(|it| it.deployment == deployment.program.name)
+            .filter(|it| deployment.has_name(&it.deployment))
             .ok_or(Rejection::Invalid(
                 "the application is not for this deployment",
             ))?;
@@ -292,8 +256,7 @@ impl Ledger {
                 "only a new account can take over a bare key",
             )?;
             require(
-                new.profile.is_same_company(&old.profile)
-                    || self.is_version_of(account.home, deployment.id),
+                new.profile.is_same_company(&old.profile) || account.home == deployment.id,
                 "only the registrar of the account's first deployment can change its company",
             )?;
             return Ok(None);
@@ -312,19 +275,13 @@ impl Ledger {
         Ok(application.adopts)
     }
 
-    /// Whether a deployment is `first`, or one of its successors.
-    fn is_version_of(&self, first: DeploymentId, wanted: DeploymentId) -> bool {
-        let next = |id: &DeploymentId| Some(self.deployment(*id)?.successor()?.id);
-        std::iter::successors(Some(first), next).any(|id| id == wanted)
-    }
-
     pub(super) fn add_account_entry(&mut self, entry: &AccountEntry) {
         let mut accepted_in = None;
         if let AccountEntry::Accepted(acceptance) = entry
             && let Ok((bidders, registrar)) = self.admissions_by(acceptance)
         {
             let deployment = &mut self.state.deployments[acceptance.deployment as usize];
-            deployment.admit(&bidders);
+            deployment.admit(&bidders, Some(registrar.next_number.saturating_sub(1)));
             deployment.registrar = registrar;
             accepted_in = Some(deployment.id);
         }
@@ -350,7 +307,7 @@ impl Ledger {
             if old != working.key
                 && let Ok(key) = PublicKey::from_bytes(&working.key)
             {
-                // A thief would otherwise live on in another rule, or in this one's next version.
+                // A thief would otherwise live on in another deployment.
                 for deployment in &mut self.state.deployments {
                     deployment.replace_key(&old, &key, self.state.height);
                 }
@@ -365,19 +322,15 @@ impl Ledger {
 }
 
 /// An application that admits nobody is for an account that can bid in the deployment already.
-fn require_a_party(
-    line: &Line,
-    deployment: &Deployment,
-    keys: &[KeyBytes],
-) -> Result<(), Rejection> {
+fn require_a_party(deployment: &Deployment, keys: &[KeyBytes]) -> Result<(), Rejection> {
     let members = &deployment.admissions;
     let mut parties = keys.iter().filter_map(|key| members.with_key_bytes(key));
     if parties.any(|party| !deployment.is_revoked(party)) {
         return Ok(());
     }
     require(
-        keys.iter().all(|key| line.revoked_in(key).is_none()),
-        "the account is revoked in a version of the rule",
+        keys.iter().all(|key| members.with_key_bytes(key).is_none()),
+        "the account is revoked",
     )?;
     Err(Rejection::NotNow(
         "the registrar may admit none of the account's roles",

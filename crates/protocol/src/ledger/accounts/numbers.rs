@@ -1,313 +1,69 @@
-//! One number for each account, in all its roles and in all versions of a rule: rule AC8 of
+//! One number for each account, in all its roles and deployments: rule AC8 of
 //! `docs/protocol/governance.md`. Rules rely on it to keep a broker off its own load.
 
-use super::store::{Accounts, KeyUse};
 use crate::{
-    account::{AccountEntry, AccountRecord, FIRST_NUMBER, KeyBytes, WorkingKey},
-    ledger::{Deployment, Ledger, Line, Rejection, require, require_now},
-    motion::{Bidder, Change},
+    account::KeyBytes,
+    ledger::{Deployment, Ledger, Rejection, require_now},
+    motion::Bidder,
 };
-use bulkhead_primitives::{DeploymentId, Party};
-use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
-
-/// The parties of a succession that must have one number.
-struct Mover {
-    /// Their account's. A party whose number the administrators chose has none.
-    keys: Vec<WorkingKey>,
-    /// Their places among the motion's bidders, the account's oldest role first.
-    places: Vec<usize>,
-}
-
-/// What a mover's parties have in common.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Bond {
-    /// An account's last key, or that of a party that goes alone.
-    Key(KeyBytes),
-    /// The administrators chose it, and may have given it to one owner in several roles.
-    Number(u32),
-}
-
-/// The numbers under which administrators have admitted keys of accounts, each with the account's name.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::ledger) struct ChosenNumbers(Arc<BTreeSet<(DeploymentId, KeyBytes, u32)>>);
-
-impl Accounts {
-    /// Whether this party has the number under which its account took over a bare key.
-    fn is_adopted(line: &Line, record: &AccountRecord, key: &KeyBytes, party: Party) -> bool {
-        line.versions().any(|version| {
-            let there = version.admissions.with_key_bytes(key);
-            let namesake = there.filter(|it| it.number == party.number);
-            // Any other change of key adds a secret to the keyring, so no record can feign this.
-            namesake
-                .and_then(|it| version.admission(it))
-                .is_some_and(|it| it.former_keys.len() > record.keyring.earlier_secrets.len())
-        })
-    }
-
-    /// A version's parties from this number on that a registrar of its line has numbered.
-    pub(in crate::ledger) fn given_from(
-        &self,
-        chosen: &ChosenNumbers,
-        deployments: &[Deployment],
-        version: &Deployment,
-        first: u32,
-    ) -> Vec<Party> {
-        let line = Line::of(deployments, &[version.id]);
-        let mut parties =
-            version.parties_numbered(first..line.end_of_given_numbers().unwrap_or(first));
-        parties.retain(|&party| {
-            let Some(key) = version.admission(party).map(|it| it.key.to_bytes()) else {
-                return false;
-            };
-            let record = self
-                .with_key(&key, KeyUse::Working)
-                .and_then(|it| it.record());
-            record.is_some_and(|record| {
-                let is_chosen = |it: &Deployment| {
-                    chosen
-                        .0
-                        .contains(&(it.id, record.recovery_key, party.number))
-                };
-                !Self::is_adopted(&line, &record, &key, party) && !line.versions().any(is_chosen)
-            })
-        });
-        parties
-    }
-}
+use std::collections::BTreeSet;
 
 impl Ledger {
-    /// For a change that is about to be enacted.
-    pub(in crate::ledger) fn note_chosen_numbers(&mut self, change: &Change) {
-        let (
-            Change::Admit {
-                deployment,
-                bidders,
-            },
-            true,
-        ) = (change, self.has_lines())
-        else {
-            return;
-        };
-        let line = Line::of(self.deployments(), &[*deployment]);
-        let mut chosen = Vec::new();
-        for Bidder { party, key, .. } in bidders {
-            let Some((_, record)) = self.account_with(&key.to_bytes(), KeyUse::Working) else {
-                continue;
-            };
-            // A number that a registrar gave stays the registrar's in a further role or version.
-            let is_own = |version: &Deployment| {
-                let mut parties = record
-                    .keys
-                    .iter()
-                    .filter_map(|it| version.admissions.with_key_bytes(&it.key));
-                parties.any(|it| it.number == party.number)
-            };
-            if !line.versions().any(is_own) {
-                chosen.push((*deployment, record.recovery_key, party.number));
+    /// The lowest from this one on that no party has ever had, in any role or deployment.
+    pub fn first_unused_number(&self, mut number: u32) -> u32 {
+        loop {
+            let before = number;
+            for deployment in self.deployments() {
+                number = deployment.admissions.first_unused_number(number);
+            }
+            if number == before {
+                return number;
             }
         }
-        if !chosen.is_empty() {
-            Arc::make_mut(&mut self.state.additions.chosen_numbers.0).extend(chosen);
-        }
     }
 
-    /// The keys of the account whose number this party has. `None` if the administrators chose the
-    /// number: in another role it may then be meant for somebody else, and have outputs or state.
-    fn number_holder(
-        &self,
-        line: &Line,
-        version: &Deployment,
-        party: Party,
-    ) -> Option<Vec<WorkingKey>> {
-        let key = version.admission(party)?.key.to_bytes();
-        let (account, record) = self.account_with(&key, KeyUse::Working)?;
-        if Accounts::is_adopted(line, &record, &key, party) {
-            return None;
-        }
-        let mut mandates = line.versions().flat_map(|it| &it.registrar.mandate);
-        if mandates.any(|it| party.number >= it.first_number) {
-            return Some(record.keys);
-        }
-        if record.keyring.adopted_seed.is_some() && record.keys.first()?.key == key {
-            return None;
-        }
-        // The ledger forgets the first number of a registrar that has been replaced.
-        let is_at_home = line.versions().any(|it| it.id == account.home);
-        (is_at_home || party.number >= FIRST_NUMBER).then_some(record.keys)
-    }
-
-    /// Only its record shows that an account has taken over a bare key. If it could deny that, it
-    /// would get the administrators' number in another role, with whatever was output to that.
-    pub(super) fn require_true_adoptions(&self, entry: &AccountEntry) -> Result<(), Rejection> {
-        for declaration in entry.declarations() {
-            let record = &declaration.record;
-            let has_adopted = match self.account_with(&record.recovery_key, KeyUse::Recovery) {
-                Some((_, old)) => old.keyring.adopted_seed.is_some(),
-                None => declaration.application.iter().any(|it| it.adopts.is_some()),
-            };
-            require(
-                !has_adopted || record.keyring.adopted_seed.is_some(),
-                "the keyring must have the key that the account has taken over",
-            )?;
-        }
-        Ok(())
-    }
-
-    /// The number of the account with these keys in one version.
-    fn number_in(&self, line: &Line, version: &Deployment, keys: &[WorkingKey]) -> Option<u32> {
-        let members = &version.admissions;
-        let mut parties = keys.iter().filter_map(|it| members.with_key_bytes(&it.key));
-        let party = parties.find(|it| self.number_holder(line, version, *it).is_some())?;
-        Some(party.number)
-    }
-
-    /// The number under which an applicant is known already. `batch` is admitted along with it.
+    /// The number under which the applicant with these keys is known already. `batch` is admitted along with it.
     pub(super) fn number_of_applicant(
         &self,
-        line: &Line,
         deployment: &Deployment,
-        keys: &[WorkingKey],
+        keys: &[KeyBytes],
         batch: &[Bidder],
     ) -> Option<u32> {
-        // Two versions may have given out one number before they were linked.
-        let is_free = |number: &u32| {
-            deployment.admissions.with_number(*number).next().is_none()
+        if let Some(number) = registered_number(deployment, keys) {
+            return Some(number);
+        }
+        let members = &deployment.admissions;
+        let first_number = deployment.registrar.mandate.as_ref()?.first_number;
+        let is_for_it = |number: &u32| {
+            let mut namesakes = members
+                .with_number(*number)
+                .filter_map(|it| members.get(it));
+            // A lower one may be meant for somebody else, and have outputs or state.
+            *number >= first_number
+                && namesakes.all(|it| keys.contains(&it.key.to_bytes()))
                 && batch.iter().all(|it| it.party.number != *number)
         };
-        let number_in = |version| self.number_in(line, version, keys);
-        number_in(deployment).or_else(|| line.versions().filter_map(number_in).find(is_free))
-    }
-
-    /// The number under which each of these parties of `old` can go on in `new`. That is the one
-    /// which it is given with, unless that is another's there, or its account has another.
-    /// `None` if its account has a number there that is another party's in this role.
-    /// Those that `follows_namesakes` picks go on sharing a number that the administrators gave them.
-    pub fn numbers_in_successor(
-        &self,
-        old: &Deployment,
-        new: &Deployment,
-        bidders: &[Bidder],
-        follows_namesakes: impl Fn(Party) -> bool,
-    ) -> Vec<Option<u32>> {
-        let line = Line::of(self.deployments(), &[old.id, new.id]);
-        let names = BTreeSet::from_iter(bidders.iter().map(|it| it.party));
-        let is_vacant = |place: usize, number| {
-            let own = bidders[place].party;
-            let party = Party { number, ..own };
-            new.admission(party).is_none() && (party == own || !names.contains(&party))
-        };
-        let is_an_accounts = |number| {
-            let mut parties = new.admissions.with_number(number);
-            parties.any(|party| self.number_holder(&line, new, party).is_some())
-        };
-
-        let mut numbers = vec![None; bidders.len()];
-        let mut of_accounts = BTreeSet::new();
-        let mut next_new = line.end_of_given_numbers().unwrap_or(FIRST_NUMBER);
-        for Mover { keys, places } in self.movers(&line, old, bidders, follows_namesakes) {
-            let is_free = |&number: &u32| {
-                let is_shared = is_an_accounts(number) || of_accounts.contains(&number);
-                places.iter().all(|it| is_vacant(*it, number)) && (keys.is_empty() || !is_shared)
-            };
-            let mut own = places.iter().map(|place| bidders[*place].party.number);
-            let kept = self.number_in(&line, new, &keys).or(own.find(is_free));
-            let number = kept.unwrap_or_else(|| line.first_unused_number(next_new));
-            if kept.is_none() {
-                next_new = number.saturating_add(1);
-            }
-            if !keys.is_empty() {
-                of_accounts.insert(number);
-            }
-            for place in places {
-                numbers[place] = is_vacant(place, number).then_some(number);
-            }
-        }
-        numbers
-    }
-
-    /// In the order of their first bidders.
-    fn movers(
-        &self,
-        line: &Line,
-        old: &Deployment,
-        bidders: &[Bidder],
-        follows_namesakes: impl Fn(Party) -> bool,
-    ) -> Vec<Mover> {
-        let mut by_bond = BTreeMap::new();
-        for (place, Bidder { party, key, .. }) in bidders.iter().enumerate() {
-            let number = old.party_with_key(key).unwrap_or(*party).number;
-            // An adopted party goes with the further roles that its account has under that number.
-            let namesakes = old.admissions.with_number(number);
-            let mut holders = namesakes.filter_map(|it| self.number_holder(line, old, it));
-            let holder = holders.find(|keys| keys.iter().any(|it| it.key == key.to_bytes()));
-            let keys = holder.unwrap_or_default();
-            let bond = match keys.last() {
-                Some(last) => Bond::Key(last.key),
-                None if follows_namesakes(*party) => Bond::Number(number),
-                None => Bond::Key(key.to_bytes()),
-            };
-            let places = Vec::new();
-            by_bond
-                .entry(bond)
-                .or_insert(Mover { keys, places })
-                .places
-                .push(place);
-        }
-        let mut movers = Vec::from_iter(by_bond.into_values());
-        movers.sort_by_key(|it| it.places[0]);
-        for Mover { keys, places } in &mut movers {
-            let key_at = |place: usize| bidders[place].key.to_bytes();
-            places.sort_by_key(|place| keys.iter().position(|it| it.key == key_at(*place)));
-        }
-        movers
-    }
-
-    /// A registrar may have given out a number since the administrators approved a succession.
-    pub(in crate::ledger) fn allows_numbers(
-        &self,
-        old: &Deployment,
-        new: &Deployment,
-        bidders: &[Bidder],
-    ) -> Result<(), Rejection> {
-        let named = bidders.iter().map(|it| Some(it.party.number));
-        require_now(
-            named.eq(self.numbers_in_successor(old, new, bidders, |_| false)),
-            "an account would have two numbers, or share one with another",
-        )
+        let chosen = keys.iter().filter_map(|it| members.with_key_bytes(it));
+        let others = self.deployments().iter();
+        let elsewhere = others.filter_map(|it| registered_number(it, keys));
+        chosen.map(|it| it.number).chain(elsewhere).find(is_for_it)
     }
 }
 
-/// The number that the administrators chose for a party with one of these keys, if they have left it to the
-/// registrar since, and nobody else has had it.
-pub(super) fn number_left_to_registrar(
-    line: &Line,
-    deployment: &Deployment,
-    keys: &[KeyBytes],
-) -> Option<u32> {
-    let number = keys
-        .iter()
-        .find_map(|it| deployment.admissions.with_key_bytes(it))?
-        .number;
-    // In another role, a lower one may be meant for somebody else, and have outputs or state.
-    if number < deployment.registrar.mandate.as_ref()?.first_number {
-        return None;
-    }
-    let is_only_ours = |version: &Deployment| {
-        let mut namesakes = version
-            .admissions
-            .with_number(number)
-            .filter_map(|it| version.admission(it));
-        namesakes.all(|it| keys.contains(&it.key.to_bytes()))
-    };
-    line.versions().all(is_only_ours).then_some(number)
+/// The number that a deployment's registrar has given to one of these keys.
+fn registered_number(deployment: &Deployment, keys: &[KeyBytes]) -> Option<u32> {
+    let members = &deployment.admissions;
+    let mut parties = keys.iter().filter_map(|it| members.with_key_bytes(it));
+    let party = parties.find(|it| {
+        members
+            .get(*it)
+            .is_some_and(|it| it.registered_at.is_some())
+    })?;
+    Some(party.number)
 }
 
-/// Any other number that the administrators chose is not the registrar's to give in a further role. With
-/// another number the account could win its own load, so it gets none.
+/// A number that the administrators chose, and did not leave to the registrar, is not its to give in a further
+/// role. With another number the account could win its own load, so it gets none.
 pub(super) fn require_one_number(
     deployment: &Deployment,
     keys: &[KeyBytes],

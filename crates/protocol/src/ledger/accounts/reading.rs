@@ -56,7 +56,12 @@ impl Ledger {
                 };
                 let admission = deployment.admission(party)?;
                 memberships.push(Membership {
-                    deployment: deployment.program.name.clone(),
+                    deployment: deployment.name().to_owned(),
+                    later_names: deployment
+                        .programs()
+                        .skip(1)
+                        .map(|it| it.name.clone())
+                        .collect(),
                     role: working.role.clone(),
                     party,
                     first_round: admission.first_round_of_key(),
@@ -77,7 +82,7 @@ impl Ledger {
             let party = deployment.admissions.with_key_bytes(key)?;
             deployment
                 .is_revoked(party)
-                .then(|| (deployment.program.name.clone(), party))
+                .then(|| (deployment.name().to_owned(), party))
         };
         self.deployments().iter().filter_map(revoked).collect()
     }

@@ -1,6 +1,7 @@
 mod later_keys;
-mod lines;
+
 mod new_codes;
+mod numbers;
 
 use super::*;
 use crate::{
@@ -416,14 +417,11 @@ fn an_adopted_party_gets_no_second_number_for_a_further_role() {
 }
 
 #[test]
-fn an_account_cannot_deny_its_adoption_and_so_take_its_number_in_another_role() {
+fn an_account_that_denies_its_adoption_does_not_get_its_number_in_another_role() {
     let mut ledger = with_registrar();
-    raise_protocol(&mut ledger);
     let mut owner = Owner::new("Acme", &["carrier"]);
     owner.adopts = Some(bidder_key(party(0)));
-    assert_refused(owner.join(&mut ledger), "has taken over");
-    let denial = owner.next();
-    owner.adopted_seed = Some([0; 32]);
-    owner.join(&mut ledger).unwrap();
-    assert_refused(denial.change(&mut ledger), "has taken over");
+    assert_eq!(owner.join(&mut ledger), Ok(vec![party(0)]));
+    let broker = Owner::new("Acme", &["carrier", "shipper"]).next();
+    assert_refused(broker.join(&mut ledger), "two numbers");
 }

@@ -26,7 +26,7 @@ impl Ledger {
         }
         let deployment = &mut self.state.deployments[windows.start.deployment as usize];
         deployment.cut(&windows);
-        let stages = deployment.program.form.stages;
+        let stages = &deployment.rules().clone();
         let mut window = windows.start;
         while window < windows.end {
             let fact = self.fact_of_cut(window);
@@ -67,7 +67,7 @@ impl Deployment {
         for round in first.round..windows.end.round {
             let last = Window {
                 round,
-                stage: self.program.form.stages - 1,
+                stage: self.rules().of(round).stages - 1,
                 ..first
             };
             for index in self.sharding(round + 1).count()..self.sharding(round).count() {

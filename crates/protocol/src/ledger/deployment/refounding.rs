@@ -103,7 +103,7 @@ impl Deployment {
         self.seals.retain(|shard, _| shard.window < first);
         self.party_seals.retain(|shard, _| shard.window < first);
         self.continuations.clear();
-        let last_kept = first.previous(self.program.form.stages);
+        let last_kept = first.previous(self.rules());
         self.vouched.retain(|_, window| {
             *window = last_kept.unwrap_or(first).min(*window);
             last_kept.is_some()
@@ -238,6 +238,7 @@ impl Deployment {
                 quotas: carried.quotas,
                 since: carried.since,
                 until_round: carried.until_round,
+                registered_at: None,
             };
             new.admissions.insert(party, admission);
         }

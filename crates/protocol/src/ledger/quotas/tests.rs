@@ -14,6 +14,7 @@ const SMALL: Quota = Quota {
     slots: 1,
     postings: 0,
     borrows: false,
+    is_default: false,
 };
 
 fn enact(ledger: &mut Ledger, change: Change) -> Result<(), Rejection> {
@@ -87,6 +88,7 @@ fn quotas_never_add_up_to_more_than_the_capacity() {
         slots: 1,
         postings: 0,
         borrows: false,
+        is_default: false,
     };
     assert!(
         enact(

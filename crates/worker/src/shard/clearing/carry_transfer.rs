@@ -147,7 +147,8 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
         return None;
     }
 
-    let engine = server.clearing.engine.as_ref().ok()?;
+    let rule = server.rule_of(shard.window.round).await;
+    let engine = rule.engine.as_ref().ok()?;
     let mut found = Vec::new();
     for digest in page_digests {
         link.sender.send(codec::encode(&true));
@@ -181,15 +182,11 @@ impl ShardServer {
         mut link: Link,
     ) -> Option<()> {
         let host = &self.worker.host;
-        let stages = self.program.form.stages;
         let view = self.worker.view();
         let deployment = view.deployment(self.deployment);
-        if self
-            .clearing
-            .engine
-            .as_ref()
-            .is_ok_and(|engine| !engine.has_state())
-            || window.stage != stages - 1
+        let form = &deployment.program_of(window.round).form;
+        if form.state_key.is_none()
+            || window.stage != form.stages - 1
             || window >= deployment.first_open()
         {
             return None;
@@ -197,7 +194,7 @@ impl ShardServer {
         // Only the next window needs a carry. But the reader may have to compute that window again,
         // long after our own shard's record of it is stored. Past the backlog it adopts a record,
         // so nobody can make us read old windows.
-        let is_needed = window.next(stages) >= deployment.first_in_backlog();
+        let is_needed = deployment.after(window) >= deployment.first_in_backlog();
         if !is_needed {
             return None;
         }

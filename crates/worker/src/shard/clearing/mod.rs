@@ -41,6 +41,7 @@ use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Time, Window, code
 use bulkhead_protocol::{
     circuits::{Circuits, Cost},
     ledger::WindowState,
+    motion::Program,
     record::Carry,
     results::{AuctionResult, ShardResult},
     seal::agreed_set_digest,
@@ -149,7 +150,7 @@ impl Clearing {
         let room_bytes = TABLE_BYTES_MIN.max(self.bytes_before_the_close() / 16);
         let overflow = self.host.spool(&SpoolBudget::new(0));
         let table = Table::new(
-            &server.program,
+            &live.rule.program,
             server.sharding(live.window),
             pads,
             room_bytes,
@@ -252,7 +253,7 @@ impl Clearing {
             seeds,
             shard: server.shard(*window),
             serial,
-            shape: server.program.shape,
+            shape: self.live.rule.program.shape,
             cursor,
             products_max: pool::products_max(self.bytes_before_the_close()),
             network: self.network(),
@@ -377,8 +378,8 @@ fn answer_sample(live: &WindowTask, engine: &Engine, table: &mut Table, request:
         .deployment(server.deployment)
         .overdrawn(live.window.round, table.bids_by_party());
     let bids = table.bids().iter().sum();
-    let streams = busy_streams(server, engine, auctions.len(), bids).into();
-    let batch_bytes = server.program.batch_bytes;
+    let streams = busy_streams(&live.rule.program, engine, auctions.len(), bids).into();
+    let batch_bytes = live.rule.program.batch_bytes;
     let bytes_a_bid = |bids| engine.bytes_a_bid(bids);
     let sample = table.sample(
         auctions,
@@ -409,6 +410,7 @@ async fn evaluate(
     let server = &live.server;
     let shard = agreed.shard;
     let mut auctions = listed(server, live.window).ok_or(CannotCompute::ListingForgotten)?;
+    let engine = &persistent::heir(server, engine, live.window).await?;
     let (carry_pads, mut dormant) = persistent::inherit(server, engine, live.window, &mut auctions)
         .await?
         .unzip();
@@ -423,7 +425,7 @@ async fn evaluate(
     // A view holds the seeds of every epoch, which must go when they are erased.
     drop(view);
 
-    let inputs = Digest::of("inputs", &(server.program.hash, agreement, &cursor));
+    let inputs = Digest::of("inputs", &(live.rule.program.hash, agreement, &cursor));
     let ready = computation.ready_ands();
     let made_ahead = computation.made_ands();
     let streams = computation
@@ -434,9 +436,9 @@ async fn evaluate(
         tracing::warn!(path = "party-overdrawn", %shard, ?party, "none of its bids stands");
     }
     let counted = table.counted();
-    let batch_bytes = server.program.batch_bytes;
+    let batch_bytes = live.rule.program.batch_bytes;
     let listed_auctions = auctions.len();
-    let busy = |bids| busy_streams(server, engine, listed_auctions, bids).into();
+    let busy = |bids| busy_streams(&live.rule.program, engine, listed_auctions, bids).into();
     let engine = &engine.for_shard(RoundSize {
         auctions: listed_auctions,
         bids: table.bids_by_party().values().sum::<u64>() as usize,
@@ -449,7 +451,7 @@ async fn evaluate(
         batch_bytes,
         |bids| engine.bytes_a_bid(bids),
     );
-    check_memory(server, engine, &lots)?;
+    check_memory(live, engine, &lots)?;
     let largest_bytes = lots
         .iter()
         .flatten()
@@ -526,7 +528,7 @@ async fn evaluate(
     // Every stream has finished, so these cover all that the window takes. Unused templates keep
     // their positions.
     cursor.positions.merge(&positions);
-    let next = server.shard(live.window.next(server.program.form.stages));
+    let next = server.shard(server.records.after(live.window));
     // Without a continuation, the next window founds a new stock.
     let continuation = if cursor.positions.has_room() {
         Some(Continuation {
@@ -548,10 +550,10 @@ async fn evaluate(
 }
 
 /// How many of the deployment's streams a window of this size takes. They are the first ones.
-pub fn busy_streams(server: &ShardServer, engine: &Engine, auctions: usize, bids: usize) -> u8 {
+pub fn busy_streams(program: &Program, engine: &Engine, auctions: usize, bids: usize) -> u8 {
     engine.busy_streams(
-        server.program.shape.streams(),
-        server.program.stream_bids_min,
+        program.shape.streams(),
+        program.stream_bids_min,
         auctions,
         bids,
     )
@@ -584,13 +586,13 @@ fn room_for_batches(server: &ShardServer, window: Window, memory_bytes: u64) -> 
 /// Fails if one auction alone may need more than the worker has. Trying it would put the other
 /// shards at risk.
 fn check_memory(
-    server: &ShardServer,
+    live: &WindowTask,
     engine: &Engine,
     lots: &[Vec<UnresolvedBatch>],
 ) -> Result<(), CannotCompute> {
     // The bound can be loose, so it is held against the worker only if it was held against the
     // bidders.
-    let Some(most_bids) = server.program.max_auction_bids else {
+    let Some(most_bids) = live.rule.program.max_auction_bids else {
         return Ok(());
     };
     let bids = lots
@@ -600,7 +602,7 @@ fn check_memory(
         .max()
         .unwrap_or(0)
         .min(most_bids);
-    let memory_bytes = server.worker.config.memory_bytes;
+    let memory_bytes = live.server.worker.config.memory_bytes;
     let estimate_bytes = bids.saturating_mul(engine.bytes_a_bid(bids));
     if estimate_bytes.saturating_mul(2) < memory_bytes {
         return Ok(());

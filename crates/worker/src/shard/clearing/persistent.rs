@@ -22,8 +22,26 @@ const SHARDS_AT_ONCE: usize = 8;
 pub enum Error {
     #[error("the ledger has forgotten the round's auctions")]
     ListingForgotten,
+    #[error("this release cannot run the version that has left the state: {0}")]
+    FormerVersion(String),
     #[error(transparent)]
     Carry(#[from] bulkhead_engine::Error),
+}
+
+/// The engine that can read what the window before has left. In a version's first window, that is state
+/// as the former version has laid it out.
+pub async fn heir(server: &ShardServer, engine: &Engine, window: Window) -> Result<Engine, Error> {
+    let variables = server.worker.view.read(|view| {
+        let deployment = view.deployment(server.deployment);
+        let is_first = window.stage == 0 && deployment.rules().begins_at(window.round);
+        is_first.then(|| deployment.state_kept_after(window.round - 1).to_vec())
+    });
+    let Some(variables) = variables.filter(|it| !it.is_empty()) else {
+        return Ok(engine.clone());
+    };
+    let former = server.rule_of(window.round - 1).await;
+    let former = former.engine.clone().map_err(Error::FormerVersion)?;
+    Ok(engine.inheriting(&former, &variables)?)
 }
 
 /// Fills in each auction's carry. Returns the pads that open it, and the state that waits here for
@@ -37,7 +55,12 @@ pub async fn inherit(
     let Some(previous) = server.previous(window) else {
         return Ok(None);
     };
-    if window.stage == 0 && !engine.has_state() {
+    let inherits_state = server
+        .worker
+        .view()
+        .deployment(server.deployment)
+        .inherits_state(window.round);
+    if window.stage == 0 && !(inherits_state && engine.has_state()) {
         return Ok(None);
     }
     let (listed, listed_keys) = listed_keys(server, engine, window)?;
@@ -47,6 +70,10 @@ pub async fn inherit(
         let announcement = server.archive.announcement(previous).await;
         let carries = &announcement.result_index.results.carry.0;
         own_carries.extend(carries.iter().map(|carry| carry.to_vec()));
+    }
+    // Where a group has held the state, its later auctions have left nothing. A new version may have no groups.
+    if window.stage == 0 {
+        own_carries.retain(|carry| !carry.is_empty());
     }
     let mut staying = Vec::new();
     for carry in engine.hand_out(own_carries, auctions)? {

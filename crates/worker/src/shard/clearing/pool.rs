@@ -163,11 +163,15 @@ pub fn note_use(live: &WindowTask, usage: Usage) {
         .clearing
         .demand
         .lock()
-        .get_mut(&live.window.stage)
+        .get_mut(&demand_key(live))
         && demand.loads.keys().next_back() == Some(&live.window.round)
     {
         demand.usage = usage;
     }
+}
+
+fn demand_key(live: &WindowTask) -> (u64, u8) {
+    (live.rule.first_round, live.window.stage)
 }
 
 fn report_traffic(live: &WindowTask, usage: &Usage) {
@@ -205,7 +209,7 @@ impl Pool<'_> {
             .clearing
             .demand
             .lock()
-            .entry(live.window.stage)
+            .entry(demand_key(live))
             .or_default()
             .clone();
         let last_bids = demand.loads.values().next_back().map_or(0, Load::all_bids);
@@ -247,7 +251,7 @@ impl Pool<'_> {
                 bids: self.forecast.arrivals.bids.lock().clone(),
             };
             let mut demands = live.server.clearing.demand.lock();
-            let demand = demands.entry(live.window.stage).or_default();
+            let demand = demands.entry(demand_key(live)).or_default();
             demand.note(live.window.round, load, self.forecast.for_all_bids());
         } else {
             // The log now takes a while to agree, and the processors have nothing else to do.
@@ -260,7 +264,7 @@ impl Pool<'_> {
     fn want(&self, usage: &Usage, bids: usize, burst: &Usage, burst_bids: usize) {
         let Clearing { live, engine, .. } = self.clearing;
         let auctions = self.forecast.auctions();
-        let streams_for = |bids| busy_streams(&live.server, engine, auctions, bids);
+        let streams_for = |bids| busy_streams(&live.rule.program, engine, auctions, bids);
         let most_products = products_max(self.clearing.bytes_before_the_close());
         // Half the room is left for templates that this window's own bids turn out to call for.
         let most_spare = BURST_PRODUCTS_MAX.min(most_products / 2);
@@ -282,7 +286,7 @@ async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usag
         .clearing
         .demand
         .lock()
-        .entry(stage)
+        .entry(demand_key(live))
         .or_default()
         .clone();
     let Some(usual) = demand.usual_load().cloned() else {
@@ -314,7 +318,7 @@ async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usag
         .clearing
         .demand
         .lock()
-        .entry(stage)
+        .entry(demand_key(live))
         .or_default()
         .burst = Some((usual, usage.clone()));
     usage

@@ -1,27 +1,24 @@
 //! What a shard keeps for clearing its auctions, from one window to the next.
 
 use super::{carry_transfer, pool::Demand, shuffle::rescue::Rescuer};
-use bulkhead_engine::Engine;
+
 use bulkhead_host::{Mesh, Task};
 use bulkhead_primitives::{Committee, Window};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
 pub struct ClearingRole {
-    /// Or why this release cannot run the program. The shard then only takes bids and keeps records.
-    pub engine: Result<Engine, String>,
     pub mpc: Mesh,
     pub(super) carry_readers: carry_transfer::Readers,
     pub(super) rescuer: Rescuer,
-    /// For each stage, what its latest windows were like.
-    pub(super) demand: Mutex<BTreeMap<u8, Demand>>,
+    /// For each stage of each version, by its first round: what its latest windows were like.
+    pub(super) demand: Mutex<BTreeMap<(u64, u8), Demand>>,
     stock_vote: Mutex<Option<Task>>,
 }
 
 impl ClearingRole {
-    pub fn new(engine: Result<Engine, String>, mpc: Mesh, committee: Committee) -> Self {
+    pub fn new(mpc: Mesh, committee: Committee) -> Self {
         Self {
-            engine,
             mpc,
             carry_readers: carry_transfer::Readers::new(committee),
             rescuer: Rescuer::new(committee),

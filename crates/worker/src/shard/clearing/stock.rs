@@ -73,7 +73,7 @@ pub fn park_leftovers(live: &WindowTask) {
     let Some(computation) = live.mailbox.computation() else {
         return;
     };
-    let next_window = live.window.next(live.server.program.form.stages);
+    let next_window = live.server.records.after(live.window);
     let Some(next) = live.server.mailbox(next_window) else {
         return;
     };

@@ -558,6 +558,7 @@ impl IntakeDriver {
             server,
             window,
             mailbox,
+            ..
         } = self.live.clone();
         if self.intake.is_suspended_by_fast_clock(&self.view.ledger) {
             *server.intake.suspended_by_fast_clock.lock() = server.worker.host.now();

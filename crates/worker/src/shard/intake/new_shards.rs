@@ -40,7 +40,7 @@ pub fn watcher_of(shard: Shard, ledger: &Ledger) -> Option<Shard> {
         ..shard.window
     };
     let is_posted_to = before.stage == 0
-        && deployment.program.form.poster.is_some()
+        && deployment.program_of(before.round).form.poster.is_some()
         && [before, shard.window].map(|it| deployment.stand(it)) == [WindowState::Open; 2];
     if !is_posted_to || !deployment.has_shard(shard) || ledger.protocol() < WATCHED_SINCE {
         return None;

@@ -720,34 +720,52 @@ fn auctions_that_may_be_posted_take_time_and_room_without_any_bid() {
     admit(&mut ledger, &parties, with_postings(100));
 }
 
+/// The deployment as it would be under this source as its new version, and whether its quotas fit that.
+fn under_new_version(ledger: &Ledger, source: &str) -> (Deployment, Result<()>) {
+    let deployment = &ledger.deployments()[1];
+    let compilation = successor::Options::default()
+        .compilation(deployment)
+        .unwrap();
+    let rule = compilation
+        .compile(Source {
+            path: "next.bh",
+            text: source,
+        })
+        .unwrap();
+    let comparison =
+        bulkhead_deployment::succession::Comparison::new(&deployment.program, &rule.engine)
+            .unwrap();
+    let succession = successor::plan(deployment, &compilation, "next", &rule, &comparison).unwrap();
+    let fitting = successor::check(deployment, &succession);
+    let changed = deployment.succeeded(&succession);
+    assert!(
+        fitting.is_err()
+            || ledger
+                .allows_change(&Change::Succeed(succession.into()))
+                .is_ok()
+    );
+    (changed, fitting)
+}
+
 #[test]
-fn a_successor_gets_defaults_that_fit_its_window_and_no_chosen_quota_that_does_not() {
-    let source = source_of("capacity");
-    let (mut ledger, _) = deployed_far(&source, 120);
+fn a_new_version_gets_defaults_that_fit_its_window_and_no_chosen_quota_that_does_not() {
     let parties = first_carriers(40);
-    admit(&mut ledger, &parties, QuotaOptions::default());
-    let old = &ledger.deployments()[1];
-    let (shorter, _) = deployed_far(&source, 60);
-    let new = &shorter.deployments()[1];
-    let carry_over = |options| {
-        let bidder = |party: &Party| Bidder {
-            party: *party,
-            key: fixtures::bidder_key(*party).public().clone(),
-            quota: old.quotas(0)[party],
-        };
-        let mut bidders = Vec::from_iter(parties.iter().map(bidder));
-        successor::choose_quotas(old, new, &mut bidders, &[0; 40], options)?;
-        anyhow::Ok(bidders[0].quota)
+    let with = |options| {
+        let (mut ledger, _) = deployed_far(&source_of("lane"), 60);
+        admit(&mut ledger, &parties, options);
+        let before = ledger.deployments()[1].quotas(2)[&parties[0]];
+        (before, under_new_version(&ledger, &source_of("capacity")))
     };
-    let default = Windows::of(new).unwrap().default_quotas(&parties)[&0];
-    assert_eq!(carry_over(QuotaOptions::default()).unwrap(), default);
-    let as_before = QuotaOptions {
-        bids: Some(old.quotas(0)[&parties[0]].bids),
-        slots: Some(old.quotas(0)[&parties[0]].slots),
+    let (before, (changed, fitting)) = with(QuotaOptions::default());
+    fitting.unwrap();
+    let default = Windows::of(&changed).unwrap().default_quotas(&parties)[&0];
+    assert_eq!(changed.quotas(2)[&parties[0]], default);
+    let (_, (_, fitting)) = with(QuotaOptions {
+        bids: Some(before.bids),
         ..QuotaOptions::default()
-    };
-    let refusal = carry_over(as_before).unwrap_err().to_string();
-    assert!(refusal.contains("may not fit its window"), "{refusal}");
+    });
+    let refusal = format!("{:#}", fitting.unwrap_err());
+    assert!(refusal.contains("do not fit the new version"), "{refusal}");
 }
 
 #[test]

@@ -47,6 +47,7 @@ fn admitted_parties_are_held_against_the_memory() {
             slots: 0,
             postings: 0,
             borrows: false,
+            is_default: false,
         },
     };
     for first in (100..2_100).step_by(100) {

@@ -45,6 +45,7 @@ pub async fn derive_ahead(live: WindowTask, keys: Arc<OutputKeys>) -> Infallible
         server,
         window,
         mailbox,
+        ..
     } = &live;
     let worker = &server.worker;
     let mut seen = Seen::default();
@@ -92,7 +93,7 @@ impl Seen {
                 }
             }
         }
-        let program = &server.program;
+        let program = &live.rule.program;
         let view = server.worker.view();
         let deployment = view.deployment(server.deployment);
         let routing = deployment.routing(live.window.round);

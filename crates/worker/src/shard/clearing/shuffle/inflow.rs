@@ -117,6 +117,7 @@ impl Inflow<'_> {
             server,
             window,
             mailbox,
+            ..
         } = self.live;
         tokio::select! {
             biased;

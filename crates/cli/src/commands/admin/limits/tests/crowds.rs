@@ -146,7 +146,7 @@ fn half_a_million_parties_fit_the_defaults_and_borrow_all_that_five_national_rou
         let (sheets, all_bids) = sent.entry(party).or_default();
         *sheets += 1;
         *all_bids += bids.len() as u64;
-        let ceiling = deployment.ceiling_of(quota);
+        let ceiling = deployment.ceiling_of(quota, 0);
         assert!(*sheets <= ceiling.sheets && *sheets * u64::from(party.role) <= ceiling.postings);
     }
     assert!(sent.values().any(|(_, bids)| *bids >= 5 * 300_000));

@@ -70,23 +70,14 @@ fn after_each_change() -> impl Iterator<Item = (usize, Ledger)> {
     histories.into_iter().map(after).enumerate()
 }
 
-/// A carrier's quota under `freight` as the successor, and the default there.
+/// A carrier's quota under `freight` as the new version, and the default there.
 fn under_successor(ledger: &Ledger, number: u32) -> (Quota, Quota) {
-    let old = &ledger.deployments()[1];
-    let (other, _) = deployed("freight");
-    let new = &other.deployments()[1];
-    let party = Party { role: 0, number };
-    let mut bidders = [Bidder {
-        party,
-        key: fixtures::bidder_key(party).public().clone(),
-        quota: old.quotas(old.first_future_round())[&party],
-    }];
-    // A refusal leaves the quota that it is about.
-    successor::choose_quotas(old, new, &mut bidders, &[0], QuotaOptions::default()).ok();
-    (
-        bidders[0].quota,
-        Windows::of(new).unwrap().default_quotas(&[party])[&0],
-    )
+    let (new, fitting) = under_new_version(ledger, &source_of("freight"));
+    fitting.unwrap();
+    let quotas = new.quotas(new.first_future_round());
+    let members = Vec::from_iter(quotas.keys().copied());
+    let default = Windows::of(&new).unwrap().default_quotas(&members)[&0];
+    (quotas[&Party { role: 0, number }], default)
 }
 
 #[test]
@@ -122,7 +113,8 @@ fn an_earlier_default_is_cut_anew_and_a_chosen_quota_is_not() {
             1,
             "history {history}"
         );
-        assert_eq!(under_successor(&ledger, 0).0, quota);
+        let (new, _) = under_new_version(&ledger, &source_of("freight"));
+        assert_eq!(new.quotas(2)[&party], quota);
     }
 }
 
@@ -138,9 +130,7 @@ fn earlier_defaults_leave_new_room_to_those_for_whom_it_was_made() {
     assert_eq!(planned.unwrap().room.lowered, []);
 }
 
-/// The ledger keeps only the first capacity and the present one. See finding 1952.
 #[test]
-#[should_panic(expected = "a default quota passes for a chosen one")]
 fn a_default_that_was_given_between_two_changes_of_memory_follows_a_successor() {
     let mut ledger = with_carriers(40);
     add_memory(&mut ledger);
@@ -148,4 +138,31 @@ fn a_default_that_was_given_between_two_changes_of_memory_follows_a_successor() 
     add_memory(&mut ledger);
     let (quota, default) = under_successor(&ledger, 40);
     assert_eq!(quota, default, "a default quota passes for a chosen one");
+}
+
+#[test]
+fn a_quota_that_was_chosen_to_equal_the_default_stays() {
+    let mut ledger = with_carriers(40);
+    let party = carriers(0..1)[0];
+    let default = ledger.deployments()[1].quotas(2)[&party];
+    let chosen = QuotaOptions {
+        bids: Some(default.bids),
+        ..QuotaOptions::default()
+    };
+    let quotas = vec![(party, chosen.or(default))];
+    enact(
+        &mut ledger,
+        Change::Limit {
+            deployment: 1,
+            capacity: None,
+            quotas,
+        },
+    );
+    let planned = plan(
+        &ledger.deployments()[1],
+        &carriers(100..200),
+        QuotaOptions::default(),
+    );
+    let lowered = planned.unwrap().room.lowered;
+    assert!(lowered.len() == 39 && lowered.iter().all(|(it, _)| *it != party));
 }
