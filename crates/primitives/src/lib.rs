@@ -26,7 +26,7 @@ pub use names::{
     AuctionId, Committee, DeploymentId, OperatorId, Party, SeedEpoch, Shard, Stages, Window,
 };
 pub use outcome::Outcome;
-pub use signed::{Certificate, Roster, Signed, Statement};
+pub use signed::{Certificate, LogStart, Roster, Signed, Statement};
 pub use term::{LiveRoster, Term};
 pub use time::{Instant, Time};
 

@@ -188,13 +188,16 @@ impl Client {
         receipts
     }
 
-    async fn proof_of(&self, round: u64, claim: Claim) -> Proof {
-        let subject = Welcome {
+        async fn subject_of(&self, round: u64) -> Welcome {
+        Welcome {
             program: self.rule_of(round).await.program.clone(),
             ..self.welcome().clone()
-        };
+        }
+    }
+
+    async fn proof_of(&self, round: u64, claim: Claim) -> Proof {
         Proof {
-            subject,
+            subject: self.subject_of(round).await,
             rosters: self.0.operators.history(),
             claim,
         }
@@ -252,7 +255,7 @@ impl Fetch for ResultDownload<'_> {
         let auction = self.auction;
         let purpose = self.purpose.clone();
         let roster = client.roster.clone();
-        let subject = client.welcome.clone();
+        let subject = self.client.subject_of(shard.window.round).await;
         let check = move || {
             let result = Box::new(VouchedResult {
                 head: excerpt.head.clone(),
