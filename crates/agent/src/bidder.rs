@@ -27,6 +27,7 @@ use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Digest, Instant, Window};
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
+use serde_json::Value;
 
 use std::{
     collections::BTreeMap,
@@ -321,7 +322,14 @@ impl Attendance<'_> {
     }
 
     async fn join(&self) -> Result<Arc<Bidder>> {
-        let client = Client::start(self.context.host.clone(), self.config.clone()).await?;
+        let mut config = self.config.clone();
+        let client = loop {
+            let client = Client::start(self.context.host.clone(), config.clone()).await?;
+            match accepted_in_format_12(&self.archive_folder(&client))? {
+                Some(successor) => config.deployment = successor,
+                None => break client,
+            }
+        };
         self.client.set(client.clone()).ok();
         let opening = Box::pin(self.open_bidder(client.clone()));
         tokio::select! {
@@ -331,20 +339,20 @@ impl Attendance<'_> {
         }
     }
 
-    async fn open_bidder(&self, client: Client) -> Result<Arc<Bidder>> {
-        let Self {
-            context,
-            home,
-            focus,
-            ..
-        } = *self;
-        // One folder may serve in several deployments and clusters in turn, and with several keys.
+    /// One folder may serve in several deployments and clusters in turn, and with several keys.
+    fn archive_folder(&self, client: &Client) -> PathBuf {
         let cluster = client.roster().origin().to_string();
         let deployment = client.welcome().deployment;
         let party = client.party().to_word();
+        let name = format!("archive-{}-d{deployment}-p{party}", &cluster[..16]);
+        self.home.join(name)
+    }
+
+    async fn open_bidder(&self, client: Client) -> Result<Arc<Bidder>> {
+        let Self { context, focus, .. } = *self;
         let archive = Archive::open(
-            home.join(format!("archive-{}-d{deployment}-p{party}", &cluster[..16])),
-            deployment,
+            self.archive_folder(&client),
+            client.welcome().deployment,
             focus,
             client.roster().clone(),
         )?;
@@ -369,6 +377,16 @@ impl Attendance<'_> {
         bidder.take_up_awards().await?;
         Ok(bidder)
     }
+}
+
+/// In format 12 a new version was another deployment, and the owner may have moved on to it.
+fn accepted_in_format_12(archive: &Path) -> Result<Option<String>> {
+    let accepted = files::read_checked_blocking::<Value>(&archive.join("successor.json"))?;
+    let accepted = accepted.unwrap_or_default();
+    let name = accepted
+        .as_str()
+        .or(accepted["rule"]["deployment"].as_str());
+    Ok(name.map(str::to_owned))
 }
 
 /// Fails once the client's key is replaced. No operator answers it then, so whatever waits for one must watch this.

@@ -61,7 +61,7 @@ impl Market {
 
     fn succeed(&self, rule: &str, text: &str, options: &str) -> Command {
         fs::write(self.folder.path().join("next.bh"), text).unwrap();
-        self.admin(&format!("succeed {rule} next.bh {options}"))
+        self.admin(format!("succeed {rule} next.bh {options}").trim_end())
     }
 
     fn party(&self, party: &str, words: &str) -> Command {
@@ -124,16 +124,14 @@ fn hash_in(said: &str) -> &str {
 /// Other parameters, inputs and outputs, and one more stage.
 const STAGED: &str = "committee 7 tolerating 2; family Carrier; family Shipper;
     program staged(weight: u8, shipper: Shipper, miles: u16) posted by shipper {
-        stage first {
-            input asks: [{ cents: u32 }] from Carrier {read: sender, trust: sender};
-            let asks = endorse asks to {trust: all};
-            let best = asks.min_by(|it| it.cents);
-            let winner = declassify best.map(|it| it.sender) to {read: all};
-            output winner to all;
-        }
-        stage second {
-            output cents to all = declassify best.map(|it| it.cents).or(0) to {read: all};
-        }
+        stage first;
+        input asks: [{ cents: u32 }] from Carrier {read: sender, trust: sender};
+        let asks = endorse asks to {trust: all};
+        let best = asks.min_by(|it| it.cents);
+        let winner = declassify best.map(|it| it.sender) to {read: all};
+        output winner to all;
+        stage second;
+        output cents to all = declassify best.map(|it| it.cents).or(0) to {read: all};
     }";
 
 #[test]

@@ -188,7 +188,7 @@ impl Client {
         receipts
     }
 
-        async fn subject_of(&self, round: u64) -> Welcome {
+    async fn subject_of(&self, round: u64) -> Welcome {
         Welcome {
             program: self.rule_of(round).await.program.clone(),
             ..self.welcome().clone()

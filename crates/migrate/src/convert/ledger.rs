@@ -1,7 +1,11 @@
 //! The ledger. Today's fields are private, so each struct is written as the tuple of its fields, in today's
 //! order. The tuples are nested only because serde knows none of over 16 fields.
 
-use super::{each, lines::{self, Registered}, program, signed_seal};
+use super::{
+    each,
+    lines::{self, Registered},
+    program, signed_seal,
+};
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;
 use bulkhead_primitives::{Party, codec};
@@ -53,7 +57,7 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         dropped_mirrors,
         blamed,
         rosters,
-                accounts,
+        accounts,
         (additions.later_key_seals, additions.missed_seeds),
     )))
 }
@@ -90,14 +94,17 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
         first_future_round,
         replaced_before,
         retired,
-                successor: _,
+        successor: _,
         refounded,
     } = old;
     let program = program(&old_program);
     let versions = (RulePlan::new(&program), NONE, None::<()>, NONE);
     let admissions = members(&admissions, &registered[id as usize]);
     let registrar = (
- registrar.appointments, registrar.mandate.map(mandate), registrar.next_number);
+        registrar.appointments,
+        registrar.mandate.map(mandate),
+        registrar.next_number,
+    );
     let seals = seals.into_iter();
     let seals = BTreeMap::from_iter(seals.map(|(shard, it)| (shard, each(it, signed_seal))));
     (
@@ -115,7 +122,7 @@ fn members(old: &old::ledger::Members, registered: &BTreeSet<Party>) -> impl Ser
     let admissions = old.iter().map(|(&party, it)| {
         let quotas = each(it.quotas.clone(), |(round, it)| (round, quota(it)));
         let registered_at = registered.contains(&party).then_some(party.number);
-        let keys = (it.key, it.former_keys.clone());
+        let keys = (it.key.clone(), it.former_keys.clone());
         (party, keys, quotas, it.since, it.until_round, registered_at)
     });
     let shard_counts = Vec::from_iter(old.class_sizes.keys().copied());
@@ -123,9 +130,10 @@ fn members(old: &old::ledger::Members, registered: &BTreeSet<Party>) -> impl Ser
 }
 
 fn mandate(old: old::account::Mandate) -> impl Serialize {
-        let budget = each(old.budget, |it| (it.name, it.role, it.parties, quota(it.quota)));
+    let budget = each(old.budget, |it| {
+        (it.name, it.role, it.parties, quota(it.quota))
+    });
     (old.key, old.first_number, budget)
-
 }
 
 pub fn quota(old: old::limits::Quota) -> Quota {
@@ -134,9 +142,8 @@ pub fn quota(old: old::limits::Quota) -> Quota {
         sheets: old.sheets,
         slots: old.slots,
         postings: old.postings,
-                borrows: old.borrows,
+        borrows: old.borrows,
         // Nobody noted whether the administrators chose it, so no command may cut it unasked.
         is_default: false,
-
     }
 }

@@ -25,7 +25,7 @@ fn refounded(loses_successor: bool) -> (Exchange, Agent) {
         exchange.copy(&format!("operator-{it}"), &format!("early-{it}"));
     }
     exchange.start(ALL);
-    succeed(&exchange, "output far to all = miles > 500;");
+    succeed(&exchange, "output again to all = winner;");
 
     let agent = Agent::at(exchange.path("carrier-0"));
     let running = agent.start();
