@@ -297,7 +297,8 @@ fn state_goes_on_where_its_type_agrees_and_is_never_dropped_unasked() {
             .succeeds()
             .parse()
             .unwrap();
-        json!([result["private"]["left"], result["private"]["spent"]])
+        let own = &result["private"]["buyer-0"];
+        json!([own["left"], own["spent"]])
     };
     let begin = |text: &str, options: &str| {
         let said = market.succeed("budget", text, options).succeeds();
