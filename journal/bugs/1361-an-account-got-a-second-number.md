@@ -24,3 +24,5 @@ The ledger does not know who owns a bare key. So `admin succeed` now moves all m
 
 **Tests.** `an_adopted_party_gets_a_further_role_once_its_number_is_the_registrars` and `a_succession_gives_bare_keys_that_shared_a_number_one_new_number` (protocol).
 `an_adopted_party_gets_a_further_role_although_a_stranger_has_its_number_there` is expected to fail.
+
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), and an account's number holds in the whole cluster. What is left is no fault: a party that chose `--keep-party` is refused a role in which another has its number, since one number must mean one company.

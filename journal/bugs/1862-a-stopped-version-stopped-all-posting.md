@@ -11,3 +11,5 @@
 **What is left.** A new load is taken, but not posted, while an *earlier* version is stopped and has not ended. Another folder's posting of it may be saved there, and nobody who answers can tell. Loads that are transferred already go on.
 
 **Test.** `paused::a_successor_that_stands_still_stops_no_posting_under_the_old_version` (cli). `an_old_version_that_stands_still_stops_no_load_under_its_successor` is expected to fail.
+
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), so no other version can be stopped.

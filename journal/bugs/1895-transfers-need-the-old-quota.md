@@ -1,4 +1,4 @@
-# 1895: A load waits for good if the old version takes no postings (open)
+# 1895: A load waits for good if the old version takes no postings
 
 **Found by** an independent test of the mends. The mend of [1731](1731-one-load-under-two-versions.md) brought it in, and stays because that bug was worse.
 
@@ -22,3 +22,5 @@ An independent test found three bugs in it. None needs a fault, and each is wors
 | Let the ledger pass over a reference that the other version has listed since the poster last read | That would end transfers, and mend 1862 too. But it needs new state without a bound, and postings that show that they are loads. It was not built |
 
 **Test.** `a_load_runs_although_the_old_version_takes_no_postings` (cli) is expected to fail.
+
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), so nothing is transferred.

@@ -1,4 +1,4 @@
-# 1897: The old version's retirement holds loads beyond one quota (open)
+# 1897: The old version's retirement holds loads beyond one quota
 
 **Found by** an independent test of the mends. The mend of [1731](1731-one-load-under-two-versions.md) brought it in.
 
@@ -9,3 +9,5 @@
 **An attempt, undone.** The handover of [1895](1895-transfers-need-the-old-quota.md) mended this while the agent ran, but let a load be awarded twice.
 
 **Test.** `the_old_versions_retirement_holds_no_load` (cli) is expected to fail.
+
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), so nothing is transferred, and no version is retired.

@@ -1,4 +1,4 @@
-# Default quotas pass for chosen ones (finding 1952, partly open)
+# Default quotas pass for chosen ones (finding 1952)
 
 **How it showed.** An independent test of the operator's tools found it. After `admin shards`, `admin limit --memory` or the revocation of a 65th carrier, `admin succeed` from `lane` to `freight` failed with "3176114 bids of 157163". A later `admit` no longer cut the earlier members' share anew.
 
@@ -13,3 +13,5 @@
 **Still open.** The ledger forgets capacities between the first and the present one, and earlier periods and networks. A default that depended on one of those still passes for chosen. So may one that was cut for time at another size of its role, or an earlier default in a deployment that has a pool and over 1,024 parties. It then stays as it is. If it does not fit the successor, `succeed` changes nothing, and asks for `--bids` or `--sheets`. The whole mend is a mark in the motion and the ledger, which is a change of protocol and has not been tried.
 
 **Tests.** `an_earlier_default_follows_a_successors_capacity`, `an_earlier_default_is_cut_anew_and_a_chosen_quota_is_not` and `earlier_defaults_leave_new_room_to_those_for_whom_it_was_made` (cli). `a_default_that_was_given_between_two_changes_of_memory_follows_a_successor` is expected to fail.
+
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), and each quota says whether it is a default (`Quota::is_default`).

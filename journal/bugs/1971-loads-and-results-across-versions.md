@@ -1,4 +1,4 @@
-# 1971 to 1979: Loads and results across versions of a rule (1975 is open)
+# 1971 to 1979: Loads and results across versions of a rule
 
 **Found by** an independent test of the mends of loads, on real processes. Each showed twice, and held without its trigger. 1974, 1976 and 1977 went with [the mend that was undone](1895-transfers-need-the-old-quota.md).
 
@@ -24,3 +24,5 @@ The four tests fail on 7c3fc36e, and the finder's five scripts now hold.
 **Cost.** A true award under a version with other parameters makes its load `unknown`. A transfer reads the old version's rounds since the load was added. If those do not come in time, the load is held.
 
 **1975 is open,** and no mend was tried. `a_load_is_cancelled_under_a_quota_of_no_postings` is expected to fail.
+
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), so no load lives under two versions.

@@ -539,9 +539,9 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1892](1892-overlapping-standing-bids-placed-nothing.md) | Overlapping standing bids placed nothing under a short quota |
 | [1893](1893-a-transfer-replaced-a-cancellation.md) | A transfer replaced another folder's saved cancellation |
 | [1894](1894-new-files-were-refused-as-old.md) | New files of bids were refused as old ones |
-| [1895](1895-transfers-need-the-old-quota.md) | A load waits for good if the old version takes no postings (open) |
+| [1895](1895-transfers-need-the-old-quota.md) | A load waits for good if the old version takes no postings |
 | [1896](1896-constants-wrap-in-silence.md) | Arithmetic on constants wrapped around with no warning |
-| [1897](1897-a-retirement-holds-loads.md) | The old version's retirement holds loads beyond one quota (open) |
+| [1897](1897-a-retirement-holds-loads.md) | The old version's retirement holds loads beyond one quota |
 | [1898](1898-check-stalled-on-a-chain-of-casts.md) | `check` stalled on a long chain of casts |
 | [1899](1899-up-refused-an-old-folder.md) | `up` refused a folder of the previous release |
 | [1901](1901-agent-hangs-when-its-key-changes-as-it-joins.md) | An agent hung if its key was replaced while it joined (finding 1901) |
@@ -565,14 +565,14 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1938](1938-the-webhook-skipped-after-lost-events.md) | After its events were lost, the webhook skipped new ones |
 | [1941](1941-bidders-stayed-with-one-lost-worker.md) | Bidders stayed with one lost worker while a quorum of gateways answered (partly open) |
 | [1951](1951-a-successor-left-a-quota-of-nothing.md) | A successor left a party no sheets and no bids (finding 1951) |
-| [1952](1952-default-quotas-pass-for-chosen-ones.md) | Default quotas pass for chosen ones (finding 1952, partly open) |
+| [1952](1952-default-quotas-pass-for-chosen-ones.md) | Default quotas pass for chosen ones (finding 1952) |
 | [1953](1953-a-mistaken-successor-stranded-a-role.md) | The remedy for a mistaken successor stranded a role (finding 1953) |
 | [1954](1954-no-successor-for-25000-parties.md) | A rule with 25,000 parties could get no successor (finding 1954) |
 | [1955](1955-one-admit-made-two-motions.md) | The same `admit` made two motions (finding 1955) |
 | [1956](1956-a-retired-successor-was-accepted.md) | A retired deployment was accepted as a successor (finding 1956) |
 | [1961](1961-ids-are-given-out-again.md) | After a restore, a reader misses awards and events (partly open) |
 | [1963](1963-timely-cancellation-called-too-late.md) | The board called a timely cancellation too late (finding 1963) |
-| [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule (1975 is open) |
+| [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule |
 | [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs could not withdraw them all at a full quota |
 | [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding (open) |
 | [1994](1994-seed-73002532-was-stuck.md) | A worker stayed on a link to a replaced counterpart |

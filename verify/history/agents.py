@@ -283,8 +283,9 @@ def read_back(site: Site, party: str) -> None:
 def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     """The offer is made while two operators are down, and then all are killed. One party accepts."""
     outage = pool.submit(site.strike, 0, "kill", nodes(1, 5), 4)
-    site.bulkhead("admin", "deploy", ROOT / "examples/lane.bh", "--name", "lane-2", "--shards", WORKERS)
-    site.bulkhead("admin", "succeed", "lane", "lane-2")
+    rule = site.folder / "next.bh"
+    rule.write_text((ROOT / "examples/lane.bh").read_text().replace("output winner to all;", "output winner to all; output again to all = winner;"))
+    site.bulkhead("admin", "succeed", "lane", rule)
     outage.result()
     site.strike(0, "kill", nodes(*OPERATORS), 1)
     for party in SHIPPERS + CARRIERS:
@@ -293,8 +294,9 @@ def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     site.until(party, "successor")
     code, answer = site.ask(party, "POST", "successor/accept", {"deployment": "lane-2"})
     site.note("accept", party=party, code=code, answer=answer)
-    site.until(party, "status", lambda status: status["deployment"] == "lane-2" and status["posting_round"])
-    code, answer = site.ask(party, "PUT", "rounds/1/postings/1000000", {"parameters": {"miles": 1}})
+    site.bulkhead("admin", "succeed", "lane", rule, "--begin")
+    status = site.until(party, "status", lambda status: status["deployment"] == "lane-2" and status["posting_round"])
+    code, answer = site.ask(party, "PUT", f"rounds/{status['posting_round']}/postings/1000000", {"parameters": {"miles": 1}})
     site.note("accepted", party=party, code=code, answer=answer)
 
 

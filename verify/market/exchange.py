@@ -50,7 +50,8 @@ class Exchange:
         self.cluster_file = folder / "cluster/cluster.toml"
         self.environment = os.environ | {"BULKHEAD_CLUSTER": str(self.cluster_file), "BULKHEAD_HEAVY_THREADS": "2", "BULKHEAD_LIGHT_THREADS": "2"}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.open_rounds: dict[str, int] = {}
+        self.open_round = 0
+        self.versions = {0: "lane"}
         self.listed: dict[Auction, Any] = {}
         self.deals: set[Deal] = set()
         self.audited: set[Deal] = set()
@@ -83,34 +84,31 @@ class Exchange:
     def start(self) -> None:
         self.spawn("up", "up", "cluster", RULE)
         until("the cluster is up", lambda: "The cluster is up" in (self.folder / "up.log").read_text())
-        self.observe("lane")
+        shutil.copytree(self.folder / "cluster/bidders" / OBSERVER, self.folder / "observer")
+        self.run("bidder", "observer", "init", *self.address("lane"))
         self.run("admin", "registrar", "lane", self.run("bidder", "desk", "init", *self.address("lane")), "carrier=2", "shipper=2")
 
     def address(self, version: str) -> list[object]:
         return ["--cluster", self.cluster_file, "--deployment", version]
 
-    def observe(self, version: str) -> None:
-        home = self.folder / f"observer-{version}"
-        shutil.copytree(self.folder / "cluster/bidders" / OBSERVER, home)
-        self.run("bidder", home, "init", *self.address(version))
-        self.open_rounds[version] = 0
+    def version_of(self, number: int) -> str:
+        return self.versions[max(first for first in self.versions if first <= number)]
 
     def offer_successor(self) -> None:
-        latest = list(self.open_rounds)[-1]
-        version = f"lane-{len(self.open_rounds) + 1}"
-        self.run("admin", "deploy", "--any-network", RULE, "--name", version)
-        self.run("admin", "succeed", latest, version)
-        self.observe(version)
+        rule = self.folder / "next.bh"
+        rule.write_text(RULE.read_text().replace("output winner to all;", "output winner to all; output again to all = winner;"))
+        self.run("admin", "succeed", "lane", rule, "--begin")
+        self.versions[self.open_round + 2] = "lane-2"
 
     def close(self) -> None:
-        """Ends the open round of every version, and notes its deals."""
-        for version, number in self.open_rounds.items():
-            read = ("bidder", f"observer-{version}", "--round", number)
-            for row in map(json.loads, self.run(*read, "auctions").splitlines()):
-                self.listed[Auction(version, number, row["auction"])] = row["parameters"]
-            self.run("admin", "close", version)
-            self.deals |= self.deals_in(version, number, self.run(*read, "results", "--all"))
-            self.open_rounds[version] += 1
+        """Ends the open round, and notes its deals."""
+        number, version = self.open_round, self.version_of(self.open_round)
+        read = ("bidder", "observer", "--round", number)
+        for row in map(json.loads, self.run(*read, "auctions").splitlines()):
+            self.listed[Auction(version, number, row["auction"])] = row["parameters"]
+        self.run("admin", "close", "lane")
+        self.deals |= self.deals_in(version, number, self.run(*read, "results", "--all"))
+        self.open_round += 1
 
     def deals_in(self, version: str, number: int, results: str) -> set[Deal]:
         winners = {Auction(version, number, row["auction"]): row["public"]["winner"] for row in map(json.loads, results.splitlines())}
@@ -118,13 +116,12 @@ class Exchange:
 
     def audit(self) -> None:
         """Notes the deals of the public record, which begins at the last refounding."""
-        for version, rounds in self.open_rounds.items():
-            record = self.folder / "record"
-            self.run("audit", "--live", f"observer-{version}", "--out", record)
-            for number in range(rounds):
-                for results in record.glob(f"d*-r{number}-*/results.jsonl"):
-                    self.audited |= self.deals_in(version, number, results.read_text())
-            shutil.rmtree(record)
+        record = self.folder / "record"
+        self.run("audit", "--live", "observer", "--out", record)
+        for number in range(self.open_round):
+            for results in record.glob(f"d*-r{number}-*/results.jsonl"):
+                self.audited |= self.deals_in(self.version_of(number), number, results.read_text())
+        shutil.rmtree(record)
 
     def refound(self, lost: list[int]) -> None:
         """These operators lose their disks, and the rest follows the runbook."""

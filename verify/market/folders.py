@@ -56,7 +56,7 @@ class Folder:
     def is_current(self) -> bool:
         status = self.status()
         window = status["window"] or {}
-        return self.party.is_revoked or window.get("round") == self.exchange.open_rounds.get(status["deployment"])
+        return self.party.is_revoked or window.get("round") == self.exchange.open_round
 
     def start(self) -> None:
         self.exchange.spawn(self.name, "agent", self.name, "--port", 0)

@@ -128,7 +128,7 @@ class Market:
 
     def add_a_device(self, beside: Folder | None = None) -> None:
         party = (beside or self.pick()).party
-        add_folder(self.exchange, party, f"{party.name}-{next(self.serials)}", self.random.choice(list(self.exchange.open_rounds)))
+        add_folder(self.exchange, party, f"{party.name}-{next(self.serials)}", self.exchange.version_of(self.exchange.open_round))
 
     def lose_a_disk(self) -> None:
         folder = self.pick()
@@ -177,7 +177,7 @@ class Market:
         for party in self.parties[:2]:
             self.add_a_device(party.folders[0])
         for step in self.steps():
-            print(f"{step.__name__} in {self.exchange.open_rounds}", flush=True)
+            print(f"{step.__name__} in {self.exchange.open_round}", flush=True)
             step()
             if self.random.random() < 0.6:
                 self.close()
@@ -198,7 +198,7 @@ class Market:
         for folder in self.present():
             for load in (folder.get("loads") or {}).get("loads", []):
                 if load["state"] in ("cancelled", "expired") and load["reference"] not in self.reordered:
-                    self.orders.ended.setdefault(load["reference"], f"{folder.name} called it {load['state']} in {self.exchange.open_rounds}")
+                    self.orders.ended.setdefault(load["reference"], f"{folder.name} called it {load['state']} in {self.exchange.open_round}")
 
     def faults_of_folders(self) -> list[str]:
         faults, views = [], []
@@ -247,7 +247,7 @@ def main() -> int:
         print(f"seed {arguments.seed} failed:", *faults, sep="\n  ")
         return 1
     shutil.rmtree(exchange.folder)
-    print(f"seed {arguments.seed} held: {len(exchange.deals)} awards, {len(market.present())} folders, up to {exchange.open_rounds}")
+    print(f"seed {arguments.seed} held: {len(exchange.deals)} awards, {len(market.present())} folders, up to {exchange.open_round}")
     return 0
 
 

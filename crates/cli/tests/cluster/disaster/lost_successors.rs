@@ -138,19 +138,6 @@ fn remove_notes_of_rules(exchange: &Exchange) {
 }
 
 #[test]
-fn a_folder_that_never_noted_its_rule_passes_on_no_standing_bid() {
-    let (exchange, agent) = refounded(true);
-    remove_notes_of_rules(&exchange);
-    succeed_with_public_prices(&exchange);
-    let _running = agent.start();
-    accept(&agent);
-    pass_to_successor(&exchange, &agent);
-    assert_eq!(standing_bids(&agent), 0, "a lost rule's standing bid runs");
-    list_a_load(&exchange);
-    assert_eq!(agent.ask("PUT /v1/rounds/3/bids/offers/0/0", OFFER).0, 200);
-}
-
-#[test]
 fn it_keeps_the_standing_bid_of_a_rule_that_is_kept() {
     let (exchange, agent) = refounded(false);
     remove_notes_of_rules(&exchange);
@@ -172,6 +159,9 @@ fn with_a_name_taken() -> (Exchange, Agent) {
     fs::write(file, settings.replace(r#""lane""#, r#""lane-2""#)).unwrap();
     succeed_with_public_prices(&exchange);
     list_a_load(&exchange);
+    for round in 1..3 {
+        exchange.ok(&format!("admin close lane --round {round}"));
+    }
     (exchange, agent)
 }
 
@@ -194,21 +184,4 @@ fn a_configured_name_keeps_to_the_rule_that_it_stood_for() {
         .unwrap();
     exchange.ok(&format!("bidder carrier-0 accept {hash}"));
     assert!(bid().status.success());
-}
-
-#[test]
-fn so_it_does_for_an_agent_on_an_earlier_releases_folder() {
-    let (exchange, agent) = with_a_name_taken();
-    remove_notes_of_rules(&exchange);
-    let running = agent.start();
-    let bid = || agent.ask("PUT /v1/rounds/3/bids/offers/0/0", OFFER).0;
-    assert_eq!(bid(), 409);
-    assert_eq!(standing_bids(&agent), 0);
-    assert_eq!(agent.ask("POST /v1/successor/accept", ACCEPTANCE).0, 409);
-    let hash = agent.ask("GET /v1/status", "").1["unaccepted_rule"].take();
-    let acceptance = json!({"deployment": "lane-2", "hash": hash}).to_string();
-    assert_eq!(agent.ask("POST /v1/successor/accept", &acceptance).0, 200);
-    drop(running);
-    let _running = agent.start();
-    assert_eq!(bid(), 200);
 }

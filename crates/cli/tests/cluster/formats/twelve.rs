@@ -93,6 +93,11 @@ fn assert_answers_as_before(site: &Site, name: &str) {
         let agent = Agent::at(site.path(&folder));
         let path = format!("/v1/{path}");
         println!("{folder} gave {text}");
+        // Each stored version is now a market of its own, and offers no other.
+        if path == "/v1/successor" {
+            assert_eq!(agent.ask("GET /v1/successor", "").0, 404);
+            continue;
+        }
         if path.ends_with(".csv") {
             assert_eq!(agent.text(&path), text);
             continue;
