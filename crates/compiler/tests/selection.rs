@@ -117,7 +117,7 @@ fn changing_only_a_label_changes_the_mechanisms() {
         [(32, Signed, false)]
     );
     assert_eq!(
-        explained(&in_the_open(LANE)).mechanisms,
+        explained(&in_the_open(&LANE.replace("random(u32)", "7"))).mechanisms,
         [Replicated, Signed]
     );
 }
@@ -307,5 +307,14 @@ fn what_only_operators_may_read_is_shared_within_and_between_stages() {
             "total"
         ),
         Some(Shared)
+    );
+}
+
+#[test]
+fn a_released_lot_is_opened_if_it_saves_a_sorting_network() {
+    let unpublished = LANE.replace("output lot to all;", "");
+    assert_eq!(
+        mechanism_of(&explained(&unpublished), "lot"),
+        Some(Replicated)
     );
 }
