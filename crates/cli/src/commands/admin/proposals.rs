@@ -113,10 +113,8 @@ impl AdminSession {
             Change::Registrar {
                 deployment,
                 appointment,
-            } => {
-                if appointment.revoke_from.is_some() {
-                    self.until_all_revoked_are_sealed(*deployment).await?;
-                }
+            } if appointment.revoke_from.is_some() => {
+                self.until_all_revoked_are_sealed(*deployment).await?;
             }
             Change::Reschedule { deployment, .. } => self.until_in_force(*deployment).await?,
             _ => {}
