@@ -19,6 +19,7 @@ use crate::{
     standing::StandingBids,
     successor::{self, Upgrade},
     tokens::{Site, TOKENS_FILE, Tokens},
+    tombstones::Tombstones,
 };
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
@@ -73,6 +74,7 @@ pub struct AgentContext {
     pub webhook: Webhook,
     pub loads: Arc<Loads>,
     pub tokens: Tokens,
+    pub tombstones: Arc<Tombstones>,
     pub account: Option<OwnAccount>,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
@@ -110,6 +112,7 @@ pub struct Deployment {
     /// the archive, or are fetched when they are asked for.
     pub awaited: watch::Sender<Window>,
     pub start: results::Start,
+    pub tombstones: Arc<Tombstones>,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     pub signing: RwLock<()>,
     pub posting_cache: PostingCache,
@@ -160,6 +163,7 @@ impl AgentContext {
             webhook: Webhook::open(&party_folder, events.latest())?,
             events,
             tokens: Tokens::open(party_folder.join(TOKENS_FILE))?,
+            tombstones: Arc::new(Tombstones::open(&party_folder)?),
             party_folder,
             site: OnceLock::new(),
         })
@@ -245,12 +249,13 @@ impl AgentContext {
             *self.awards.bidder.lock() = Arc::downgrade(&bidder);
             self.bidder.send_replace(Some(bidder.clone()));
             let round = tokio::select! {
-                biased;
-                round = bidder.await_next_version() => round,
-                Err(error) = bidder.offer_successors() => return Err(error),
-                Err(error) = bidder.follow_postings() => return Err(error),
-                Err(error) = bidder.place_standing_bids() => return Err(error),
-            };
+                           biased;
+                           round = bidder.await_next_version() => round,
+                           Err(error) = bidder.offer_successors() => return Err(error),
+                           Err(error) = bidder.follow_postings() => return Err(error),
+                           Err(error) = bidder.place_standing_bids() => return Err(error),
+            Err(error) = self.tombstones.keep(self, &bidder) => return Err(error),
+                       };
             bidder = bidder.under(round).await?;
         }
     }
@@ -368,6 +373,7 @@ impl Attendance<'_> {
             focus: focus.clone(),
             awaited: watch::Sender::new(start.awaited),
             start,
+            tombstones: context.tombstones.clone(),
             signing: RwLock::default(),
             posting_cache,
             listed_profiles: ListedProfiles::default(),

@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     voucher::program_digest,
 };
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::OnceCell;
 
 /// A version that has been fetched.
@@ -24,6 +24,24 @@ pub(crate) struct Rule {
     /// A filter names words of the parameters, which another version may use otherwise.
     pub followed: Mutex<Filter>,
     engine: OnceCell<Engine>,
+}
+
+/// By their digests. Clones share them.
+#[derive(Clone)]
+pub(crate) struct FetchedRules(Arc<Mutex<BTreeMap<Digest, Arc<Rule>>>>);
+
+impl FetchedRules {
+    pub fn new(first: Arc<Rule>) -> Self {
+        Self(Arc::new(Mutex::new([(first.digest, first)].into())))
+    }
+
+    pub fn get(&self, digest: &Digest) -> Option<Arc<Rule>> {
+        self.0.lock().get(digest).cloned()
+    }
+
+    fn add(&self, rule: Arc<Rule>) -> Arc<Rule> {
+        self.0.lock().entry(rule.digest).or_insert(rule).clone()
+    }
 }
 
 /// One that has been loaded too.
@@ -100,12 +118,19 @@ impl Client {
     /// `None` until the round's version has been fetched.
     pub(crate) fn known_rule_of(&self, round: u64) -> Option<Arc<Rule>> {
         let digest = self.rules().of(round).program;
-        self.0.fetched_rules.lock().get(&digest).cloned()
+        self.0.fetched_rules.get(&digest)
+    }
+
+    /// The journals may have withdrawals for the open rounds, which are signed anew if they find no room.
+    pub(crate) async fn fetch_latest_rules(&self) {
+        for version in self.0.welcome.rules.versions().iter().rev().take(2) {
+            self.fetch_rule(version.program).await;
+        }
     }
 
     async fn fetch_rule(&self, digest: Digest) -> Arc<Rule> {
-        if let Some(rule) = self.0.fetched_rules.lock().get(&digest) {
-            return rule.clone();
+        if let Some(rule) = self.0.fetched_rules.get(&digest) {
+            return rule;
         }
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::Program(of, _) if *of == digest);
@@ -118,13 +143,7 @@ impl Client {
             let rule = Rule::new(Program::clone(program));
             // One operator's word is nothing. The digest is that of t + 1.
             if rule.digest == digest {
-                return self
-                    .0
-                    .fetched_rules
-                    .lock()
-                    .entry(digest)
-                    .or_insert(rule)
-                    .clone();
+                return self.0.fetched_rules.add(rule);
             }
         }
     }

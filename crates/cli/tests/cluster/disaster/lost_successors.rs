@@ -5,7 +5,6 @@ use crate::{Expect, agent::Agent, example};
 use serde_json::{Value, json};
 use std::fs;
 
-const ACCEPTANCE: &str = r#"{"deployment": "lane-2"}"#;
 const OFFER: &str = r#"{"linehaul": 600, "fuel": 0, "transit": 4}"#;
 
 /// The carrier has a standing bid under each version. Its agent is stopped.

@@ -318,6 +318,7 @@ fn post(first_call: Option<CallId>) -> Call {
         terms: BTreeMap::new(),
     };
     Call::Submit(Arc::new(Submission {
+        kept_serials: None,
         mark: None,
         window: WINDOW,
         rule: RULE.clone(),

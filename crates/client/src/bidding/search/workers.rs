@@ -6,6 +6,7 @@
 use super::WINDOW;
 use crate::{
     bidding::{Identity, Job, JobId, Work},
+    rule_versions::{FetchedRules, Rule},
     sheet::{Origin, SheetWithValues},
 };
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party};
@@ -57,6 +58,7 @@ impl Workers {
         let shards = crate::known_shards::KnownShards::default();
         shards.believe_rules(self.ledger.deployments()[0].rules().versions());
         Identity {
+            rules: FetchedRules::new(Rule::new(self.ledger.deployments()[0].program.clone())),
             shards: shards.into(),
             key: bidder_key(PARTY),
             former_keys: Vec::new(),
