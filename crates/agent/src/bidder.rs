@@ -294,11 +294,10 @@ impl Attendance<'_> {
         }
     }
 
-    /// Says whether a new client can go on, after a refounding or a retired key. Either ends each call
+    /// Says whether a new client can go on, after a retired key. That ends each call
     /// under way with an error of its own, so the first error does not show it.
     fn end(self) -> bool {
-        let client = self.client.get();
-        client.is_some_and(|it| it.is_refounded() || it.may_be_misled())
+        self.client.get().is_some_and(Client::may_be_misled)
     }
 
     /// The key may be admitted at any time, so this keeps asking.

@@ -48,7 +48,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 pub const BODY_BYTES_MAX: usize = 16 << 20;
 
 pub const IF_DEPLOYMENT: &str = "if-deployment";
-pub const IF_REFOUNDINGS: &str = "if-refoundings";
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 type Shared = State<Arc<AgentContext>>;
@@ -470,7 +469,6 @@ struct Start {
 ///
 /// Server-sent events, one for each window and in order. Each has its results on one `data:` line, and the id
 /// `ROUND-STAGE`, which more may follow. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
-/// The stream ends at a refounding, and is resumed at the first void round. Those results replace the earlier ones.
 #[utoipa::path(get, path = "/v1/results", params(Start), responses(
     (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
 ))]

@@ -467,6 +467,8 @@ pub struct Calendar {
     pub rules: RulePlan,
     /// Final for the open rounds and those before.
     pub shards: ShardPlan,
+    /// The first window that was not agreed when the cluster last [resumed](crate::resumption).
+    pub first_since_disaster: Window,
 }
 
 impl Calendar {
@@ -479,6 +481,7 @@ impl Calendar {
             offer: deployment.offer_digest(),
             rules: deployment.rules().clone(),
             shards: deployment.shard_plan().clone(),
+            first_since_disaster: deployment.first_since_disaster(),
         }
     }
 

@@ -8,13 +8,13 @@ use super::{
 };
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;
-use bulkhead_primitives::{Party, codec};
+use bulkhead_primitives::{Party, Window, codec};
 use bulkhead_protocol::{limits::Quota, release::FIRST_PROTOCOL, rules::RulePlan, snapshot::Image};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// An empty list or map.
-const NONE: Vec<()> = Vec::new();
+/// An empty list, set or map.
+const NONE: &[u8] = &[];
 
 /// The image from which the new log starts.
 pub fn ledger(mut old: old::ledger::Ledger) -> Image {
@@ -43,6 +43,8 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         checkpoints,
         ..(*rosters).clone()
     };
+    let no_inboxes = NONE;
+    let no_resumptions = (NONE, NONE, NONE, NONE);
     Image::new(codec::encode(&(
         (FIRST_PROTOCOL, releases.logged),
         height,
@@ -57,8 +59,8 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         dropped_mirrors,
         blamed,
         rosters,
-        accounts,
-        (additions.later_key_seals, additions.missed_seeds),
+        (accounts, no_inboxes, no_resumptions),
+        additions.later_key_seals,
     )))
 }
 
@@ -105,6 +107,7 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
         registrar.mandate.map(mandate),
         registrar.next_number,
     );
+    let first_since_disaster = Window::first(id);
     let seals = seals.into_iter();
     let seals = BTreeMap::from_iter(seals.map(|(shard, it)| (shard, each(it, signed_seal))));
     (
@@ -114,6 +117,7 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
         (listings, groups, postings, state_keys),
         (seals, party_seals, continuations, vouched, epochs),
         (first_remembered, first_open, first_future_round),
+        first_since_disaster,
         (replaced_before, retired, refounded),
     )
 }

@@ -3,20 +3,17 @@
 
 use super::{State, later_key_seals::LaterKeySeals};
 use crate::release::ProtocolVersion;
-use bulkhead_primitives::{OperatorId, SeedEpoch};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
-use std::{collections::BTreeSet, fmt};
+use std::fmt;
 
 const ADDITIONS_SINCE: ProtocolVersion = 13;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Additions {
     pub later_key_seals: LaterKeySeals,
-
-    pub missed_seeds: BTreeSet<(SeedEpoch, OperatorId)>,
 }
 
 /// A state as protocol 12 encodes it.
