@@ -254,17 +254,6 @@ fn any_file_of_awards_or_their_events_is_made_again_if_it_is_damaged_or_gone() {
     }
 }
 
-impl Agent {
-    /// The id of the first results that a reader gets who has had this one last.
-    pub fn id_after(&self, id: &str) -> String {
-        let stream = self.open("GET /v1/results", &format!("\r\nLast-Event-ID: {id}"), "");
-        let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
-        lines
-            .find_map(|line| Some(line.strip_prefix("id:")?.trim().into()))
-            .unwrap()
-    }
-}
-
 #[test]
 fn a_reader_of_results_skips_no_round_of_any_version() {
     let market = Market::open();
