@@ -2,7 +2,6 @@
 //! that has missed a year asks only for the rounds that concern it.
 
 use super::{Bidder, format_time};
-use crate::driver::one_version::OneVersion;
 use crate::model::{
     confirming::Confirming,
     events::Event,

@@ -10,7 +10,7 @@ use bulkhead_client::{
     migration::JournalRecord,
     proof::{Claim, Proof, VouchedResult},
 };
-use bulkhead_protocol::{bidder::Welcome, result_view::ResultView, results::ProvedResults};
+use bulkhead_protocol::{bidder::Welcome, result_view::ResultView, results::ProvedResults, rules::RulePlan};
 use std::sync::Arc;
 
 /// `None` for a record that today's client has no use for.
@@ -35,10 +35,12 @@ pub fn bidder_record(old: BidderRecord) -> Option<JournalRecord> {
 }
 
 pub fn proof(old: old::Proof) -> Proof {
+    let program = program(&old.subject.program);
     let subject = Welcome {
         genesis: genesis(old.subject.genesis),
         deployment: old.subject.deployment,
-        program: program(&old.subject.program),
+        rules: RulePlan::new(&program),
+        program,
         party: old.subject.party,
         since: old.subject.since,
         first_in_log: old.subject.first_in_log,

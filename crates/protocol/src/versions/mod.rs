@@ -109,7 +109,7 @@ impl Reservation {
         let deployment = ledger.deployment(deployment);
         deployment.is_some_and(|it| {
             let former_keys = it.admission(party).map_or(&[][..], |it| &it.former_keys);
-            draw.stage < it.program.form.stages
+            draw.stage < it.program_of(draw.round).form.stages
                 && draw.round < it.first_future_round()
                 && self.draws_as_its_key_may(former_keys)
         })
