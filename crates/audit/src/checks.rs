@@ -267,8 +267,7 @@ impl LoadsSoFar {
                 .reports
                 .check(&std::mem::take(&mut self.round), ledger)?;
         }
-        if deployment.takes_loads(window.round) && (window.stage == 0 || !self.round.is_empty())
-        {
+        if deployment.takes_loads(window.round) && (window.stage == 0 || !self.round.is_empty()) {
             self.round.extend_from_slice(records);
             replay.reports.check(&self.round, ledger)?;
         }
@@ -442,7 +441,10 @@ fn lines_by_auction<'a>(
         let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];
-        for row in carried.rows(header, &deployment.program_of(header.shard.window.round).form) {
+        for row in carried.rows(
+            header,
+            &deployment.program_of(header.shard.window.round).form,
+        ) {
             let content = clear.split_off(..row.plaintext_bytes).unwrap_or_default();
             let Some(bid) = row.bid else {
                 continue;

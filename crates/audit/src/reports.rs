@@ -63,7 +63,10 @@ impl Reports {
             let shard = last.shard(index);
             let own = round.iter().filter(|record| record.shard().index == index);
             let report = report_of(own, deployment, ledger.roster().genesis_of(last));
-            let true_vote = LoadsVote::on(shard, &report.pages(shard, &deployment.program_of(last.round).form));
+            let true_vote = LoadsVote::on(
+                shard,
+                &report.pages(shard, &deployment.program_of(last.round).form),
+            );
             ensure!(
                 true_vote.pages == *confirmed,
                 "the log has other loads or other ends of runs than the records of {shard} show"

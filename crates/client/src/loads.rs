@@ -175,7 +175,10 @@ impl Client {
     pub async fn await_listing(&self, round: u64) {
         let is_known = self.0.listed_with_loads.lock().contains_key(&round);
         let took_none = async || self.rule_of(round - 1).await.program.form.poster.is_none();
-        if is_known || round == 0 || (self.0.subscription.shards.knows(round - 1) && took_none().await) {
+        if is_known
+            || round == 0
+            || (self.0.subscription.shards.knows(round - 1) && took_none().await)
+        {
             return;
         }
         // The calendar comes unasked, so nobody is asked for most of a round. A gateway then keeps

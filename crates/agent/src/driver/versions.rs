@@ -9,10 +9,10 @@ use crate::model::{
     program::Description,
     successor::{Acceptance, Offer},
 };
-use bulkhead_protocol::bidder::Calendar;
 use anyhow::{Context, Result, anyhow};
 use bulkhead_client::Client;
 use bulkhead_host::Host;
+use bulkhead_protocol::bidder::Calendar;
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
 use tokio::sync::Notify;

@@ -35,7 +35,9 @@ impl Client {
             return Err(Error::NoSavedLoad(reference.clone()));
         }
         let reference = reference.clone();
-        Ok(self.proof_of(sent_in, Claim::Load { reference, sheets }).await)
+        Ok(self
+            .proof_of(sent_in, Claim::Load { reference, sheets })
+            .await)
     }
 }
 

@@ -4,7 +4,8 @@
 use super::{
     each,
     lines::{self, Registered},
-    loads::loads, program, signed_seal,
+    loads::loads,
+    program, signed_seal,
 };
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;

@@ -345,8 +345,9 @@ impl Deployment {
         let mut room = share_out(&counts, share_of, self.postings_quota(round - 1));
 
         let listed_before = self.auctions(round).iter();
-        let mut keys =
-            BTreeSet::from_iter(listed_before.filter_map(|it| self.program_of(round).form.key_of(it)));
+        let mut keys = BTreeSet::from_iter(
+            listed_before.filter_map(|it| self.program_of(round).form.key_of(it)),
+        );
         let mut running = Vec::new();
         let mut missed_last_round = BTreeMap::new();
         for (can_wait, _, load) in due {

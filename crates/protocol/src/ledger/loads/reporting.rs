@@ -101,7 +101,10 @@ impl Deployment {
     pub fn resolve_rows(&self, party: Party, sheets: &[CheckedSheet]) -> Vec<ReportedRow> {
         let mut lines = Vec::new();
         for sheet in sheets {
-            lines.extend(lines_of(sheet, &self.program_of(self.loads.last_listed_round).form));
+            lines.extend(lines_of(
+                sheet,
+                &self.program_of(self.loads.last_listed_round).form,
+            ));
         }
         let overdrawn = self.overdrawn_stages(party, &lines);
         // Neither the log nor the next round has been budgeted for those.
@@ -148,7 +151,10 @@ impl Deployment {
         let mut posts: u64 = 0;
         for ((kind, quota), count) in self.posters(round) {
             if kind.intake_shard == shard.index {
-                let each = self.ceiling_of(quota, round).postings.saturating_mul(QUOTAS_MAX);
+                let each = self
+                    .ceiling_of(quota, round)
+                    .postings
+                    .saturating_mul(QUOTAS_MAX);
                 posts = posts.saturating_add(each.saturating_mul(count));
             }
         }

@@ -3,8 +3,8 @@ use crate::{
     fixtures::*,
     input_schema::{KeyWord, Poster, SenderRole},
     ledger::{Entry, Ledger},
-    motion::{Bidder, Change, Schedule},
     load::{Ending, LoadRow, LoadsVote, Offer, RoundReport, Span},
+    motion::{Bidder, Change, Schedule},
     sheet::{CheckedSheet, Header, Refusal, Sheet},
 };
 use bulkhead_primitives::{OperatorId, Time, codec};
@@ -47,12 +47,15 @@ fn close(ledger: &mut Ledger, postings: u64) -> Window {
     }
     if market(ledger).lacks_report_of(shard) {
         let round = shard.window.round;
-        let row = |index| LoadRow {
+        let row = |index: u64| LoadRow {
             reference: (10 * round + index).into(),
             version: 1,
             offer: Some(Box::new(Offer {
                 parameters: vec![party(0).to_word()],
-                span: Span { last_round: round + 2, ..Span::once(round + 1) },
+                span: Span {
+                    last_round: round + 2,
+                    ..Span::once(round + 1)
+                },
                 seen: round,
                 inputs: Vec::new(),
             })),
@@ -184,7 +187,10 @@ fn no_load_crosses_into_another_version_whether_or_not_that_takes_loads() {
         succeed(&mut ledger, adjust).unwrap();
         for _ in 0..3 {
             let round = close(&mut ledger, 1).round + 1;
-            let ends = market(&ledger).loads_of(round).into_iter().flat_map(|it| it.ended());
+            let ends = market(&ledger)
+                .loads_of(round)
+                .into_iter()
+                .flat_map(|it| it.ended());
             let ended = ends.filter(|it| it.ending == Ending::NewVersion).count();
             fates.push((market(&ledger).auctions(round).len(), ended));
         }
