@@ -367,19 +367,19 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1406](1406-words-in-a-files-own-columns.md) | A weekday that contradicted its date was ignored |
 | [1407](1407-a-repeat-after-a-lost-disk.md) | After a lost disk, a repeat replaced a later bid |
 | [1408](1408-a-setting-could-lose-a-saved-bid.md) | `grace = true` could lose a saved bid |
-| [1409](1409-old-state-that-a-node-cannot-notice.md) | A node goes on from old state that it cannot notice (open) |
-| [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids (partly open) |
+| [1409](1409-old-state-that-a-node-cannot-notice.md) | A node goes on from old state that it cannot notice (a known limit) |
+| [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids |
 | [1411](1411-a-retirement-drops-a-saved-posting.md) | A retirement drops a saved posting |
 | [1412](1412-overdrawing.md) | A party that signs over twice its strict quota loses its saved bids |
 | [1413](1413-a-waiting-click-outranked-a-later-bid.md) | A click that waited outranked a later bid |
 | [1414](1414-a-confirmation-shown-as-pending.md) | A confirmation counted while another device listed it as pending |
 | [1415](1415-void-wins-stayed-counted.md) | A standing bid kept the wins of a void round |
-| [1416](1416-no-proofs-of-format-11.md) | Awards and bids of format 11 could not be proved (partly open) |
+| [1416](1416-no-proofs-of-format-11.md) | Awards and bids of format 11 could not be proved (a known limit) |
 | [1417](1417-wraps-in-written-types.md) | Arithmetic wrapped around in a written type, often with no warning |
 | [1418](1418-a-replayed-version-outranks-a-later-bid.md) | A replayed version can outrank a later bid |
 | [1419](1419-damage-is-noticed-late.md) | A damaged record that nobody asked for was noticed late (finding 1419) |
 | [1420](1420-the-ledgers-functions-were-not-hashed.md) | The circuits' hash left out the ledger's functions, rustc and the libraries (finding 1420) |
-| [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open) |
+| [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, a known limit) |
 | [1422](1422-the-host-of-the-phones-page.md) | The host of the phone's page can change its code (finding 1422, outside the model) |
 | [1423](1423-an-approval-of-a-node-that-is-cut-off.md) | An approval cannot be taken back while its node is cut off (finding 1423, no mend exists) |
 | [1424](1424-a-poster-can-steer-a-tie.md) | A poster can steer a tie by shifting auction numbers (finding 1424) |
@@ -539,9 +539,9 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1892](1892-overlapping-standing-bids-placed-nothing.md) | Overlapping standing bids placed nothing under a short quota |
 | [1893](1893-a-transfer-replaced-a-cancellation.md) | A transfer replaced another folder's saved cancellation |
 | [1894](1894-new-files-were-refused-as-old.md) | New files of bids were refused as old ones |
-| [1895](1895-transfers-need-the-old-quota.md) | A load waits for good if the old version takes no postings (open) |
+| [1895](1895-transfers-need-the-old-quota.md) | A load waits for good if the old version takes no postings |
 | [1896](1896-constants-wrap-in-silence.md) | Arithmetic on constants wrapped around with no warning |
-| [1897](1897-a-retirement-holds-loads.md) | The old version's retirement holds loads beyond one quota (open) |
+| [1897](1897-a-retirement-holds-loads.md) | The old version's retirement holds loads beyond one quota |
 | [1898](1898-check-stalled-on-a-chain-of-casts.md) | `check` stalled on a long chain of casts |
 | [1899](1899-up-refused-an-old-folder.md) | `up` refused a folder of the previous release |
 | [1901](1901-agent-hangs-when-its-key-changes-as-it-joins.md) | An agent hung if its key was replaced while it joined (finding 1901) |
@@ -565,16 +565,16 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1938](1938-the-webhook-skipped-after-lost-events.md) | After its events were lost, the webhook skipped new ones |
 | [1941](1941-bidders-stayed-with-one-lost-worker.md) | Bidders stayed with one lost worker while a quorum of gateways answered (partly open) |
 | [1951](1951-a-successor-left-a-quota-of-nothing.md) | A successor left a party no sheets and no bids (finding 1951) |
-| [1952](1952-default-quotas-pass-for-chosen-ones.md) | Default quotas pass for chosen ones (finding 1952, partly open) |
+| [1952](1952-default-quotas-pass-for-chosen-ones.md) | Default quotas pass for chosen ones (finding 1952) |
 | [1953](1953-a-mistaken-successor-stranded-a-role.md) | The remedy for a mistaken successor stranded a role (finding 1953) |
 | [1954](1954-no-successor-for-25000-parties.md) | A rule with 25,000 parties could get no successor (finding 1954) |
 | [1955](1955-one-admit-made-two-motions.md) | The same `admit` made two motions (finding 1955) |
 | [1956](1956-a-retired-successor-was-accepted.md) | A retired deployment was accepted as a successor (finding 1956) |
 | [1961](1961-ids-are-given-out-again.md) | After a restore, a reader misses awards and events (partly open) |
 | [1963](1963-timely-cancellation-called-too-late.md) | The board called a timely cancellation too late (finding 1963) |
-| [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule (1975 is open) |
+| [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule |
 | [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs could not withdraw them all at a full quota |
-| [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding (open) |
+| [1991](1991-vouchers-and-stores-after-a-refounding.md) | Vouchers and cold stores after a refounding |
 | [1994](1994-seed-73002532-was-stuck.md) | A worker stayed on a link to a replaced counterpart |
 | [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing |
 | [2001](2001-gaps-in-the-mends-of-ids-and-sweeps.md) | Gaps in the mends of ids and sweeps (open) |

@@ -9,6 +9,7 @@
 
 use crate::{
     PublicRecord,
+    engines::Engines,
     log::Replay,
     runs::{Runs, TermsOfRuns},
 };
@@ -93,29 +94,34 @@ impl PublicRecord {
     /// Reads a folder, and checks every byte of it.
     pub fn audit_folder(folder: &Path) -> Result<Findings> {
         let (record, replay) = Self::read(folder)?;
-        let program = &record.deployed(&replay.ledger)?.program;
+        let deployment = record.deployed(&replay.ledger)?;
         // Another release's compiler may rightly have made another program of the source.
         let ours = bulkhead_deployment::this_release();
-        let is_ours =
-            program.first_circuits.hash == ours.circuits && replay.ledger.has_only_run(ours);
-        let engine = if is_ours {
-            bulkhead_deployment::recompile(program)?
-        } else {
-            bulkhead_deployment::load(program)?
-        };
-        let findings = record.check(&replay, &engine)?;
-        record.compare(folder, &engine)?;
+        let is_ours = deployment.program.first_circuits.hash == ours.circuits
+            && replay.ledger.has_only_run(ours);
+        let engines = Engines::made_by(deployment, |program| {
+            if is_ours {
+                return Ok(bulkhead_deployment::recompile(program)?);
+            }
+            Ok(bulkhead_deployment::load(program)?)
+        })?;
+        let findings = record.check(&replay, &engines)?;
+        record.compare(folder, &engines)?;
         Ok(findings)
     }
 
-    /// `engine` runs the deployed program.
+    /// `engine` runs a version of the deployed rule.
     pub fn audit(&self, engine: &Engine) -> Result<Findings> {
-        self.check(&self.replay()?, engine)
+        let replay = self.replay()?;
+        self.check(
+            &replay,
+            &Engines::beside(self.deployed(&replay.ledger)?, engine)?,
+        )
     }
 
-    fn check(&self, replay: &Replay, engine: &Engine) -> Result<Findings> {
+    fn check(&self, replay: &Replay, engines: &Engines) -> Result<Findings> {
         let deployment = self.deployed(&replay.ledger)?;
-        Auditor::check_program(deployment, engine)?;
+
         let shards = self.shards.iter().map(Record::shard);
         ensure!(
             shards.eq(replay.agreed_shards(deployment)),
@@ -126,7 +132,7 @@ impl PublicRecord {
             .shards
             .chunk_by(|one, next| one.shard().window == next.shard().window)
         {
-            auditor.check_window(window, replay, engine)?;
+            auditor.check_window(window, replay, engines.of(window[0].shard().window.round))?;
         }
         Ok(auditor.findings(replay, deployment))
     }
@@ -145,15 +151,7 @@ pub(crate) struct Auditor {
 }
 
 impl Auditor {
-    pub fn check_program(deployment: &Deployment, engine: &Engine) -> Result<()> {
-        ensure!(
-            engine.program().hash() == deployment.program.hash,
-            "another program was deployed"
-        );
-        Ok(())
-    }
-
-    /// `window` has the record of each shard of the next window.
+    /// `window` has the record of each shard of the next window, and `engine` runs its round's version.
     pub fn check_window(
         &mut self,
         window: &[Record],
@@ -164,6 +162,9 @@ impl Auditor {
         let head = &window[0].publication.head.statement;
         let deployment = ledger.deployment(window[0].shard().window.deployment);
         let deployment = deployment.context("the log has no such deployment")?;
+        if head.window.stage == 0 && !deployment.inherits_state(head.window.round) {
+            self.state_keys.clear();
+        }
         // What came before a snapshot rests on the signatures of this window's head.
         if self.counted.windows == 0 && head.window != Window::first(deployment.id) {
             self.previous = head.previous;
@@ -172,6 +173,15 @@ impl Auditor {
         ensure!(
             head.previous == self.previous,
             "{} does not follow from the window before it",
+            head.window
+        );
+        ensure!(
+            (head.branch, head.closed)
+                == (
+                    ledger.branch_of(head.window),
+                    deployment.closed_at(head.window)
+                ),
+            "{} has another branch or time of its close than the log gives it",
             head.window
         );
         for shard in window {
@@ -257,8 +267,7 @@ impl LoadsSoFar {
                 .reports
                 .check(&std::mem::take(&mut self.round), ledger)?;
         }
-        if deployment.program.form.poster.is_some() && (window.stage == 0 || !self.round.is_empty())
-        {
+        if deployment.takes_loads(window.round) && (window.stage == 0 || !self.round.is_empty()) {
             self.round.extend_from_slice(records);
             replay.reports.check(&self.round, ledger)?;
         }
@@ -405,7 +414,7 @@ fn check_shuffle<'a>(
                 });
             }
             lines.sort_unstable();
-            let schema = &deployment.program.form;
+            let schema = &deployment.program_of(shard.window.round).form;
             check_guilt(shard.window, result, &lines, overdrawn, schema, engine)
                 .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
         }
@@ -432,7 +441,10 @@ fn lines_by_auction<'a>(
         let header = &sheet.header;
         let party = header.party;
         let mut clear = &header.clear[..];
-        for row in carried.rows(header, &deployment.program.form) {
+        for row in carried.rows(
+            header,
+            &deployment.program_of(header.shard.window.round).form,
+        ) {
             let content = clear.split_off(..row.plaintext_bytes).unwrap_or_default();
             let Some(bid) = row.bid else {
                 continue;

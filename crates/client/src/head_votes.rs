@@ -116,6 +116,8 @@ mod tests {
             previous: Digest::ZERO,
             auctions,
             shards: Digest::ZERO,
+            branch: None,
+            closed: None,
         }
     }
 

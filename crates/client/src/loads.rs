@@ -174,7 +174,11 @@ impl Client {
     /// gives all of them.
     pub async fn await_listing(&self, round: u64) {
         let is_known = self.0.listed_with_loads.lock().contains_key(&round);
-        if is_known || round == 0 || self.program().form.poster.is_none() {
+        let took_none = async || self.rule_of(round - 1).await.program.form.poster.is_none();
+        if is_known
+            || round == 0
+            || (self.0.subscription.shards.knows(round - 1) && took_none().await)
+        {
             return;
         }
         // The calendar comes unasked, so nobody is asked for most of a round. A gateway then keeps
@@ -183,7 +187,7 @@ impl Client {
         while calendar.open.round < round && calendar.retired_before(round).is_none() {
             calendar = self.calendar_after(&calendar).await;
         }
-        if calendar.retired_before(round).is_some() {
+        if calendar.retired_before(round).is_some() || took_none().await {
             return;
         }
         self.give_way_before(self.first_window(round)).await;

@@ -298,7 +298,13 @@ impl Client {
         }
         let first_round = first_round.max(next_round);
         check_not_retired(calendar, first_round)?;
-        let close = calendar.close_of(self.first_window(first_round), self.program());
+        let version = calendar.rules.of(first_round).first_round;
+        if version >= next_round {
+            return Err(format!(
+                "a new version of the rule begins with round {version}, and ends every load. Post it once that round is the open one"
+            ));
+        }
+        let close = calendar.close_of(self.first_window(first_round));
         if close != Time::NEVER && load.expires.is_some_and(|expires| expires < close) {
             return Err(format!(
                 "it expires before round {first_round}, its first, is due to close"

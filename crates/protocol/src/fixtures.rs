@@ -28,6 +28,7 @@ pub const QUOTA: Quota = Quota {
     slots: 256,
     postings: 10,
     borrows: false,
+    is_default: false,
 };
 /// Room for two parties more than are admitted.
 pub const CAPACITY: Capacity = Capacity {
@@ -210,7 +211,13 @@ pub fn held_book(
         incarnation: incarnation(signer),
         moves,
         book,
+        clock: None,
     };
+    held_as(ledger, signer, seal)
+}
+
+pub fn held_as(ledger: &Ledger, signer: OperatorId, seal: Seal) -> CertifiedSeal {
+    let incarnation = |operator| ledger.incarnation(Scope::of(seal.shard), operator);
     let ack = |holder| {
         sign(
             ledger,
@@ -317,10 +324,36 @@ pub fn move_close(ledger: &Ledger, shard: Shard, proposed: Time) -> Entry {
     Entry::MoveClose(MoveClose { shard, reports })
 }
 
-/// The ledger of a successor in which each deployment's rounds are void from these on.
-pub fn refounded(old: &Ledger, void_from: &[u64]) -> Ledger {
-    let (genesis, image) = old
-        .successor(void_from.into(), Digest::ZERO)
-        .expect("those rounds are remembered");
-    Ledger::from_image(genesis, &image).expect("its image is possible")
+/// The entry with which operators 0 to 2 go on after the others have lost their disks.
+pub fn resumption(ledger: &Ledger) -> Entry {
+    Entry::Resumption(crate::resumption::Resumption {
+        reports: Digest::of("reports", &ledger.height()),
+        survivors: (0..3).map(OperatorId).collect(),
+        lost_rounds: Default::default(),
+    })
+}
+
+/// A new version of a deployment's rule, with a name and a hash of its own.
+pub fn succession(
+    ledger: &Ledger,
+    id: u32,
+    adjust: impl FnOnce(&mut Program),
+) -> crate::motion::Succession {
+    let deployment = &ledger.deployments()[id as usize];
+    let mut program = deployment.program.clone();
+    program.name = format!(
+        "{}-{}",
+        deployment.name(),
+        deployment.programs().count() + 1
+    );
+    program.hash = Digest::of("fixture", &program.name);
+    adjust(&mut program);
+    crate::motion::Succession {
+        deployment: id,
+        follows: deployment.rules().latest().program,
+        kept_state: Vec::new(),
+        keeps_parameters: false,
+        program,
+        defaults: Default::default(),
+    }
 }

@@ -2,17 +2,17 @@
 
 use crate::{
     RecordMessage, archive::Archive, handover, losses, piece_reader, record_reader, scrub,
-    state_sync, voucher_store::VoucherStore, voucher_transfer, vouching, withholding,
+    state_sync, voucher_store::VoucherStore, voucher_transfer, vouching,
 };
 use bulkhead_cold_store::Retention;
-use bulkhead_engine::Engine;
+
 use bulkhead_host::{DiskError, Host, Latest, Spool, SpoolBudget, Task, Tasks};
 use bulkhead_mpc_core::{Seeds, output_keys::HeldOutputKeys};
 use bulkhead_primitives::{
     DeploymentId, Instant, LiveRoster, OperatorId, Party, SecretKey, Shard, Signed, Statement,
     Window,
 };
-use bulkhead_protocol::{ledger::Entry, motion::Program, shards::Sharding, view::FeedState};
+use bulkhead_protocol::{ledger::Entry, shards::Sharding, view::FeedState};
 use std::sync::Arc;
 
 /// What only the worker that serves the shard can do or know.
@@ -49,9 +49,7 @@ pub struct Setting {
     pub retention: Option<Retention>,
     pub deployment: DeploymentId,
     pub index: u16,
-    pub program: Program,
-    /// `None` if this release cannot run the program.
-    pub engine: Option<Engine>,
+    pub rules: Arc<crate::rules::Rules>,
 }
 
 pub struct Records {
@@ -60,7 +58,6 @@ pub struct Records {
     pub(crate) server: Box<dyn Server>,
     pub(crate) vouchers: VoucherStore,
     pub(crate) vouching: vouching::Vouching,
-    pub(crate) withholding: withholding::Withholding,
     pub(crate) voucher_transfer: voucher_transfer::Inboxes,
     pub(crate) downloads: state_sync::Downloads,
     pub(crate) searches: losses::Searches,
@@ -79,15 +76,12 @@ impl Records {
     pub async fn open(setting: Setting, server: Box<dyn Server>) -> Result<Arc<Self>, DiskError> {
         let archive = Archive::open(&setting.host, setting.deployment, setting.index).await?;
         let vouchers = VoucherStore::open(&setting.host, setting.deployment, setting.index).await?;
-        let view = setting.view.read(Arc::clone);
-        let first_to_remember = view.deployment(setting.deployment).first_to_remember();
         Ok(Arc::new(Self {
             setting,
             archive: Arc::new(archive),
             server,
             vouchers,
             vouching: Default::default(),
-            withholding: withholding::Withholding::new(first_to_remember),
             voucher_transfer: Default::default(),
             downloads: Default::default(),
             searches: Default::default(),
@@ -104,7 +98,6 @@ impl Records {
         tasks.keep(self.spawn_vital(vouching::vouch(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::answer(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::fetch_missing(self.clone())));
-        tasks.keep(self.host.spawn(withholding::release(self.clone())));
     }
 
     /// Whether no record or voucher is known to be missing.
@@ -155,6 +148,21 @@ impl Records {
 
     pub(crate) fn shard(&self, window: Window) -> Shard {
         window.shard(self.index)
+    }
+
+    /// The window's round must have opened.
+    pub fn after(&self, window: Window) -> Window {
+        self.view().deployment(self.deployment).after(window)
+    }
+
+    /// The version of a round that has opened. `None` while it is being loaded.
+    pub fn loaded_rule(&self, round: u64) -> Option<Arc<crate::rules::Rule>> {
+        let index = self
+            .view()
+            .deployment(self.deployment)
+            .rules()
+            .index_of(round);
+        self.rules.read(|rules| rules.get(index).cloned())
     }
 
     /// The window's round must have opened.

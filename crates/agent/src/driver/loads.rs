@@ -6,7 +6,6 @@ use super::{
     arrivals::{Arrival, SlotId},
     sending::not_sent,
 };
-use crate::driver::one_version::OneVersion;
 use crate::model::{
     bids::{BidStatus, Sent, judge},
     load_rows::{Intent, Plan, Request},

@@ -2,7 +2,6 @@
 //! that has missed a year asks only for the rounds that concern it.
 
 use super::{Bidder, format_time};
-use crate::driver::one_version::OneVersion;
 use crate::model::{
     confirming::Confirming,
     events::Event,
@@ -158,9 +157,8 @@ impl Bidder {
             busy.insert(*rounds.start()..rounds.end().saturating_add(1));
         }
         for news in &update.news {
-            let may_be_award = |it: &&load::End| {
-                matches!(it.ending, Ending::Awarded(_) | Ending::Ran | Ending::Lost)
-            };
+            let may_be_award =
+                |it: &&load::End| matches!(it.ending, Ending::Awarded(_) | Ending::Ran);
             let runs = news
                 .ends
                 .iter()

@@ -8,7 +8,6 @@
 //! can only make the agent read a window again, which gives the same events with the same ids.
 
 use super::{Bidder, TIMEOUT};
-use crate::driver::one_version::OneVersion;
 use crate::{
     model::{
         confirming::Confirming,
@@ -159,7 +158,8 @@ impl Bidder {
                     .await?,
             );
         }
-        let seconds = self.time_of(window).unix_micros / 1_000_000;
+        let due_ms = || self.time_of(window).unix_micros / 1_000;
+        let seconds = results.closed_ms.unwrap_or_else(due_ms) / 1_000;
         let mut reading = Reading::default();
         let events = {
             let state = self.store.state();
@@ -317,7 +317,7 @@ impl Bidder {
         format!("{:.16}-d{deployment}-{round}-{stage}", cluster.to_string())
     }
 
-    /// A result carries no time. An agent that was away for days must not date all by its return.
+    /// The close by the schedule, for want of the head's.
     pub fn time_of(&self, window: Window) -> Time {
         let schedule = self.calendar().schedule;
         let now = self.client.exchange_time();
@@ -325,9 +325,7 @@ impl Bidder {
         if window.round < schedule.round {
             return now;
         }
-        schedule
-            .close_of(window, self.client.rules().of(0).stages)
-            .min(now)
+        schedule.close_of(window, &*self.client.rules()).min(now)
     }
 
     /// Whether the folder has the awards of every window that was over when the agent joined, and of every round

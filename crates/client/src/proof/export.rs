@@ -6,7 +6,7 @@ use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_mpc_core::output_keys::OwnOutputKeys;
 use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Reply, Request},
+    bidder::{Reply, Request, Welcome},
     page::{self, PIECE_BYTES_MAX, PieceName},
     receipt::{Basis, Receipt},
     results::ProvedResults,
@@ -43,7 +43,8 @@ impl Client {
         let (result, disclosure) = self
             .download_result(window, auction, || Purpose::Award(keys.clone()))
             .await;
-        Ok(self.proof_of(Claim::Award { result, disclosure }))
+        let claim = Claim::Award { result, disclosure };
+        Ok(self.proof_of(window.round, claim).await)
     }
 
     /// Proves that this party's bids in one auction were saved. The receipts are on its own disk.
@@ -108,11 +109,12 @@ impl Client {
         if sheets.is_empty() {
             return Err(Error::NoReceipts(auction));
         }
-        Ok(self.proof_of(Claim::Bids {
+        let claim = Claim::Bids {
             auction,
             sheets,
             result,
-        }))
+        };
+        Ok(self.proof_of(round, claim).await)
     }
 
     /// With groups we cannot tell which shard has cleared the auction, so all are asked.
@@ -196,9 +198,16 @@ impl Client {
         receipts
     }
 
-    pub(super) fn proof_of(&self, claim: Claim) -> Proof {
+    async fn subject_of(&self, round: u64) -> Welcome {
+        Welcome {
+            program: self.rule_of(round).await.program.clone(),
+            ..self.welcome().clone()
+        }
+    }
+
+    pub(super) async fn proof_of(&self, round: u64, claim: Claim) -> Proof {
         Proof {
-            subject: self.welcome().clone(),
+            subject: self.subject_of(round).await,
             rosters: self.0.operators.history(),
             claim,
         }
@@ -272,7 +281,7 @@ impl Fetch for ResultDownload<'_> {
         let auction = self.auction;
         let purpose = self.purpose.clone();
         let roster = client.roster.clone();
-        let subject = client.welcome.clone();
+        let subject = self.client.subject_of(shard.window.round).await;
         let check = move || {
             let result = Box::new(VouchedResult {
                 head: excerpt.head.clone(),
@@ -287,6 +296,7 @@ impl Fetch for ResultDownload<'_> {
             let Purpose::Award(keys) = purpose else {
                 return Some((result, None));
             };
+            let keys = Arc::unwrap_or_clone(keys).in_branch(result.head.statement.branch);
             let disclosure = Disclosure::new(&keys.output_pads(), &excerpt, auction);
             let private = result.disclose(&subject, disclosure.as_ref()).ok()?;
             // A pad that masks nothing yet stays secret, whatever an operator has listed.

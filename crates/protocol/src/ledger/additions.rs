@@ -1,22 +1,19 @@
 //! What a ledger has from protocol 13 on. A snapshot of protocol 12 must keep its bytes, so these
 //! follow all the rest, and only after the raise.
 
-use super::{State, accounts::ChosenNumbers, later_key_seals::LaterKeySeals};
+use super::{State, later_key_seals::LaterKeySeals};
 use crate::release::ProtocolVersion;
-use bulkhead_primitives::{OperatorId, SeedEpoch};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
-use std::{collections::BTreeSet, fmt};
+use std::fmt;
 
 const ADDITIONS_SINCE: ProtocolVersion = 13;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Additions {
     pub later_key_seals: LaterKeySeals,
-    pub chosen_numbers: ChosenNumbers,
-    pub missed_seeds: BTreeSet<(SeedEpoch, OperatorId)>,
 }
 
 /// A state as protocol 12 encodes it.

@@ -230,25 +230,21 @@ fn a_party_that_has_filled_the_largest_default_quota_is_sealed_in_one_of_four_sh
 }
 
 #[test]
-fn a_revocation_is_settled_only_once_the_key_is_sealed_in_the_successor_too() {
-    let mut ledger = ledger(2);
-    let mut program = Box::new(ledger.deployments()[0].program.clone());
-    program.name = "second".into();
-    let schedule = Schedule::BY_HAND;
-    enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
-    let change = Change::Succeed {
-        deployment: 0,
-        successor: 1,
-        bidders: vec![Bidder {
-            party: party(11),
-            key: bidder_key(party(0)).public().clone(),
-            quota: QUOTA,
-        }],
-    };
-    enact(&mut ledger, change).unwrap();
-    revoke(&mut ledger, party(0));
-    seal_party(&mut ledger, 0, party(0), &[]);
-    assert!(!ledger.is_party_sealed(0, party(0)));
-    seal_party(&mut ledger, 1, party(11), &[]);
-    assert!(ledger.is_party_sealed(0, party(0)));
+fn two_false_clocks_do_not_date_a_close() {
+    use crate::fixtures::{held_as, held_seal};
+    let at = |unix_micros| Some(bulkhead_primitives::Time { unix_micros });
+    let window = bulkhead_primitives::Window::first(0);
+    for (lie, expected) in [(None, 10), (at(0), 10), (at(u64::MAX), 30)] {
+        let mut ledger = crate::fixtures::ledger(1);
+        for (signer, clock) in (0..).zip([lie, at(30), at(10), lie, at(20)]) {
+            assert_eq!(ledger.deployments()[0].closed_at(window), None);
+            let signer = bulkhead_primitives::OperatorId(signer);
+            let mut seal = held_seal(&ledger, window.shard(0), signer).seal.statement;
+            seal.clock = clock;
+            ledger
+                .apply(&Entry::Seal(held_as(&ledger, signer, seal)))
+                .unwrap();
+        }
+        assert_eq!(ledger.deployments()[0].closed_at(window), at(expected));
+    }
 }

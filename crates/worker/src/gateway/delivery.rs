@@ -96,10 +96,10 @@ impl Gateway {
     ) {
         let view = self.worker.view();
         let deployment = view.deployment(account.deployment);
-        let program = &deployment.program;
+
         if window.deployment != account.deployment
             || window.round > deployment.first_future_round()
-            || window.stage >= program.form.stages
+            || !deployment.has_stage(window)
         {
             return;
         }
@@ -215,9 +215,11 @@ impl Gateway {
     fn subscribe_to(self: &Arc<Self>, shard: Shard, watches: Vec<Watch>) {
         let deployment = shard.window.deployment;
         if let Some(server) = self.worker.server(deployment, shard.index) {
-            server
-                .records
-                .subscribe(shard.window, &Subscriber::shared(self, None), watches);
+            server.records.archive.subscribe(
+                shard.window,
+                &Subscriber::shared(self, None),
+                watches,
+            );
         } else {
             let message = SiblingMessage::Subscribe(shard, watches);
             self.tell_sibling(deployment, shard.index, &message);

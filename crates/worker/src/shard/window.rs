@@ -37,6 +37,7 @@ use bulkhead_protocol::{
     results::Publication,
     stock::Continuation,
 };
+use bulkhead_records::rules::Rule;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use std::{
@@ -108,6 +109,7 @@ impl Mailbox {
 pub fn open(
     server: &Arc<ShardServer>,
     window: Window,
+    rule: Arc<Rule>,
     incarnation: Incarnation,
     start: Start,
 ) -> Task {
@@ -138,6 +140,7 @@ pub fn open(
     let live = WindowTask {
         server: server.clone(),
         window,
+        rule,
         mailbox,
     };
     worker.spawn_vital(live.see_through(incarnation, start, events))
@@ -155,6 +158,8 @@ fn standing(view: &FeedState, window: Window) -> Standing {
 pub struct WindowTask {
     pub server: Arc<ShardServer>,
     pub window: Window,
+    /// The version of the window's round.
+    pub rule: Arc<Rule>,
     pub mailbox: Arc<Mailbox>,
 }
 
@@ -213,7 +218,6 @@ impl WindowTask {
             && let Some(previous) = self.server.previous(self.window)
         {
             self.server.archive.published(previous).await;
-            self.server.records.until_released(previous).await;
         }
         self.backlog_is_short().await;
         let since = loads::until_listed(&self.server, self.window.round).await;
@@ -307,7 +311,7 @@ impl WindowTask {
         results: oneshot::Sender<Computed>,
     ) -> CannotCompute {
         let worker = &self.server.worker;
-        let engine = match &self.server.clearing.engine {
+        let engine = match &self.rule.engine {
             Ok(engine) => engine,
             Err(reason) => return CannotCompute::OtherProgram(reason.clone()),
         };
@@ -374,9 +378,7 @@ impl WindowTask {
 
     async fn encode(&self, own: Arc<OwnResults>, publication: Publication) -> Result<Event, Error> {
         let worker = &self.server.worker;
-        if !self.server.records.is_withheld(self.window) {
-            worker.after_delivery(self.window).await;
-        }
+        worker.after_delivery(self.window).await;
         let spool = worker.spool();
         let encode =
             move || EncodedRecord::of(&publication, &own.agreed, &own.index.results, spool);
@@ -454,9 +456,6 @@ impl<'a> Driver<'a> {
             return;
         }
         live.count(&computed);
-        live.server
-            .records
-            .note_computed(live.server.worker.me, live.window);
         let vote = live.server.worker.sign(computed.cleared.clone());
         live.mailbox.handle(Event::Computed(vote));
         // As a job, so that the vote is sent first.

@@ -66,12 +66,14 @@ impl Process {
             seen: Vec::new(),
         };
         let calendar = Calendar {
+            first_since_disaster: bulkhead_primitives::Window::first(0),
             shards: Default::default(),
             open: WINDOW,
             schedule: Schedule::BY_HAND,
             moves: Default::default(),
             last_round: None,
-            successor: None,
+            offer: None,
+            rules: bulkhead_protocol::rules::RulePlan::new(&super::RULE.program),
         };
         let inputs = vec![
             Input::Recall(WINDOW.round, records),

@@ -14,6 +14,7 @@ use bulkhead_host::Rng;
 use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{
+    motion::Program,
     series::Series,
     sheet::{Header, SHEET_BYTES_MAX, Sheet, SheetId},
     versions::{self, VersionRange},
@@ -49,6 +50,8 @@ pub(in crate::bidding) struct Signing {
 /// Makes the sheets of one request.
 pub(in crate::bidding) struct Signer<'a> {
     pub me: &'a Identity,
+    /// The version of the rule that the request was made for.
+    pub program: &'a Program,
     pub register: &'a Register,
     pub random: &'a mut Rng,
     /// The version after which our range begins.
@@ -63,9 +66,11 @@ impl<'a> Signer<'a> {
         register: &'a Register,
         range: VersionRange,
         mark: Option<NameMark>,
+        program: &'a Program,
         context: &'a mut Context,
     ) -> Self {
         Self {
+            program,
             me: &context.me,
             register,
             random: &mut context.random,
@@ -115,7 +120,7 @@ impl<'a> Signer<'a> {
     /// has such an entry in the header.
     pub(super) fn rows_max<Entry>(&self) -> usize {
         let mut heaviest = 0;
-        for input in &self.me.program.form.inputs {
+        for input in &self.program.form.inputs {
             heaviest = heaviest.max(input.plaintext_bytes + input.ciphertext_bytes);
         }
         (SHEET_BYTES_MAX as usize / 2 / (heaviest + size_of::<Entry>())).max(1)
@@ -129,7 +134,7 @@ impl<'a> Signer<'a> {
     /// One without rows.
     pub fn header(&mut self, window: Window, epoch: SeedEpoch) -> Header {
         let mut header = Header {
-            program: self.me.program.hash,
+            program: self.program.hash,
             epoch,
             shard: self.me.shard(window),
             party: self.me.party,

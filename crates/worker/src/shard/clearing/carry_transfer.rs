@@ -196,20 +196,20 @@ impl ShardServer {
         mut link: Link,
     ) -> Option<()> {
         let host = &self.worker.host;
-        let stages = self.program.form.stages;
         let view = self.worker.view();
         let deployment = view.deployment(self.deployment);
+        let form = &deployment.program_of(window.round).form;
         let may_have_any = match section {
-            Section::State => self.program.form.state_key.is_some(),
-            Section::Resting => self.program.form.poster.is_some(),
+            Section::State => form.state_key.is_some(),
+            Section::Resting => form.poster.is_some(),
         };
-        if !may_have_any || window.stage != stages - 1 || window >= deployment.first_open() {
+        if !may_have_any || window.stage != form.stages - 1 || window >= deployment.first_open() {
             return None;
         }
         // Only the next window needs a carry. But the reader may have to compute that window again,
         // long after our own shard's record of it is stored. Past the backlog it adopts a record,
         // so nobody can make us read old windows.
-        let is_needed = window.next(stages) >= deployment.first_in_backlog();
+        let is_needed = deployment.after(window) >= deployment.first_in_backlog();
         if !is_needed {
             return None;
         }
