@@ -8,7 +8,6 @@
 //! can only make the agent read a window again, which gives the same events with the same ids.
 
 use super::{Bidder, TIMEOUT};
-use crate::driver::one_version::OneVersion;
 use crate::{
     model::{
         confirming::Confirming,
@@ -326,9 +325,7 @@ impl Bidder {
         if window.round < schedule.round {
             return now;
         }
-        schedule
-            .close_of(window, self.client.rules().of(0).stages)
-            .min(now)
+        schedule.close_of(window, &*self.client.rules()).min(now)
     }
 
     /// Whether the folder has the awards of every window that was over when the agent joined, and of every round

@@ -4,7 +4,6 @@
 //! and works out the differences itself. Until the owner has accepted it, the client signs nothing in its rounds.
 
 use super::{Bidder, Membership, Version, standing::StandingBids};
-use crate::driver::one_version::OneVersion;
 use crate::model::{
     problem::{Kind, Problem},
     program::Description,
@@ -13,6 +12,7 @@ use crate::model::{
 use anyhow::{Context, Result, anyhow};
 use bulkhead_client::Client;
 use bulkhead_host::Host;
+use bulkhead_protocol::bidder::Calendar;
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
 use tokio::sync::Notify;
@@ -92,12 +92,6 @@ async fn describe(host: &Host, client: &Client) -> Result<Description> {
 }
 
 impl Bidder {
-    pub async fn offer_successors(&self) -> Result<Infallible> {
-        std::future::pending().await
-    }
-    pub async fn await_next_version(&self) -> u64 {
-        std::future::pending().await
-    }
     /// The same under the version of this round.
     pub async fn under(&self, round: u64) -> Result<Arc<Self>> {
         Box::pin(self.membership.under(&self.client, round)).await
@@ -107,6 +101,15 @@ impl Bidder {
     pub(super) async fn under_opened(&self, round: u64) -> Result<Arc<Self>> {
         self.client.sharding(round).await;
         self.under(round).await
+    }
+
+    /// Gives the earliest open round, once that runs a later version.
+    pub(super) async fn await_next_version(&self) -> u64 {
+        let mut calendar = self.calendar();
+        while calendar.rules.of(calendar.open.round).first_round <= self.first_round {
+            calendar = self.client.calendar_after(&calendar).await;
+        }
+        calendar.open.round
     }
 
     /// It is safe to repeat.
@@ -140,6 +143,69 @@ impl Bidder {
         upgrade.accepted.lock().push(client);
         upgrade.changed.notify_one();
         self.standing.look_again();
+        Ok(())
+    }
+
+    /// Keeps the offer up to date. Ends only if a version cannot be read.
+    pub async fn offer_successors(&self) -> Result<Infallible> {
+        loop {
+            let known = self.calendar();
+            let news = async {
+                let mut calendar = known.clone();
+                while (&calendar.rules, calendar.offer) == (&known.rules, known.offer) {
+                    calendar = self.client.calendar_after(&calendar).await;
+                }
+            };
+            let offering = async {
+                // Whatever is wrong with a version that is yet to come, the present one goes on.
+                if let Err(error) = self.renew_offer(&known).await {
+                    tracing::error!("the rule's new version cannot be offered: {error:#}");
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.upgrade.changed.notified() => {}
+                () = news => {}
+                () = offering => {}
+            }
+        }
+    }
+
+    /// Offers the first version from this one on that is not accepted, beside the last one that is.
+    async fn renew_offer(&self, calendar: &Calendar) -> Result<()> {
+        let versions = calendar.rules.versions();
+        let (past, coming) = versions.split_at(calendar.rules.index_of(self.first_round));
+        let begun = coming.iter().map(|it| (it.program, Some(it.first_round)));
+        let mut accepted = Vec::new();
+        let mut waiting = None;
+        for (digest, first_round) in begun.chain(calendar.offer.map(|it| (it, None))) {
+            let client = self.client.under_program(digest).await?;
+            if client.check_rule_accepted().is_ok() {
+                accepted.push(client);
+            } else if waiting.is_none() {
+                waiting = Some((client, first_round));
+            }
+        }
+        let mut offer = None;
+        if let Some((new, first_round)) = waiting {
+            let mut known = accepted.first().cloned();
+            for version in past.iter().rev() {
+                if known.is_none() {
+                    let client = self.client.under_program(version.program).await?;
+                    known = client.check_rule_accepted().is_ok().then_some(client);
+                }
+            }
+            // Otherwise the rule has taken a lost one's name, and there is nothing to compare it with.
+            if let Some(old) = known {
+                let old = describe(&self.host, &old).await?;
+                let description = describe(&self.host, &new).await?;
+                let comparing = move || Offer::between(&old, description, first_round);
+                offer = Some((new, Arc::new(self.host.compute(comparing).await)));
+            }
+        }
+        *self.upgrade.accepted.lock() = accepted;
+        *self.upgrade.offer.lock() = offer;
         Ok(())
     }
 }

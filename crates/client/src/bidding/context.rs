@@ -5,6 +5,7 @@ use crate::{
     known_shards::KnownShards,
     later_key::{FormerPadKeys, is_of_present_key},
     observer::Event,
+    rule_versions::FetchedRules,
     sheet::SheetWithValues,
 };
 use bulkhead_host::Rng;
@@ -16,7 +17,6 @@ use bulkhead_protocol::{
     bidder::Request,
     incarnation::{NewIncarnation, Scope},
     ledger::FormerKey,
-    motion::Program,
     sheet::{Header, SheetId},
     timing,
     versions::VersionRange,
@@ -33,9 +33,11 @@ pub(crate) struct Identity {
     pub former_pad_keys: FormerPadKeys,
     pub party: Party,
     pub deployment: DeploymentId,
-    pub program: Program,
+    /// How many shards the deployment began with.
+    pub first_shards: u16,
     /// It knows the round of every call.
     pub shards: Arc<KnownShards>,
+    pub rules: FetchedRules,
     pub roster: LiveRoster,
 }
 
@@ -58,8 +60,7 @@ impl Identity {
     /// The party's intake shard.
     pub fn shard(&self, window: Window) -> Shard {
         self.shards
-            .sharding(&self.program, window.round)
-            .intake_shard(self.party)
+            .intake_shard(self.party, self.first_shards, window.round)
             .in_window(window)
     }
 

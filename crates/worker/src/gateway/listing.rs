@@ -58,6 +58,6 @@ fn look_up(deployment: &Deployment, round: u64, wanted: &[AuctionId]) -> Vec<Lis
         return Vec::new();
     }
     let found = wanted.iter().filter_map(|it| deployment.listed(round, *it));
-    let page_length = listing_page_length(&deployment.program.form);
+    let page_length = listing_page_length(&deployment.program_of(round).form);
     found.take(page_length).collect()
 }

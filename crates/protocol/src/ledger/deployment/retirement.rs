@@ -18,7 +18,7 @@ impl Deployment {
     }
 
     pub(in crate::ledger) fn retire(&mut self) {
-        let further_rounds = u64::from(self.program.form.poster.is_some());
+        let further_rounds = u64::from(self.takes_loads(self.first_future_round - 1));
         // Bidders take a last round for final.
         self.last_round
             .get_or_insert(self.first_future_round - 1 + further_rounds);

@@ -300,6 +300,10 @@ impl Deployment {
         if self.last_round().is_some_and(|last| last < round) {
             return Some(Ending::Retired);
         }
+        // Its parameters and terms would get a meaning that its poster never signed for.
+        if self.rules().begins_at(round) {
+            return Some(Ending::NewVersion);
+        }
         // A saved row counts as a saved bid does. After that, nobody could cancel the load.
         let is_new = live.load.posted_in.round + 1 == round;
         let is_revoked = self.admission(live.load.poster)?.until_round.is_some();
@@ -317,7 +321,7 @@ impl Deployment {
             return close > time;
         }
         // With closes by hand, it closes after the latest window that is agreed.
-        let latest = self.first_open().previous(self.program.form.stages);
+        let latest = self.first_open().previous(self.rules());
         latest.and_then(|it| self.closed_at(it)) > Some(time)
     }
 
@@ -341,8 +345,9 @@ impl Deployment {
         let mut room = share_out(&counts, share_of, self.postings_quota(round - 1));
 
         let listed_before = self.auctions(round).iter();
-        let mut keys =
-            BTreeSet::from_iter(listed_before.filter_map(|it| self.program.form.key_of(it)));
+        let mut keys = BTreeSet::from_iter(
+            listed_before.filter_map(|it| self.program_of(round).form.key_of(it)),
+        );
         let mut running = Vec::new();
         let mut missed_last_round = BTreeMap::new();
         for (can_wait, _, load) in due {
@@ -374,10 +379,10 @@ impl Deployment {
         if room == 0 {
             return Some(Obstacle::NoRoom);
         }
-        let key = self.program.form.key_of(&load.parameters)?;
+        let key = self.program_of(round).form.key_of(&load.parameters)?;
         // Two auctions with one key would both start from its state, and each leave another. So the
         // first to have a key keeps it, unless they are one group.
-        if keys.contains(&key) && !self.program.form.groups_own_state() {
+        if keys.contains(&key) && !self.program_of(round).form.groups_own_state() {
             return Some(Obstacle::KeyTaken);
         }
         if !self.register_posted_key(&key, load.poster, round - 1) {
@@ -418,7 +423,7 @@ impl Deployment {
             mut made,
             terms,
         } = listing;
-        made.terms = by_sheet(terms, &self.program.form);
+        made.terms = by_sheet(terms, &self.program_of(round - 1).form);
         for (party, own) in &live {
             let is_older = |live: &&LiveLoad| live.load.posted_in.round + 1 < round;
             made.resting += own.iter().filter(is_older).count() as u64;

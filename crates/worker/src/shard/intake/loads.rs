@@ -154,7 +154,7 @@ async fn report_on(server: &ShardServer, shard: Shard) -> Result<Vec<LoadsPage>,
     worker.after_delivery(shard.window).await;
     let cut = move || {
         report.rows = rows_of(sheets, &deployment)?;
-        Ok(report.pages(shard, &deployment.program.form))
+        Ok(report.pages(shard, &deployment.program_of(shard.window.round).form))
     };
     worker.host.compute(cut).await
 }
