@@ -12,4 +12,4 @@
 
 **Test.** `paused::a_successor_that_stands_still_stops_no_posting_under_the_old_version` (cli). `an_old_version_that_stands_still_stops_no_load_under_its_successor` is expected to fail.
 
-**Gone** with the agent's own postings, since [the exchange holds the loads](../2260-one-reader-one-store.md).
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), so no other version can be stopped.

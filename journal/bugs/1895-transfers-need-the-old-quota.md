@@ -1,4 +1,4 @@
-# 1895: A load waits for good if the old version takes no postings (open)
+# 1895: A load waits for good if the old version takes no postings
 
 **Found by** an independent test of the mends. The mend of [1731](1731-one-load-under-two-versions.md) brought it in, and stays because that bug was worse.
 
@@ -23,4 +23,4 @@ An independent test found three bugs in it. None needs a fault, and each is wors
 
 **Test.** `a_load_runs_although_the_old_version_takes_no_postings` (cli) is expected to fail.
 
-**Gone** with the agent's own postings, since [the exchange holds the loads](../2260-one-reader-one-store.md).
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), so nothing is transferred.

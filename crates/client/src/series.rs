@@ -55,7 +55,7 @@ impl Client {
     pub async fn open_windows(&self, round: u64) -> Vec<Window> {
         let calendar = self.0.subscription.until(|_| true).await;
         let open = calendar.open;
-        let stages = 0..self.program().form.stages;
+        let stages = 0..calendar.rules.of(round).stages;
         let windows = stages.map(|stage| Window {
             round,
             stage,
@@ -130,7 +130,9 @@ impl Client {
             return Err(Error::KeyReplaced);
         }
         let content = Content::Notice(epoch, notice);
-        let mut tickets = self.sign_and_send(window, None, content).await?;
+        // A notice has no input, so it needs no acceptance of the round's version.
+        let client = self.under(window.round).await?;
+        let mut tickets = client.sign_and_send(window, None, content).await?;
         tickets.pop().ok_or(Error::Stopped)
     }
 

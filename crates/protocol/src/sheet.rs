@@ -135,7 +135,7 @@ impl Header {
         if is_empty || !self.loads.is_empty() || !is_of_its_time || !in_order {
             return Err(Refusal::Malformed);
         }
-        let form = &deployment.program.form;
+        let form = &deployment.program_of(window.round).form;
         let inputs = Vec::from_iter(carried.terms.iter().map(|terms| terms.input));
         // The compiler's labels assume that an input comes only from its declared senders.
         let may_give = |input: &u8| form.takes_as_terms(self.party, *input);
@@ -373,19 +373,17 @@ impl Sheet {
         let deployment = ledger
             .deployment(window.deployment)
             .ok_or(Refusal::NotReady)?;
-        let program = &deployment.program;
-        if window.stage >= program.form.stages {
-            return Err(Refusal::Malformed);
-        }
+
         match deployment.stand(*window) {
             WindowState::Future => return Err(Refusal::NotReady),
             WindowState::Forgotten => return Err(Refusal::Forgotten),
             WindowState::Open | WindowState::Agreed => {}
         }
-        // Only now, since an operator that is behind may not know how many shards the round has.
+        // Only now, since an operator that is behind may not know the round's shards and stages.
         if !deployment.has_shard(self.header.shard) {
             return Err(Refusal::Malformed);
         }
+        let program = deployment.program_of(window.round);
         let admission = deployment.admission(*party).ok_or(Refusal::NotAdmitted)?;
         if admission
             .until_round
@@ -396,7 +394,7 @@ impl Sheet {
         let quota = admission
             .quota(window.round)
             .ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
-        let quota = deployment.ceiling_of(quota);
+        let quota = deployment.ceiling_of(quota, window.round);
         // The party has its quota in this shard alone.
         if deployment.intake_shard(*party, *window).index != *index {
             return Err(Refusal::WrongShard);

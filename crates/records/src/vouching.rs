@@ -97,6 +97,15 @@ impl Vouching {
 }
 
 impl Records {
+    /// The digest of a window's version of the rule.
+    fn program_of(&self, window: Window) -> Digest {
+        let view = self.view();
+        view.deployment(self.deployment)
+            .rules()
+            .of(window.round)
+            .program
+    }
+
     pub fn take_vouching(&self, from: OperatorId, window: Window, message: VouchingMessage) {
         let kind = match &message {
             VouchingMessage::Want { .. } => Kind::Want,
@@ -138,7 +147,7 @@ impl Records {
             if self.retention.is_none() && self.is_in(&view, window) {
                 self.vouchers.want(window, Need::Wanted);
             }
-            window = window.next(self.program.form.stages);
+            window = self.after(window);
         }
         window
     }
@@ -167,7 +176,7 @@ pub async fn vouch(records: Arc<Records>) -> Result<(), DiskError> {
 
 async fn vouch_from(records: Arc<Records>, mut window: Window) -> Result<(), DiskError> {
     let vouching = &records.vouching;
-    let program = voucher::program_digest(&records.program);
+
     let mut allowances = BTreeMap::new();
     loop {
         records
@@ -176,10 +185,11 @@ async fn vouch_from(records: Arc<Records>, mut window: Window) -> Result<(), Dis
             .await;
         if !records.is_in(&records.view(), window) {
             *vouching.passed.lock() = Some(window);
-            window = window.next(records.program.form.stages);
+            window = records.after(window);
             continue;
         }
         *vouching.due_since.lock() = Some(records.host.now());
+        let program = records.program_of(window);
         let is_erased = |view: &Arc<FeedState>| records.has_erased_seeds_of(view, window);
         let made = tokio::select! {
             biased;
@@ -200,7 +210,7 @@ async fn vouch_from(records: Arc<Records>, mut window: Window) -> Result<(), Dis
         put_into_log(&records, window).await?;
         *vouching.passed.lock() = Some(window);
         *vouching.due_since.lock() = None;
-        window = window.next(records.program.form.stages);
+        window = records.after(window);
     }
 }
 

@@ -1,7 +1,6 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
 use super::{AgentContext, Bidder};
-use crate::driver::one_version::OneVersion;
 use crate::model::{events::LostRound, history::Feed, state::Market, tokens::Colleague};
 use bulkhead_primitives::{Committee, Time, Window};
 use bulkhead_protocol::timing;
@@ -125,12 +124,7 @@ impl AgentContext {
             last_round: bidder.and_then(Bidder::last_round),
             last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),
             latest_results: bidder
-                .and_then(|bidder| {
-                    bidder
-                        .awaited
-                        .borrow()
-                        .previous(bidder.client.rules().of(0).stages)
-                })
+                .and_then(|bidder| bidder.awaited.borrow().previous(&*bidder.client.rules()))
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
             bids_revision,
             following_revision,

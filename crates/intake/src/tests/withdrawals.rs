@@ -44,6 +44,7 @@ impl Trading {
                 slots: if party.number == TRADER { 150 } else { 1 },
                 postings: 0,
                 borrows,
+                is_default: false,
             },
         };
         let bidders = (TRADER..TRADER + 3).map(party).map(bidder).collect();
@@ -177,6 +178,7 @@ fn after_a_flood_a_party_without_sheets_has_its_last_resort() {
 fn a_party_has_no_more_sheets_of_last_resort_than_it_can_have_rows() {
     let mut bench = Trading::new(true, SPARE_SHEETS).bench;
     let quota = Quota {
+        is_default: false,
         bids: 4,
         sheets: 1,
         slots: 1,

@@ -6,7 +6,7 @@ use super::{SEEDS_HELD_MAX, make};
 use crate::Records;
 use bulkhead_host::DiskError;
 use bulkhead_primitives::Window;
-use bulkhead_protocol::{timing, voucher};
+use bulkhead_protocol::timing;
 use std::{collections::BTreeMap, sync::Arc};
 
 impl Records {
@@ -51,7 +51,6 @@ pub async fn remake(records: &Arc<Records>) -> Result<(), DiskError> {
         .view
         .until(|view| view.ledger.has_outlived_disks(first))
         .await;
-    let program = voucher::program_digest(&records.program);
     let mut allowances = BTreeMap::new();
     loop {
         let Some(window) = records.voucher_to_remake() else {
@@ -60,6 +59,7 @@ pub async fn remake(records: &Arc<Records>) -> Result<(), DiskError> {
             continue;
         };
         *records.vouching.remaking_since.lock() = Some(records.host.now());
+        let program = records.program_of(window);
         let (certificate, leaves) = tokio::select! {
             biased;
             () = records.until_superseded(window) => continue,

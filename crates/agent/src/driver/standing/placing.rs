@@ -2,7 +2,6 @@
 //!
 //! It goes by the window that the operators call open, and never by this machine's clock.
 
-use crate::driver::one_version::OneVersion;
 use crate::{
     driver::{Bidder, ListSource, TIMEOUT},
     model::{
