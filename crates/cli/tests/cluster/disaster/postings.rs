@@ -1,12 +1,7 @@
-//! A shipper's postings and loads outlast a disaster.
+//! A shipper's loads outlast a disaster.
 
 use super::{ALL, Exchange, once};
-use crate::{
-    Expect,
-    agent::Agent,
-    example,
-    loads::{await_saved, await_states},
-};
+use crate::{Expect, agent::Agent, example, loads::await_states};
 
 pub(super) fn with_a_shipper() -> (Exchange, Agent) {
     let mut exchange = Exchange::configured();
@@ -21,64 +16,71 @@ pub(super) fn with_a_shipper() -> (Exchange, Agent) {
     (exchange, agent)
 }
 
+fn post(agent: &Agent, reference: u64) -> (u16, serde_json::Value) {
+    let request = format!("PUT /v1/loads/{reference}?last_round=9");
+    let body = format!(
+        r#"{{"parameters": {{"miles": {reference}}}, "inputs": {{"terms": {{"reserve": 900, "max_transit": 48}}}}}}"#
+    );
+    agent.ask_with(
+        &request,
+        &format!("\r\nIdempotency-Key: {reference}"),
+        &body,
+    )
+}
+
 #[test]
 fn a_folder_that_is_a_round_behind_finds_its_loads_as_they_were() {
     let (mut exchange, agent) = with_a_shipper();
-    let add = |reference: u64| {
-        let file = format!("reference,miles\n{reference},5\n");
-        assert_eq!(agent.upload("POST /v1/loads?last_round=9", &file).0, 200);
-    };
+    let add = |reference| assert_eq!(post(&agent, reference).0, 200);
     let running = agent.start();
     add(1);
     add(2);
-    await_saved(&agent, 1, 2);
     exchange.ok("admin close lane");
     await_states(&agent, &["open", "open"]);
     drop(running);
     exchange.copy("shipper", "backup");
     let running = agent.start();
     assert_eq!(agent.ask("DELETE /v1/loads/1", "").0, 202);
-    await_saved(&agent, 2, 1);
     exchange.ok("admin close lane");
-    await_states(&agent, &["cancelled", "waiting"]);
+    agent.until("/v1/loads/1", |it| it["state"] == "cancelled");
     drop(running);
 
     exchange.refound(3, once);
     exchange.copy("backup", "shipper");
     let _running = agent.start();
-    await_states(&agent, &["cancelled", "waiting"]);
+    agent.until("/v1/loads/1", |it| it["state"] == "cancelled");
     add(3);
-    await_saved(&agent, 3, 2);
     exchange.ok("admin close lane");
     await_states(&agent, &["cancelled", "open", "open"]);
 }
 
 #[test]
-fn a_listed_posting_runs_and_a_saved_one_is_listed() {
+fn a_resting_load_and_a_saved_one_are_awarded_on_their_terms() {
     let (mut exchange, agent) = with_a_shipper();
-    let post = |round: u64, reference: u64| {
-        let request = format!("PUT /v1/rounds/{round}/postings/{reference}");
-        assert_eq!(
-            agent.ask(&request, r#"{"parameters": {"miles": 5}}"#).0,
-            200
-        );
-    };
+    let key = exchange.ok("bidder carrier init --cluster cluster.toml --deployment lane");
+    exchange.ok(&format!("admin admit lane carrier-0={}", key.trim()));
     let running = agent.start();
-    post(1, 17);
-    exchange.ok("admin close lane");
-    agent.until("/v1/rounds/1/postings", |it| it[0]["outcome"].is_object());
-    post(2, 18);
+    assert_eq!(post(&agent, 17).0, 200);
+    for round in 0..3 {
+        exchange.ok(&format!("admin close lane --round {round}"));
+    }
+    agent.until("/v1/loads/17", |it| it["run"]["round"] == 3);
+    assert_eq!(post(&agent, 18).0, 200);
     drop(running);
 
     exchange.refound(3, once);
-    let _running = agent.start();
-    for round in [1, 2] {
-        exchange.ok("admin close lane");
-        let results = format!("/v1/rounds/{round}/results");
-        agent.until(&results, |it| {
-            it[0]["auctions"][0]["parameters"]["miles"] == 5
-        });
+    exchange.ok("admin close lane --round 3");
+    for auction in [0, 1] {
+        let offer = r#"{"linehaul":500,"fuel":0,"transit":4}"#;
+        exchange.ok(&format!(
+            "bidder carrier --round 4 bid offers {auction} {offer}"
+        ));
     }
+    exchange.ok("admin close lane --round 4");
+    let results = exchange.ok("bidder carrier --round 4 results");
+    assert_eq!(results.matches(r#""price":900"#).count(), 2, "{results}");
+    let _running = agent.start();
+    await_states(&agent, &["awarded"; 2]);
 }
 
 #[test]
@@ -100,31 +102,22 @@ fn a_new_folder_can_post_although_an_old_record_is_lost() {
     exchange.spawn(ALL);
     agent.lose_folder();
     let _running = agent.start();
-    let status = agent.until("/v1/status", |it| it["posting_round"].is_number());
-    let request = format!("PUT /v1/rounds/{}/postings/17", status["posting_round"]);
-    let (status, problem) = agent.ask(&request, r#"{"parameters": {"miles": 5}}"#);
+    agent.until("/v1/status", |it| it["window"].is_object());
+    let (status, problem) = post(&agent, 17);
     assert_ne!(status, 503, "a lost record stops postings: {problem}");
 }
 
 #[test]
 fn a_named_repeat_after_a_lost_disk_and_the_close_is_known() {
     let (exchange, agent) = with_a_shipper();
-    let post = || {
-        let body = r#"{"parameters": {"miles": 5}}"#;
-        agent.ask_with(
-            "PUT /v1/rounds/1/postings/17",
-            "\r\nIdempotency-Key: a",
-            body,
-        )
-    };
     let running = agent.start();
-    assert_eq!(post().0, 200);
+    assert_eq!(post(&agent, 17).0, 200);
     drop(running);
     agent.lose_folder();
     exchange.ok("admin close lane");
     let _running = agent.start();
     agent.until("/v1/status", |it| it["window"]["round"] == 1);
-    let (status, problem) = post();
+    let (status, problem) = post(&agent, 17);
     assert_eq!(
         status, 200,
         "a saved request's repeat is refused: {problem}"
