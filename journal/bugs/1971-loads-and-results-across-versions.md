@@ -26,3 +26,5 @@ The four tests fail on 7c3fc36e, and the finder's five scripts now hold.
 **1975 is open,** and no mend was tried. `a_load_is_cancelled_under_a_quota_of_no_postings` is expected to fail.
 
 **Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). A cancellation and an expiry take no quota. The test is `a_party_without_a_quota_of_postings_can_cancel_and_its_loads_expire` (protocol).
+
+**Since mended.** A rule's version now belongs to a round ([2280](../2280-a-version-belongs-to-a-round.md)), so no load lives under two versions.

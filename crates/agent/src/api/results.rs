@@ -1,7 +1,6 @@
 //! The API of results.
 
 use super::{Answer, Round, Shared, event_stream, proofs};
-use crate::driver::one_version::OneVersion;
 use crate::{
     driver::{AgentContext, Bidder, TIMEOUT},
     model::{digits, problem::Problem, results::Results},
@@ -80,7 +79,7 @@ fn window_after(bidder: &Bidder, id: &str) -> Option<Window> {
         return Some(bidder.window(0, 0));
     }
     let rules = bidder.client.rules();
-    (seen.stage < rules.of(seen.round).stages).then(|| seen.next(rules.of(0).stages))
+    (seen.stage < rules.of(seen.round).stages).then(|| seen.next(&*rules))
 }
 
 /// Results as they are published
@@ -109,7 +108,7 @@ async fn stream_results(
     let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
         let event = Event::default().id(id_of(window));
         let event = event.data(digits::to_json(&bidder.results(window).await?)?);
-        let next = window.next(bidder.client.rules().of(0).stages);
+        let next = window.next(&*bidder.client.rules());
         anyhow::Ok(Some((event, (bidder, next))))
     });
     Ok(event_stream(

@@ -26,6 +26,8 @@ pub(crate) const LIGHT_ORDERS: usize = 256;
 
 pub(crate) struct Submission {
     pub window: Window,
+    /// The version that its content was made for.
+    pub rule: Arc<crate::rule_versions::Rule>,
     /// That of the window's round.
     pub strict_quota: Option<Quota>,
     pub naming: Option<Naming>,
@@ -191,7 +193,7 @@ impl Submission {
         } else {
             Origin::Chosen(range)
         };
-        let mut signer = Signer::new(register, range, self.mark, context);
+        let mut signer = Signer::new(register, range, self.mark, &self.rule.program, context);
         match &self.content {
             Content::Bids(keys, drafts) => {
                 let kept = self.kept_serials.as_deref();

@@ -1,13 +1,18 @@
 //! The ledger. Today's fields are private, so each struct is written as the tuple of its fields, in today's
 //! order. The tuples are nested only because serde knows none of over 16 fields.
 
-use super::{each, loads::loads, program, signed_seal};
+use super::{
+    each,
+    lines::{self, Registered},
+    loads::loads,
+    program, signed_seal,
+};
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;
-use bulkhead_primitives::{Window, codec};
-use bulkhead_protocol::{limits::Quota, release::FIRST_PROTOCOL, snapshot::Image};
+use bulkhead_primitives::{Party, Window, codec};
+use bulkhead_protocol::{limits::Quota, release::FIRST_PROTOCOL, rules::RulePlan, snapshot::Image};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An empty list, set or map.
 const NONE: &[u8] = &[];
@@ -15,6 +20,7 @@ const NONE: &[u8] = &[];
 /// The image from which the new log starts.
 pub fn ledger(mut old: old::ledger::Ledger) -> Image {
     old.forget_old_windows();
+    let registered = lines::dissolve(&mut old.state);
     let old::ledger::State {
         releases,
         height,
@@ -47,7 +53,7 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         at_checkpoint,
         epochs,
         awaits_seeds,
-        each(deployments, deployment),
+        each(deployments, |it| deployment(it, &registered)),
         enacted,
         incarnations,
         worker_seats,
@@ -55,11 +61,11 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         blamed,
         rosters,
         (accounts, no_inboxes, no_resumptions),
-        (additions.later_key_seals, additions.chosen_numbers),
+        additions.later_key_seals,
     )))
 }
 
-fn deployment(mut old: old::ledger::Deployment) -> impl Serialize {
+fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl Serialize + use<> {
     // The old release has made triples for the open windows, under other circuits.
     let latest = old.circuits.latest;
     old.circuits
@@ -92,23 +98,49 @@ fn deployment(mut old: old::ledger::Deployment) -> impl Serialize {
         first_future_round,
         replaced_before,
         retired,
-        successor,
+        successor: _,
         refounded,
     } = old;
+    let program = program(&old_program);
+    let versions = (RulePlan::new(&program), NONE, None::<()>, NONE);
+    let admissions = members(&admissions, &registered[id as usize]);
+    let registrar = (
+        registrar.appointments,
+        registrar.mandate.map(mandate),
+        registrar.next_number,
+    );
     let first_since_disaster = Window::first(id);
     let last_round = retired.then(|| first_future_round - 1);
     let seals = seals.into_iter();
     let seals = BTreeMap::from_iter(seals.map(|(shard, it)| (shard, each(it, signed_seal))));
     (
-        (id, program(&old_program), schedule, serials, circuits),
+        (id, program, versions, schedule, serials, circuits),
         (auction_bids_max, moves, shard_plan),
         (capacity, former_capacities, admissions, registrar),
         (listings, groups, loads, state_keys),
         (seals, party_seals, continuations, vouched, epochs),
         (first_remembered, first_open, first_future_round),
         first_since_disaster,
-        (replaced_before, last_round, successor, refounded),
+        (replaced_before, last_round, refounded),
     )
+}
+
+fn members(old: &old::ledger::Members, registered: &BTreeSet<Party>) -> impl Serialize + use<> {
+    let admissions = old.iter().map(|(&party, it)| {
+        let quotas = each(it.quotas.clone(), |(round, it)| (round, quota(it)));
+        let registered_at = registered.contains(&party).then_some(party.number);
+        let keys = (it.key.clone(), it.former_keys.clone());
+        (party, keys, quotas, it.since, it.until_round, registered_at)
+    });
+    let shard_counts = Vec::from_iter(old.class_sizes.keys().copied());
+    (shard_counts, Vec::from_iter(admissions))
+}
+
+fn mandate(old: old::account::Mandate) -> impl Serialize {
+    let budget = each(old.budget, |it| {
+        (it.name, it.role, it.parties, quota(it.quota))
+    });
+    (old.key, old.first_number, budget)
 }
 
 pub fn quota(old: old::limits::Quota) -> Quota {
@@ -118,5 +150,7 @@ pub fn quota(old: old::limits::Quota) -> Quota {
         slots: old.slots,
         postings: old.postings,
         borrows: old.borrows,
+        // Nobody noted whether the administrators chose it, so no command may cut it unasked.
+        is_default: false,
     }
 }

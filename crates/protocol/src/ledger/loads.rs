@@ -90,7 +90,20 @@ impl Collection {
 impl Deployment {
     /// Whether all the loads that run in this round are in its listing.
     pub fn has_loads_for(&self, round: u64) -> bool {
-        self.program.form.poster.is_none() || round <= self.loads.last_listed_round
+        round <= self.loads.last_listed_round || !self.takes_loads(round - 1)
+    }
+
+    /// Whether this round's version of the rule lets anybody post.
+    pub fn takes_loads(&self, round: u64) -> bool {
+        self.program_of(round).form.poster.is_some()
+    }
+
+    /// For a new version from this round on, which is yet to be added. If the old one takes no loads, the new
+    /// one's first round has none to wait for.
+    pub(super) fn await_loads_from(&mut self, round: u64) {
+        if self.program.form.poster.is_none() {
+            self.loads.last_listed_round = round;
+        }
     }
 
     /// The latest round whose loads are listed. Under a retired rule, the one after its last round
@@ -145,7 +158,7 @@ impl Deployment {
     /// What turns the carried terms of a window into bids. `None` before its round's loads are
     /// listed, and once it is forgotten.
     pub fn carried_terms(&self, window: Window) -> Option<CarriedTerms> {
-        if self.program.form.poster.is_none() {
+        if !self.takes_loads(window.round) {
             return Some(CarriedTerms::default());
         }
         // To take a forgotten round for one without postings would drop bids that peers have.
@@ -161,7 +174,7 @@ impl Deployment {
         let window = Window {
             deployment: self.id,
             round: self.loads.last_listed_round,
-            stage: self.program.form.stages - 1,
+            stage: self.rules().of(self.loads.last_listed_round).stages - 1,
         };
         let is_agreed = window < self.first_open();
         (is_agreed && !self.has_loads_for(window.round + 1)).then_some(window)
@@ -188,12 +201,14 @@ impl Deployment {
         let listed = loads.last_listed_round;
         let first_open = self.first_open().round;
         // A round is sealed only after its loads are listed, and those wait for the round before.
-        let is_in_step = match self.program.form.poster {
-            Some(_) => (first_open.saturating_sub(1)..=first_open + 1).contains(&listed),
-            None => listed == 0 && loads.reports.is_empty(),
+        let latest_version = self.rules().latest().first_round;
+        let is_in_step = if self.takes_loads(listed) {
+            (first_open.saturating_sub(1)..=latest_version.max(first_open + 1)).contains(&listed)
+        } else {
+            listed <= latest_version && loads.reports.is_empty()
         };
         let is_of_this_program = |live: &LiveLoad| {
-            live.load.parameters.len() == self.program.form.parameters
+            live.load.parameters.len() == self.program_of(listed).form.parameters
                 && live.load.posted_in.round < listed
         };
         is_in_step
@@ -272,7 +287,7 @@ impl Deployment {
         for collection in std::mem::take(&mut self.loads.reports).values() {
             if let Collection::Confirmed { pages, .. } = collection {
                 for bytes in pages.values() {
-                    report.add_page(bytes, &self.program.form);
+                    report.add_page(bytes, &self.program_of(self.loads.last_listed_round).form);
                 }
             }
         }
