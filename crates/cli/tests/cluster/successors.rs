@@ -35,7 +35,7 @@ fn a_revocation_is_for_good_and_a_retirement_waits_for_no_poster() {
     let said = admin("limit lane shipper-0 --postings 6").fails();
     assert!(said.contains("is revoked"), "{said}");
 
-    // Round 1 is open, and takes postings for a round that the retirement then cancels.
+    // Round 2 is not open yet, and a retirement lets it run all the same.
     bidder("shipper-1", r#"post 3 {"miles":333} --round 2"#).succeeds();
     admin("retire lane").succeeds();
     close(&cluster, "lane");
@@ -46,9 +46,11 @@ fn a_revocation_is_for_good_and_a_retirement_waits_for_no_poster() {
         "{listed}"
     );
     close(&cluster, "lane");
-    let told = bidder("shipper-1", "postings --round 2").output().unwrap();
-    let said = String::from_utf8(told.stderr).unwrap();
-    assert!(said.contains("Round 2 will never open"), "{said}");
+    bidder("shipper-1", "results --round 1").succeeds();
+    let listed = bidder("carrier-0", "auctions").succeeds();
+    assert!(listed.contains("333"), "{listed}");
+    let said = bidder("shipper-1", r#"post 4 {"miles":444}"#).fails();
+    assert!(said.contains("round 2 is its last"), "{said}");
 }
 
 impl Market {
@@ -108,7 +110,7 @@ fn a_role_that_sent_nothing_can_post_under_the_successor() {
         .succeeds();
     let said = market.succeed("old", &lane(), "--begin").succeeds();
     assert!(said.contains(" 4 slots") && !said.contains(" 0 "), "{said}");
-    market.pass("old", 1);
+    market.pass("old", 2);
     market
         .run(&format!("bidder own accept {}", hash_in(&said)))
         .succeeds();
@@ -141,9 +143,9 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
     let [shipper, carrier, doubter] =
         ["shipper-0", "carrier-0", "carrier-1"].map(|it| Agent::at(home(it)));
     let [_shipping, carrying, _doubting] = [&shipper, &carrier, &doubter].map(Agent::start);
-    let posting = r#"{"parameters": {"miles": 100}, "inputs": {"terms": {"reserve": 900, "max_transit": 48}}}"#;
+    let posting = r#"[{"reference": 7, "parameters": {"miles": 100}, "inputs": {"terms": {"reserve": 900, "max_transit": 48}}}]"#;
     let offer = r#"{"linehaul": 500, "fuel": 0, "transit": 4}"#;
-    assert_eq!(shipper.ask("PUT /v1/rounds/1/postings/7", posting).0, 200);
+    assert_eq!(shipper.ask("POST /v1/loads?last_round=1", posting).0, 200);
     market.pass("lane", 1);
     assert_eq!(
         carrier.ask("PUT /v1/rounds/1/bids/offers/0/0", offer).0,
@@ -158,15 +160,9 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
             .0,
         200
     );
-    assert_eq!(
-        shipper
-            .ask(
-                "PUT /v1/rounds/3/postings/8",
-                r#"{"parameters": {"miles": 5}}"#
-            )
-            .0,
-        200
-    );
+    let posting = r#"[{"reference": 8, "parameters": {"miles": 5}}]"#;
+    let request = "POST /v1/loads?first_round=3&last_round=9";
+    assert_eq!(shipper.ask(request, posting).0, 200);
 
     market.succeed("lane", STAGED, "").succeeds();
     for agent in [&shipper, &carrier] {
@@ -188,12 +184,14 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
             "{said}"
         );
     }
-    let events = shipper.until("/v1/events", |it| it[0].is_object());
-    assert_eq!(
-        [&events[0]["type"], &events[0]["data"]["reference"]],
-        [&json!("posting.dropped"), &json!(8)]
-    );
     market.pass("lane", 2);
+    let is_its_end = |it: &&Json| it["type"] == "load.expired" && it["data"]["reference"] == "8";
+    let end_in = |events: &Json| events.as_array().unwrap().iter().find(is_its_end).cloned();
+    let end = end_in(&shipper.until("/v1/events", |it| end_in(it).is_some())).unwrap();
+    assert!(
+        end["data"]["reason"].to_string().contains("new version"),
+        "{end}"
+    );
     for agent in [&shipper, &carrier, &doubter] {
         agent.until("/v1/status", |it| it["deployment"] == "lane-2");
     }
@@ -202,8 +200,8 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
         (200, json!([]))
     );
     assert_eq!(carrier.ask("GET /v1/standing-bids", ""), (200, json!([])));
-    let posting = r#"{"parameters": {"weight": 9, "miles": 5}}"#;
-    assert_eq!(shipper.ask("PUT /v1/rounds/4/postings/8", posting).0, 200);
+    let posting = r#"[{"reference": 8, "parameters": {"weight": 9, "miles": 5}}]"#;
+    assert_eq!(shipper.ask("POST /v1/loads?last_round=4", posting).0, 200);
     market.pass("lane-2", 2);
 
     let bid = "PUT /v1/rounds/4/bids/asks/0/0";

@@ -413,3 +413,20 @@ fn a_reader_goes_on_past_lost_news_and_is_told_of_all_its_live_loads() {
         assert_eq!(update.began[0].load.reference, order_number());
     });
 }
+
+#[test]
+fn under_a_rule_that_takes_no_loads_a_reader_waits_for_no_listing() {
+    let source = "committee 7 tolerating 2; family Carrier; family Shipper; program listed(shipper: Shipper) {}";
+    test_with(
+        Setup {
+            source,
+            ..only_loads()
+        },
+        async |exchange| {
+            close(&exchange, 0).await;
+            let shipper = exchange.client(SHIPPER).await;
+            let update = shipper.loads_since(0, 1).await.unwrap();
+            assert_eq!((update.round, update.news), (1, Vec::new()));
+        },
+    );
+}

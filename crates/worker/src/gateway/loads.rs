@@ -37,7 +37,11 @@ pub fn live(
     if !deployment.has_loads_for(at_least) {
         return None;
     }
-    let round = deployment.last_listed_round();
+    let mut round = deployment.last_listed_round();
+    // Under a version of the rule that takes no loads, no listing follows.
+    if !deployment.takes_loads(round) {
+        round = round.max(at_least.min(deployment.first_future_round()));
+    }
     let mut part = LoadsPart {
         round,
         news_head: deployment.news_head(asker.party).to_vec(),
