@@ -1,6 +1,7 @@
 //! The folders of format 11 are refused, and left as they are.
 #![cfg(target_os = "linux")]
 
+mod protocol_13;
 mod twelve;
 
 use crate::{

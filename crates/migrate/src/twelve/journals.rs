@@ -127,7 +127,7 @@ pub struct ColdWindow {
 }
 
 /// A certified window in a control node's results.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Published {
     pub head: Certificate<Head>,
     pub shards: Vec<ShardResult>,

@@ -14,6 +14,8 @@
 //! must never change.
 
 // A phone reads only a bidder's types.
+#[cfg(test)]
+mod golden;
 #[cfg_attr(target_family = "wasm", allow(dead_code, unused_imports))]
 pub(crate) mod journals;
 pub(crate) mod proof;

@@ -19,22 +19,20 @@ use std::{
 };
 use tempfile::TempDir;
 
-const ARCHIVE: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/../../verify/formats/12/running.tar.xz"
-);
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../verify/formats/12");
 /// The shipper's webhook. The nodes' addresses are stored too, so whoever has this port may run a copy.
 const RECEIVER: &str = "127.12.12.12:23799";
-const FOLDER_PREFIX: &str = "bulkhead-format-12-";
 
-fn unpack() -> (TcpListener, Site) {
+/// Waits until it has the port.
+pub fn unpack(archive: &str, port: &str) -> (TcpListener, Site) {
+    let prefix = format!("bulkhead-format-12-{archive}-");
     let receiver = OnceCell::new();
-    until(|| TcpListener::bind(RECEIVER).is_ok_and(|it| receiver.set(it).is_ok()));
+    until(|| TcpListener::bind(port).is_ok_and(|it| receiver.set(it).is_ok()));
     // Those of an earlier copy would show this one to be an old disk.
-    forget_witnesses(FOLDER_PREFIX);
-    let folder = TempDir::with_prefix(FOLDER_PREFIX).unwrap();
+    forget_witnesses(&prefix);
+    let folder = TempDir::with_prefix(&prefix).unwrap();
     Command::new("tar")
-        .args(["-xf", ARCHIVE])
+        .args(["-xf", &format!("{ARCHIVES}/{archive}.tar.xz")])
         .current_dir(&folder)
         .succeeds();
     // The folders stand for ones that are upgraded in place. With the archive's time, this file
@@ -48,7 +46,7 @@ fn unpack() -> (TcpListener, Site) {
 }
 
 /// These operators report, sign and finish. Gives the plan's hash.
-fn migrate(site: &Site, operators: Range<u8>, run: fn(&mut Command)) -> String {
+pub fn migrate(site: &Site, operators: Range<u8>, run: fn(&mut Command)) -> String {
     for operator in operators.clone() {
         run(&mut site.step("report", operator));
     }
@@ -76,12 +74,12 @@ fn covers(new: &Json, old: &Json) -> bool {
     }
 }
 
-fn expected(site: &Site, name: &str) -> String {
+pub fn expected(site: &Site, name: &str) -> String {
     fs::read_to_string(site.path("../expected").join(name)).unwrap()
 }
 
 /// Each with its folder and its path.
-fn old_answers(site: &Site, name: &str) -> Vec<[String; 3]> {
+pub fn old_answers(site: &Site, name: &str) -> Vec<[String; 3]> {
     let lines = expected(site, &format!("{name}.jsonl"));
     let answers = Vec::from_iter(lines.lines().map(|it| serde_json::from_str(it).unwrap()));
     assert!(!answers.is_empty());
@@ -133,7 +131,7 @@ fn assert_the_webhook_goes_on(site: &Site, shipper: &Agent, receiver: &TcpListen
 #[test]
 fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let _turn = Turn::take();
-    let (receiver, site) = unpack();
+    let (receiver, site) = unpack("running", RECEIVER);
     let agents =
         ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
     let _running = agents.each_ref().map(Agent::start);

@@ -5,6 +5,8 @@ mod folders;
 mod log;
 mod plan;
 mod site;
+#[cfg(test)]
+mod tests;
 
 pub use plan::{Plan, Report};
 pub use site::Site;

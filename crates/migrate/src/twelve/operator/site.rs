@@ -67,6 +67,11 @@ impl<'a> Site<'a> {
         self.me
     }
 
+    /// Its id, which it keeps.
+    pub fn cluster(&self) -> Digest {
+        self.genesis.id()
+    }
+
     /// Changes nothing.
     pub fn report(&self) -> Result<Signed<Report>> {
         let (report, _) = self.read()?;
