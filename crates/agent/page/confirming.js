@@ -36,8 +36,6 @@ export class Confirming {
   #round = null;
   /** @type {OfferedAuction[] | null} */
   #offers = null;
-  // A device was removed from the account while the round was open.
-  #isShutOut = false;
   #shown = "";
   #recheckAt = 0;
   #heading = make("div");
@@ -63,11 +61,10 @@ export class Confirming {
   }
 
   /** @param {Status} status */
-  keepUp({ window, sends_from_round: firstRound }) {
+  keepUp({ window }) {
     const round = window && window.stage === this.#program.confirming_stage ? window.round : null;
     if (round === this.#round) return;
     this.#round = round;
-    this.#isShutOut = round !== null && round < firstRound;
     this.#offers = null;
     this.#shown = "";
     fill(this.#outcome);
@@ -100,7 +97,6 @@ export class Confirming {
    */
   #warning(ours, due) {
     const dropped = `${count(due.length, "auction")} offered to you will be dropped at the close`;
-    if (due.length > 0 && this.#isShutOut) return `${dropped}. You cannot answer, since a device was removed in this round.`;
     if (due.length > 0) return `${dropped}, unless you confirm.`;
     const unsaved = ours.filter((it) => it.answer?.status !== "saved").length;
     return unsaved > 0 ? `Not saved yet: ${count(unsaved, "answer")}.` : "You have answered every offer.";
@@ -146,7 +142,7 @@ export class Confirming {
       const warning = "You may win every one of them, whatever the search shows.";
       if (await ask(`${label}?`, [warning], yes)) this.#answer(round, offers, "confirm");
     };
-    return make("button.writes", { onclick, disabled: offers.length === 0 || this.#isShutOut }, label);
+    return make("button.writes", { onclick, disabled: offers.length === 0 }, label);
   }
 
   /**
@@ -168,7 +164,7 @@ export class Confirming {
     /** @type {(label: string, verb: string) => HTMLElement} */
     const button = (label, verb) => {
       const onclick = () => this.#answer(round, [offer], verb);
-      return make("button.writes", { ariaLabel: `${label} ${auction}`, onclick, disabled: this.#isShutOut }, label);
+      return make("button.writes", { ariaLabel: `${label} ${auction}`, onclick }, label);
     };
     const status = [make("div", describeAnswer(offer, words)), answer && receipts(answer, this.#needed)];
     // Only the rule knows which of them counts, so each is shown in full.

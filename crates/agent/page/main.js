@@ -129,9 +129,7 @@ function showStatus(status) {
   };
   const removal = [
     "A device was removed from this account.",
-    window?.round < status.sends_from_round
-      ? `What was saved stands. You can bid and post again in round ${status.sends_from_round}.`
-      : `What it has saved stands until you change it. Look through your bids, answers and postings up to round ${status.key_from_round}.`,
+    `What it has saved stands until you change it. Look through your bids, answers and postings up to round ${status.key_from_round}.`,
   ];
   if (voidFrom == null && window?.round < status.key_from_round) troubles.connected = removal;
   showTrouble(...(troubles[cluster] ?? []));

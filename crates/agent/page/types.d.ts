@@ -68,7 +68,6 @@ export interface Status {
   posting_round: number | null;
   latest_results: Window | null;
   last_round: number | null;
-  sends_from_round: number;
   key_from_round: number;
   last_signed_round: number | null;
   bids_revision: number;

@@ -505,15 +505,6 @@ impl Bidder {
             .map_err(|why| Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {why}")))
     }
 
-    /// As [`Self::check_open`], for a window in which something is to be signed.
-    pub async fn check_signable(&self, window: Window) -> Result<(), Problem> {
-        self.check_open(window).await?;
-        let asking = self.client.check_key_signs_in(window.round);
-        let answer = self.host.timeout(TIMEOUT, asking).await;
-        let refusal = |it| Problem::new(StatusCode::CONFLICT, format!("nothing was sent: {it}"));
-        answer.ok_or_else(Problem::unreachable)?.map_err(refusal)
-    }
-
     /// Refuses a window that is known to be over, or that is too far ahead.
     pub async fn check_open(&self, window: Window) -> Result<(), Problem> {
         let open = || self.calendar().open;

@@ -193,7 +193,7 @@ impl Bidder {
     /// The rows as orders, or all that is wrong with them.
     async fn check_bids(&self, round: u64, input: u8, rows: &Rows) -> Result<Vec<Order>, Problem> {
         self.check_admitted()?;
-        self.check_signable(self.window_of(round, input)).await?;
+        self.check_open(self.window_of(round, input)).await?;
         let auctions = orders::auctions_of(rows);
         let is_of_group = self.interface().inputs[usize::from(input)].of_group;
         let mut listing = self.listed_among(round, &auctions).await?;

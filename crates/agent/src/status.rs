@@ -21,8 +21,6 @@ pub struct Status {
     /// The first round for which auctions can still be posted. Null if this party may not post, or no such round will open.
     /// If postings come with inputs, it is null in a round's later stages too.
     posting_round: Option<u64>,
-    /// The party can send nothing before this round, since a device was removed from its account. It is 0 from protocol 13 on.
-    sends_from_round: u64,
     /// Before this round, a device that has been removed from the account may have saved something. Usually 0.
     key_from_round: u64,
     /// Null unless the rule is retired. No round after this one will open.
@@ -124,7 +122,6 @@ impl AgentContext {
             },
             window: bidder.and_then(Bidder::open_window),
             posting_round: bidder.and_then(Bidder::posting_round),
-            sends_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_to_sign()),
             key_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_of_key()),
             last_round: bidder.and_then(Bidder::last_round),
             void_from_round: bidder.and_then(Bidder::void_from_round),

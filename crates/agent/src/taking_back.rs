@@ -64,7 +64,7 @@ async fn withdraw_all(
     let bidder = context.bidder().await?;
     bidder.check_admitted()?;
     let last = bidder.window(round, bidder.stages() - 1);
-    bidder.check_signable(last).await?;
+    bidder.check_open(last).await?;
     for window in bidder.client.open_windows(round).await {
         bidder.prepare_to_sign(window).await?;
     }

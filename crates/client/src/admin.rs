@@ -149,8 +149,7 @@ impl Admin {
         Self::new(host, cluster, keys)
     }
 
-    /// A clone whose operators refuse any motion after which a round could overrun its window. The cluster
-    /// must be on protocol [`TIME_CHECKED_SINCE`](bulkhead_protocol::admin::TIME_CHECKED_SINCE) or later.
+    /// A clone whose operators refuse any motion after which a round could overrun its window.
     #[must_use]
     pub fn checking_time(&self) -> Self {
         Self {

@@ -77,13 +77,11 @@ impl Client {
         let asked = self.0.host.wall_clock();
         // After a pause, the answers to an earlier question may still be waiting.
         let ours = self.0.host.rng().random();
-        let is_clock = move |reply: &Reply| matches!(reply, Reply::Clock { question, .. } if *question == ours);
-        match self
-            .ask_by_hello(operator, &Request::clock(ours), is_clock)
-            .await
-            .as_deref()
-        {
-            Some(Reply::Clock { time, .. }) => least_offset(*time, asked, self.0.host.wall_clock()),
+        let is_answer = move |reply: &Reply| matches!(reply, Reply::Clock { question, .. } if *question == ours);
+        let request = Request::Clock { question: ours };
+        let (_, reply) = self.0.rpc.ask([operator], &request, is_answer).next().await;
+        match *reply {
+            Reply::Clock { time, .. } => least_offset(time, asked, self.0.host.wall_clock()),
             _ => 0,
         }
     }

@@ -44,6 +44,12 @@ pub(crate) async fn welcome(
         if replaced.count() >= committee.one_honest() {
             return Some(Err(Error::KeyReplaced));
         }
+        let unreadable = answers
+            .values()
+            .filter(|it| ***it == crate::UNSUPPORTED_HELLO);
+        if unreadable.count() >= committee.quorum() {
+            return Some(Err(Error::OtherRelease));
+        }
         if denials >= committee.quorum() && host.now() > give_up {
             return Some(Err(Error::Unknown));
         }

@@ -7,7 +7,6 @@ use bulkhead_host::Host;
 use bulkhead_primitives::{Roster, Shard};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
-    record::LOSS_PROBE,
     timing,
 };
 use std::{future::pending, sync::Arc};
@@ -24,11 +23,7 @@ pub(crate) async fn until_lost(
     }
     // By then most readers have what they came for.
     host.sleep(timing::HEDGE).await;
-    let request = Request::Record {
-        shard,
-        piece: LOSS_PROBE,
-        span: 0..0,
-    };
+    let request = Request::IsLost(shard);
     let is_answer = move |reply: &Reply| *reply == Reply::Lost(shard);
     let inquiry = rpc.ask_all(&request, is_answer).due_after(shard.window);
     // Fewer could be the operators with new disks, while the survivors still serve the record.

@@ -87,9 +87,6 @@ impl Client {
     pub async fn take_stock(&self, window: Window) {
         // This waits for the round to open.
         self.listing(window.round, &[]).await;
-        if self.check_key_signs_in(window.round).await.is_err() {
-            return;
-        }
         let driver = &self.0.driver;
         let call = match self.strict_quota(window.round) {
             Some(quota) => Call::Stock(window, quota),
@@ -242,8 +239,6 @@ impl Client {
         if self.is_key_replaced() {
             return Err(Error::KeyReplaced);
         }
-        self.unless_key_replaced(self.check_key_signs_in(window.round))
-            .await??;
         // Terms go into a sheet of another round than their call names.
         self.sharding(window.round).await;
         let needs_both = chooses && self.kept_pad_keys(epoch).is_none();

@@ -44,9 +44,6 @@ pub struct Contents {
     /// This disk is known to have been empty or old, and the log has not recorded a new incarnation
     /// since.
     pub rebuilding: bool,
-    /// When each of this operator's processes, by its address, last trusted its disk unasked, as
-    /// earlier releases could.
-    pub grace_used: BTreeMap<String, u64>,
     pub layout: Layout,
     /// This disk has been found to be new or old, and not all workers have since had the chance to say
     /// where the shards are.

@@ -29,8 +29,7 @@ pub(crate) struct OwnPartySeals {
 impl Intake {
     /// Only once we have recovered, since the book must have all that earlier incarnations promised.
     pub(crate) fn seal_revoked_parties(&mut self, ledger: &Ledger) {
-        let changes =
-            ledger.motions_enacted() + ledger.keys_replaced() + u64::from(ledger.protocol());
+        let changes = ledger.motions_enacted() + ledger.keys_replaced();
         if mem::replace(&mut self.party_seals.changes_seen, changes) == changes {
             return;
         }

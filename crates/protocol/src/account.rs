@@ -120,7 +120,6 @@ pub struct Acceptance {
 pub enum AccountEntry {
     Declared(Box<Declaration>),
     Accepted(Acceptance),
-    /// From protocol 13 on.
     NewCode(Box<NewCode>),
 }
 

@@ -23,8 +23,6 @@ pub const MOTION_BYTES_MAX: usize = 1_000_000;
 /// So many admissions fit that, whatever their quotas.
 pub const BIDDERS_IN_A_MOTION: usize = 10_000;
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
-/// Under an earlier protocol, some nodes may not know [`Request::ApproveIfInTime`].
-pub const TIME_CHECKED_SINCE: ProtocolVersion = 13;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -70,7 +68,7 @@ pub enum Request {
     /// with `Status`.
     Found(BTreeSet<u64>),
     /// As `Approve`, but refused if a round could then overrun its window, alone or beside the other motions
-    /// that this operator approves. It is sent from protocol [`TIME_CHECKED_SINCE`] on.
+    /// that this operator approves.
     ApproveIfInTime {
         motion: Motion,
         attempt: u64,
@@ -209,11 +207,6 @@ pub struct Status {
     pub motions: Vec<(Digest, Vec<OperatorId>)>,
     #[serde(rename = "named")]
     pub blamed: Vec<OperatorId>,
-    /// After how long a node of an earlier release trusts its disk unasked, if it does.
-    pub grace_ms: Option<u64>,
-    /// The address of each process that has ever done so, and when it last did,
-    /// in microseconds of Unix time.
-    pub grace_used: Vec<(String, u64)>,
     pub waiting: Vec<Waiting>,
     pub sent_bytes: u64,
     /// What each of its workers has.

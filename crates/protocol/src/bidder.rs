@@ -40,10 +40,6 @@ use std::{ops::Range, time::Duration};
 /// The largest request that a gateway takes.
 pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 
-/// The first half of the cursor with which a bidder begins to read its sheets. No hash is this low. A bidder that knows
-/// no [later keys](crate::later_key) has zeros there.
-pub const FIRST_CURSOR: [u8; 16] = 1u128.to_be_bytes();
-
 /// A [`Request::Watch`] that names more auctions than this may be answered with all of the window's,
 /// since the worker need not keep so long a list.
 pub const EXACT_WATCH_MAX: usize = 1 << 10;
@@ -147,10 +143,13 @@ pub enum Request {
     KeepAlive,
     /// Parties' profiles.
     Directory(DirectoryRequest),
+    /// The gateway's time. The number tells the answer from one to an earlier question.
+    Clock {
+        question: u64,
+    },
+    /// Whether the shard's record is [lost](Reply::Lost). Otherwise it has no reply.
+    IsLost(Shard),
 }
-
-/// No deployment's name begins so.
-const CLOCK_PREFIX: &str = "\0clock";
 
 impl Request {
     /// On a link that has had its welcome, this asks for [`Reply::OtherVersions`]. It has the form of a hello
@@ -161,36 +160,14 @@ impl Request {
         wants_code: false,
     };
 
-    /// Likewise, this asks for [`Reply::Clock`].
-    pub fn clock(question: u64) -> Self {
-        Self::Hello {
-            deployment: format!("{CLOCK_PREFIX}{question}"),
-            wants_code: false,
-        }
-    }
-
-    /// The number of a [question for the time](Self::clock), if this is one.
-    pub fn clock_question(&self) -> Option<u64> {
-        let Self::Hello { deployment, .. } = self else {
-            return None;
-        };
-        deployment.strip_prefix(CLOCK_PREFIX)?.parse().ok()
-    }
-
-    /// Likewise, this asks for [`Reply::Protocol`].
-    pub fn protocol() -> Self {
-        Self::Hello {
-            deployment: "\0protocol".into(),
-            wants_code: false,
-        }
-    }
-
     /// Whether an [auditor] may make it.
     pub fn is_public(&self) -> bool {
         matches!(
             self,
             Self::Hello { .. }
                 | Self::Calendar
+                | Self::Clock { .. }
+                | Self::IsLost(_)
                 | Self::Links
                 | Self::Auctions { .. }
                 | Self::Record { .. }
@@ -383,16 +360,20 @@ pub enum Reply {
     Roster(RosterHistory),
     /// To [`Request::OTHER_VERSIONS`]: the rule's earlier and later versions that have admitted the link's key.
     OtherVersions(Vec<String>),
-    /// To [`Request::clock`]: the gateway's time.
+    /// To `Clock`: the gateway's time.
     Clock {
         question: u64,
         time: Time,
     },
-    /// To a [`LOSS_PROBE`](crate::record::LOSS_PROBE): the window is from before a refounding, the operator lacks
+    /// To `IsLost`: the window is from before a refounding, the operator lacks
     /// this shard's record, and no peer gives it.
     Lost(Shard),
-    /// To [`Request::protocol`]: that of the gateway's ledger.
-    Protocol(crate::release::ProtocolVersion),
+    /// To a request that the gateway's release cannot read. The link stays, so a later release's client can do
+    /// without.
+    Unsupported {
+        /// The number of the request's variant.
+        request: u32,
+    },
 }
 
 /// All honest operators give the same page, however far each has got in the log.
@@ -441,6 +422,8 @@ impl Part {
 /// What never changes about a key's membership of a deployment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
+    /// That of the gateway's ledger, which alone may rise. It comes first, so that every release can read it.
+    pub protocol: crate::release::ProtocolVersion,
     pub genesis: Genesis,
     pub deployment: DeploymentId,
     pub program: Program,

@@ -206,8 +206,6 @@ pub struct Counters {
     pub triples_ready: u64,
     /// How many are connected now.
     pub bidders: u64,
-    /// Only workers of earlier releases set this, and nobody reads it. It keeps the message's bytes.
-    pub grace_used: Option<u64>,
     /// The administrator's word at which some window's recovery would end now.
     pub awaits: Option<Word>,
     /// How many motions its ledger has.

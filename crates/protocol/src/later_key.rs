@@ -2,14 +2,12 @@
 //!
 //! Each party has one key when a round opens. If it replaces that, a thief may have the key and its pads, and
 //! the sheets that are saved must still count. So a *later key* names itself in each of its sheets, and that
-//! picks the pads. Bidders of protocol 12 must go on reading records, so the header has no field for it:
+//! picks the pads. The header has no field for it, so that stored sheets keep their ids:
 //! a flag is set in the epoch, and the key follows the plaintext.
 
-use crate::{account::KeyBytes, release::ProtocolVersion, sheet::Header};
+use crate::{account::KeyBytes, sheet::Header};
 use bulkhead_circuit::Version;
 use bulkhead_primitives::SeedEpoch;
-
-pub const LATER_KEYS_SINCE: ProtocolVersion = 13;
 
 const FLAG: SeedEpoch = 1 << (SeedEpoch::BITS - 1);
 

@@ -34,9 +34,6 @@ pub const WHOLE_PIECE: Range<u32> = 0..PIECE_BYTES as u32;
 /// answers with an empty piece of the same number, behind the pieces that were asked for earlier. So
 /// the asker learns cheaply who has a record, and whether a piece is lost or only slow.
 pub const FIRST_PROBE: u32 = 1 << 31;
-/// With this probe a party asks whether the record is [lost](crate::bidder::Reply::Lost). It is no request of
-/// its own because a gateway of protocol 12 ends a link at one that it does not know.
-pub const LOSS_PROBE: u32 = u32::MAX;
 /// The publication, the seals and the name of the struck sheets, with which a record opens, take no more than this.
 pub const OPENING_BYTES_MAX: usize = 16 << 10;
 /// The longest encoding of a list's length.

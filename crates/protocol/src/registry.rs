@@ -21,7 +21,7 @@ pub enum Request {
     /// an entry with a false one asks whether the rest would do.
     Submit(AccountEntry),
     Directory(DeploymentId, DirectoryRequest),
-    /// For a key that has no account to show them. A gateway of protocol 12 hangs up.
+    /// For a key that has no account to show them.
     Revocations(KeyBytes),
 }
 

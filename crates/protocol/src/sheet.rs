@@ -5,7 +5,7 @@
 //! after the close.
 
 use crate::{
-    later_key::{self, LATER_KEYS_SINCE},
+    later_key,
     ledger::{Ledger, WindowState},
     motion::Program,
     posting::Posting,
@@ -404,10 +404,6 @@ impl Sheet {
             return Err(Refusal::WrongProgram);
         }
         let later_key = self.header.later_key();
-        // A node of protocol 12 would take the wrong pad off.
-        if later_key.is_some() && ledger.protocol() < LATER_KEYS_SINCE {
-            return Err(Refusal::NotReady);
-        }
         let key = admission
             .signer(window.round, later_key)
             .ok_or(Refusal::NotAdmitted)?;

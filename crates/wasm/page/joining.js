@@ -80,9 +80,6 @@ function offerEnrolment(device, back, onDone) {
   const enrol = async ({ code, device: name, alone }) => {
     const warnings = [
       "What is saved in this round and the next stands, until you change or withdraw it.",
-      "If the exchange still runs protocol 12, you can send nothing in those rounds. " +
-        "A load that is offered to you, and that you have not confirmed yet, is then dropped for all to see. To confirm " +
-        "first, go back, add this device without the tick, and remove the others later under “Account”.",
     ];
     if (alone !== undefined && !(await ask("Shut out all other devices?", warnings, "Shut them out"))) return;
     await device.enrol(code, name.trim(), alone !== undefined);

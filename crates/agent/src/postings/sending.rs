@@ -231,7 +231,7 @@ impl Bidder {
             let reason = format!("round {round} takes no more postings");
             return Err(Problem::new(StatusCode::CONFLICT, reason));
         };
-        self.check_signable(window).await?;
+        self.check_open(window).await?;
         Ok(window)
     }
 }

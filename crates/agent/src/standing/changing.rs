@@ -281,7 +281,7 @@ impl Bidder {
         let planned = change.clone();
         let orders = self.host.compute(move || planned.amendments(&held)).await;
         if !orders.is_empty() {
-            self.check_signable(window).await?;
+            self.check_open(window).await?;
         }
         let mut has_planned = false;
         // Withdrawals go in a sheet of their own, for which a party at its quota still has room.

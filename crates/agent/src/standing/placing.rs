@@ -123,7 +123,7 @@ impl Bidder {
             return Ok(Signed::Nothing(None));
         }
         self.check_admitted()?;
-        self.check_signable(window).await?;
+        self.check_open(window).await?;
         let confirmed = self.confirm_standing_bids(window, all).await?;
         let Signed::Nothing(unconfirmed) = confirmed else {
             return Ok(confirmed);

@@ -664,7 +664,7 @@ impl AdminSession {
         if !self.is_alone {
             eprintln!("The others can also run `bulkhead admin approve {id}`.");
         }
-        self.approver().await.enact(motion).await?;
+        self.approver().enact(motion).await?;
         loop {
             let ledger = self.ledger().await?;
             if ledger.has_enacted(&id)

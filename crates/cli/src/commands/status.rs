@@ -179,10 +179,6 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     }
     if status.genesis.is_some() {
         line("folders", folders(status));
-        // Only a node of an earlier release has a grace period.
-        if status.grace_ms.is_some() || !status.grace_used.is_empty() {
-            line("grace", grace(status, now));
-        }
     }
     if !status.blamed.is_empty() {
         line(
@@ -239,26 +235,6 @@ fn folders(status: &Status) -> String {
         .iter()
         .map(|peer| format!("{} #{}", peer.operator.0, peer.folder));
     format!("{}; peers {}", list(own), list(peers))
-}
-
-fn grace(status: &Status, now: Time) -> String {
-    let setting = match status.grace_ms {
-        Some(millis) => format!("on, after {millis} ms"),
-        None => "off".into(),
-    };
-    if status.grace_used.is_empty() {
-        return format!("{setting}; never used");
-    }
-    let uses = status.grace_used.iter().map(|&(ref address, unix_micros)| {
-        format!(
-            "{address} ({} s ago)",
-            now.since(Time { unix_micros }).as_secs()
-        )
-    });
-    format!(
-        "{setting}; USED by {}, trusting a disk that nobody could vouch for",
-        list(uses)
-    )
 }
 
 /// A line for each release that the log has, and for each process of ours that runs another.
@@ -453,20 +429,5 @@ mod tests {
             format!("control: {new}; not in the log yet"),
         ];
         assert_eq!(releases(&status), expected);
-    }
-
-    #[test]
-    fn it_says_whether_the_grace_period_is_on_and_who_used_it_when() {
-        let now = Time {
-            unix_micros: 100_000_000,
-        };
-        assert_eq!(grace(&Status::default(), now), "off; never used");
-        let grace_used = vec![("a1:7000".into(), 40_000_000)];
-        let status = Status {
-            grace_ms: Some(5000),
-            grace_used,
-            ..Status::default()
-        };
-        assert!(grace(&status, now).starts_with("on, after 5000 ms; USED by a1:7000 (60 s ago)"));
     }
 }

@@ -318,7 +318,10 @@ impl Connection {
             let welcomed = async {
                 loop {
                     let frame = link.receiver.recv().await?;
-                    let reply = decode(&frame)?;
+                    let Some(reply) = decode(&frame) else {
+                        self.rpc.deliver(self.operator, crate::UNSUPPORTED_HELLO);
+                        return None;
+                    };
                     if let Some(asked) = unanswered_since.take() {
                         self.rpc
                             .note_handshake(self.operator, self.host.now().since(asked));

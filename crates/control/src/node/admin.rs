@@ -147,8 +147,6 @@ impl ControlNode {
             blamed: self.ledger.blamed().iter().copied().collect(),
             worker_memory_bytes: self.room_of_a_worker().memory_bytes,
             worker_disk_bytes: self.room_of_a_worker().disk_bytes,
-            grace_ms: None,
-            grace_used: self.vault.contents.grace_used.clone().into_iter().collect(),
             waiting: Vec::from_iter(
                 self.awaited_word()
                     .into_iter()

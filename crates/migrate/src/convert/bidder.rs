@@ -10,7 +10,7 @@ use bulkhead_client::{
     migration::JournalRecord,
     proof::{Claim, Proof, VouchedResult},
 };
-use bulkhead_protocol::{bidder::Welcome, results::ProvedResults};
+use bulkhead_protocol::{bidder::Welcome, release::FIRST_PROTOCOL, results::ProvedResults};
 use std::sync::Arc;
 
 /// `None` for a record that today's client has no use for.
@@ -35,6 +35,7 @@ pub fn bidder_record(old: BidderRecord) -> Option<JournalRecord> {
 
 pub fn proof(old: old::Proof) -> Proof {
     let subject = Welcome {
+        protocol: FIRST_PROTOCOL,
         genesis: genesis(old.subject.genesis),
         deployment: old.subject.deployment,
         program: program(&old.subject.program),

@@ -26,7 +26,6 @@ pub fn vault(old: journals::Vault, genesis: SignedGenesis) -> VaultContents {
         unused_for: old.unused_for,
         announced: same(&old.announced),
         rebuilding: old.rebuilding,
-        grace_used: old.grace_used,
         layout: same(&old.layout),
         doubts_homes: old.doubts_homes,
         left_before: old.left_before,

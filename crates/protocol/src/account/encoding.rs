@@ -1,6 +1,6 @@
 //! A record's bytes.
 //!
-//! Devices of protocol 12 must go on reading their records, and folders hold old ones. So a new recovery key
+//! Stored records must keep their signatures. So a new recovery key
 //! has no field of its own. It is written as a last device with no name, which no ledger has ever taken.
 
 use super::{AccountRecord, Device, KeyBytes, Keyring, Profile, Sealed, WorkingKey};

@@ -7,12 +7,8 @@ use super::{Ledger, Rejection, require};
 use crate::{
     incarnation::Scope,
     motion::{APPROVAL_ROUNDS, Approval, ApprovedMotion, Change, Motion, Serials},
-    release::ProtocolVersion,
 };
 use bulkhead_primitives::{Digest, OperatorId, Signed};
-
-/// Under an earlier protocol, no motion ends the approvals of another.
-const RIVALS_SINCE: ProtocolVersion = 13;
 
 impl Ledger {
     /// The motion that would make this change next.
@@ -42,7 +38,7 @@ impl Ledger {
     /// needs. Such a *rival* ends the change's approvals. Only operators can forecast a round, and so
     /// they have judged the very ledger in which the change is enacted.
     pub fn rivals_enacted(&self, change: &Change) -> u64 {
-        if self.protocol() < RIVALS_SINCE || !change.takes_room() {
+        if !change.takes_room() {
             return 0;
         }
         match change {

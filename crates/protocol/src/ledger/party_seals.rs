@@ -4,7 +4,6 @@ use super::{Deployment, FormerKey, Ledger, Rejection, WindowState, require, succ
 use crate::{
     account::KeyBytes,
     incarnation::Scope,
-    later_key::LATER_KEYS_SINCE,
     party_seal::{LaterKeySeal, PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
     sheet::SheetId,
 };
@@ -156,10 +155,8 @@ impl Ledger {
             return Vec::new();
         }
         let mut keys = vec![None];
-        if self.protocol() >= LATER_KEYS_SINCE {
-            let later = FormerKey::later(&admission.former_keys, &admission.key, round);
-            keys.extend(later.map(|key| Some(key.to_bytes())));
-        }
+        let later = FormerKey::later(&admission.former_keys, &admission.key, round);
+        keys.extend(later.map(|key| Some(key.to_bytes())));
         keys.retain(|key| {
             let logged = self.seals_of_key(shard, party, key.as_ref());
             admission.bars(round, key.as_ref())

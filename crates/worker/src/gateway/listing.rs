@@ -7,11 +7,7 @@ use bulkhead_protocol::{
     ledger::{Deployment, WindowState},
     page::listing_page_length,
     posting::REPLY_POSTINGS_MAX,
-    release::ProtocolVersion,
 };
-
-/// From this protocol on, a poster is told its quota of sheets too.
-const TELLS_OF_SHEETS: ProtocolVersion = 13;
 
 pub fn stand(deployment: &Deployment, round: u64) -> WindowState {
     deployment.stand(Window {
@@ -24,7 +20,6 @@ pub fn stand(deployment: &Deployment, round: u64) -> WindowState {
 /// Also for a round that is forgotten: a bidder that has been away for long needs the epoch, to
 /// decrypt its results.
 pub fn by_number(
-    protocol: ProtocolVersion,
     deployment: &Deployment,
     round: u64,
     wanted: Vec<AuctionId>,
@@ -41,8 +36,7 @@ pub fn by_number(
     );
     let epoch = deployment.epoch_of(round);
     let mut strict_quota = deployment.strict_quota(asker.party, round);
-    if protocol >= TELLS_OF_SHEETS
-        && let Some(quota) = &mut strict_quota
+    if let Some(quota) = &mut strict_quota
         && let Some(ceiling) = deployment.ceiling(asker.party, round)
     {
         quota.sheets = ceiling.sheets;

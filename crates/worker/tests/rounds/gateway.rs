@@ -187,6 +187,21 @@ impl<'a> Caller<'a> {
 }
 
 #[test]
+fn a_request_of_a_later_release_is_called_unsupported_and_the_link_stays() {
+    Trial {
+        rounds: 1,
+        ..Trial::default()
+    }
+    .run(20, async |site| {
+        let mut caller = Caller::admitted(site).await.remove(0);
+        caller.link.sender.send(codec::encode(&(1000u32, "more")));
+        assert!(caller.reply().await == Some(Reply::Unsupported { request: 1000 }));
+        let clock = caller.ask(Request::Clock { question: 7 }).await;
+        assert!(matches!(clock, Some(Reply::Clock { question: 7, .. })));
+    });
+}
+
+#[test]
 fn a_stranger_learns_nothing() {
     Trial {
         rounds: 1,

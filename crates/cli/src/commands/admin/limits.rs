@@ -252,10 +252,7 @@ impl AdminSession {
         };
         for change in changes {
             let serial = deployment.serials().next_for(&change);
-            self.approver()
-                .await
-                .enact(Motion { serial, change })
-                .await?;
+            self.approver().enact(Motion { serial, change }).await?;
             self.progress.notify_one();
         }
         self.enact(&deployment, last).await

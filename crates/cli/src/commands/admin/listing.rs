@@ -52,7 +52,7 @@ impl AdminSession {
             .await
             .context("nothing was listed")?;
 
-        let approver = self.approver().await;
+        let approver = self.approver();
         let at_once = Admin::auctions_in_a_motion(deployment.program.form.parameters);
         for run in auctions.chunk_by(is_next).flat_map(|it| it.chunks(at_once)) {
             // The patience is for each motion, since a listing within the limits may take hundreds.

@@ -106,7 +106,7 @@ impl AdminSession {
         } else {
             self.check_beside_approved(changes).await?;
         }
-        self.approver().await.enact(motion.clone()).await?;
+        self.approver().enact(motion.clone()).await?;
         while !self.ledger().await?.has_enacted(&id) {
             self.host.sleep(super::POLL).await;
         }

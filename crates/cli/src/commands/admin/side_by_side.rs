@@ -4,19 +4,13 @@ use super::AdminSession;
 use anyhow::Result;
 use bulkhead_client::Admin;
 use bulkhead_deployment::side_by_side::{bears_on_time, check};
-use bulkhead_protocol::{admin::TIME_CHECKED_SINCE, motion::Change};
+use bulkhead_protocol::motion::Change;
 
 impl AdminSession {
     /// Only a control node knows of a command that is given in the same moment, so it makes the check
     /// that counts.
-    pub(super) async fn approver(&self) -> Admin {
-        let can_check = self
-            .admin
-            .agreed(|status| Some(status.protocol >= TIME_CHECKED_SINCE));
-        if can_check.await {
-            return self.admin.checking_time();
-        }
-        self.admin.clone()
+    pub(super) fn approver(&self) -> Admin {
+        self.admin.checking_time()
     }
 
     /// The same check beforehand, which refuses all of a command's changes or none.

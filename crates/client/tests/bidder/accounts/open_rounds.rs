@@ -3,15 +3,12 @@
 use super::*;
 use crate::groups::{BY_DAY, trucks};
 use bulkhead_client::{Post, RequestName};
-use bulkhead_host::{Limits, LinkKind};
 use bulkhead_mpc_core::{HeldPadKeys, PadKeys};
-use bulkhead_primitives::Digest;
 use bulkhead_protocol::{
-    bidder::Request,
     limits::{Capacity, Pool},
     sheet::Sheet,
 };
-use bulkhead_simulator::{LinkConditions, Simulation};
+use bulkhead_simulator::LinkConditions;
 
 /// Makes `new` the only device.
 async fn recover(
@@ -155,67 +152,6 @@ fn the_stolen_pads_open_no_bid_that_the_owner_makes_in_an_open_round() {
         let laptop = recover(&exchange, &code, &mut record, "laptop").await;
         assert_ne!(as_the_thief_reads(&laptop, 2).await, plain);
     });
-}
-
-/// Whether operator 0 answers the first question with which a bidder of 8ac24a05 reads its sheets.
-async fn is_earlier_release_answered(
-    exchange: &Exchange,
-    client: &Client,
-    key: &SecretKey,
-) -> bool {
-    const LIMITS: Limits = Limits {
-        kind: LinkKind::Bidder,
-        frame_bytes: 8 << 20,
-        queue_bytes: 1 << 10,
-    };
-    let host = exchange.world.machine("earlier").boot();
-    let operator = operator_key(OperatorId(0));
-    let hello = Request::Hello {
-        deployment: "lane".into(),
-        wants_code: false,
-    };
-    let question = Request::MySheets {
-        shard: client.intake_shard(WINDOW),
-        after: Some(Digest::ZERO),
-    };
-    let mut is_answered = false;
-    for gateway in &exchange.admin.cluster().operators[0].gateways {
-        let connecting = host.connect(gateway, key, operator.public(), LIMITS);
-        let mut link = connecting.await.unwrap();
-        for request in [&hello, &question] {
-            link.sender.send(codec::encode(request));
-        }
-        let listening = async {
-            while let Some(frame) = link.receiver.recv().await {
-                is_answered |= matches!(LIMITS.decode(&frame), Ok(Reply::MySheets { .. }));
-            }
-        };
-        host.timeout(A_WHILE, listening).await;
-    }
-    is_answered
-}
-
-/// Finding 1905. Whether such a bidder is answered before a later key has signed, after that, and after the close.
-fn answers_to_an_earlier_release() -> [bool; 3] {
-    Simulation::new(1).run(|world| async move {
-        let exchange = Exchange::open(world).await;
-        let (code, mut record) = open_account(&exchange).await;
-        let laptop = recover(&exchange, &code, &mut record, "laptop").await;
-        let keys = AccountKeys::open(&record, &key_of("laptop")).unwrap();
-        let key = keys.working_key("carrier");
-        let is_answered = || is_earlier_release_answered(&exchange, &laptop, &key);
-        let before = is_answered().await;
-        assert_eq!(send(&laptop, offer(0, 400)).await, Fate::Saved);
-        let after = is_answered().await;
-        exchange.admin.close(WINDOW).await;
-        exchange.world.sleep(A_WHILE).await;
-        [before, after, is_answered().await]
-    })
-}
-
-#[test]
-fn an_earlier_release_gets_no_list_of_an_open_window_that_it_would_misread() {
-    assert_eq!(answers_to_an_earlier_release(), [true, false, true]);
 }
 
 #[test]

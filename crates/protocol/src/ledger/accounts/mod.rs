@@ -19,7 +19,6 @@ use crate::{
         ENTRY_BYTES_MAX, KeyBytes,
     },
     motion::{Bidder, Change},
-    release::ProtocolVersion,
 };
 use bulkhead_primitives::{DeploymentId, PublicKey, codec};
 use std::collections::BTreeSet;
@@ -33,8 +32,6 @@ const ROUNDS_A_CHANGE: u64 = 8;
 const OWN_ROOM_BYTES: u64 = 1 << 10;
 /// One grows beyond that only while all together weigh less than this. A ledger must fit into a worker's feed.
 const COMMON_ROOM_BYTES: u64 = 384 << 20;
-
-const NEW_CODES_SINCE: ProtocolVersion = 13;
 
 const KEY_IN_USE: &str = "a key belongs to another account or party";
 
@@ -73,10 +70,6 @@ impl Ledger {
                 require(record.new_recovery_key == old.new_recovery_key, WRONG_CODE)?;
                 continue;
             };
-            require_now(
-                self.protocol() >= NEW_CODES_SINCE,
-                "a recovery code can be replaced once the operators have finished their upgrade",
-            )?;
             require(new.old_key == old.present_recovery_key(), WRONG_CODE)?;
             require(self.is_unused(&record.present_recovery_key()), KEY_IN_USE)?;
             // The old code opens the records in the log, and so has the working keys.

@@ -3,7 +3,6 @@
 use super::store::KeyUse;
 use crate::{
     account::KeyBytes,
-    later_key::LATER_KEYS_SINCE,
     ledger::{Deployment, Ledger},
     registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership},
 };
@@ -38,7 +37,7 @@ impl Ledger {
         let accounts = &self.state.accounts;
         let account =
             admission.and_then(|it| accounts.with_key(&it.key.to_bytes(), KeyUse::Working));
-        self.protocol() >= LATER_KEYS_SINCE && account.is_some()
+        account.is_some()
     }
 
     /// It only rises, so a ledger that has as many knows of the same.

@@ -34,7 +34,7 @@ use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, codec};
 use bulkhead_protocol::{
     admin::Word,
     appeal::{Answer, Appeal},
-    bidder::{FIRST_CURSOR, Reply},
+    bidder::Reply,
     facts_appeal::{Facts, FactsAppeal},
     feed::Report,
     ledger::Entry,
@@ -465,15 +465,6 @@ impl IntakeDriver {
         }
         let own = self.intake.sheets_of(account.party);
         account.charge(SHEET_SEARCH_BYTES * own.len());
-        // Such a bidder stops at a later key's sheet, and shows what it has read as the whole list. But it reads no
-        // results without an answer, so it gets one once the window is agreed.
-        let knows_no_later_keys = after.is_some_and(|it| it.0[..16] < FIRST_CURSOR[..]);
-        if knows_no_later_keys
-            && !self.intake.is_agreed(&self.view.ledger)
-            && (self.intake.sheets_of(account.party)).any(|it| it.later_key().is_some())
-        {
-            return;
-        }
         match crate::shard::records::record::page_of(own, after) {
             Ok((sheets, is_last)) => account.tell(&Reply::MySheets {
                 shard: self.live.server.shard(self.live.window),

@@ -6,14 +6,10 @@ use bulkhead_intake::Leases;
 use bulkhead_primitives::{Shard, Window};
 use bulkhead_protocol::{
     ledger::{OPEN_ROUNDS, WindowState},
-    release::ProtocolVersion,
     timing,
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
-
-/// Under an earlier protocol, a sibling may run a release that takes no leases.
-const SENT_SINCE: ProtocolVersion = 13;
 
 /// One shard's leases between two windows.
 #[derive(Default)]
@@ -41,7 +37,7 @@ impl ShardServer {
         let round = agreed.round + OPEN_ROUNDS;
         let later = Window { round, ..agreed };
         let [from, to] = [agreed, later].map(|window| self.sharding(window));
-        if from.count() == to.count() || worker.view().ledger.protocol() < SENT_SINCE {
+        if from.count() == to.count() {
             return passed.add(later, leases);
         }
         let sending = keep_sending(worker.clone(), later, leases.reshard(from, to));

@@ -19,14 +19,11 @@ use bulkhead_primitives::{Instant, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     incarnation::{Incarnation, Scope},
     ledger::{Ledger, WindowState},
-    release::ProtocolVersion,
     timing,
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// Under an earlier protocol, a worker may run a release that tells nothing.
-const WATCHED_SINCE: ProtocolVersion = 13;
 /// What an operator is charged for each word that comes directly.
 const WORD_BYTES: usize = 2 << 10;
 /// So many words make a note that is short enough for the lane of heartbeats.
@@ -42,7 +39,7 @@ pub fn watcher_of(shard: Shard, ledger: &Ledger) -> Option<Shard> {
     let is_posted_to = before.stage == 0
         && deployment.program.form.poster.is_some()
         && [before, shard.window].map(|it| deployment.stand(it)) == [WindowState::Open; 2];
-    if !is_posted_to || !deployment.has_shard(shard) || ledger.protocol() < WATCHED_SINCE {
+    if !is_posted_to || !deployment.has_shard(shard) {
         return None;
     }
     let shards_before = deployment.sharding(before.round).count();
