@@ -136,8 +136,8 @@ impl Place {
             )?);
         }
         let format = old_format(runtime, &operator);
-        if format == Some(twelve::FORMAT) {
-            return step(&format_12::open(runtime, &operator, key)?);
+        if format == Some(twelve::FORMAT) || format_12::is_under_way(self) {
+            return step(&format_12::open(runtime, self, &operator, key)?);
         }
         // The rules in the exchange folder show what a repeated step is about, once the folders are converted.
         if format == Some(eleven::FORMAT) || self.files("rule").is_ok_and(|it| !it.is_empty()) {

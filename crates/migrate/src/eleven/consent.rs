@@ -54,11 +54,7 @@ impl Plan {
             .iter()
             .map(|it| key.sign(it))
             .collect();
-        Consent {
-            signer,
-            signatures,
-            by_root: None,
-        }
+        Consent { signer, signatures }
     }
 
     pub(crate) fn certify(&self, consents: &[Consent]) -> Result<Certified> {

@@ -11,8 +11,6 @@ use std::collections::BTreeMap;
 pub struct Consent {
     pub signer: OperatorId,
     pub signatures: Vec<Signature>,
-    /// On the new genesis.
-    pub by_root: Option<Signature>,
 }
 
 /// Those of exactly a quorum that have signed all these digests, in rising order of operator.

@@ -16,8 +16,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// The one for a cluster of today's format. Once the folder is converted, its name gets an ending.
-pub const PREDECESSOR: &str = "predecessor";
+/// The subfolder of a refounding after lost disks that format 12 has left unfinished.
+const PREDECESSOR: &str = "predecessor";
 /// In such a subfolder, once all are there. From then on, the journals outside it are new.
 const ALL_MOVED: &str = "complete";
 /// Followed by the hash of the plan that the folder is joining.
@@ -115,14 +115,6 @@ impl<'a> DataFolder<'a> {
         self.membership_in(&self.path)
     }
 
-    /// The genesis of the cluster whose journals are here, even if the folder is fenced.
-    pub fn cluster(&self) -> Result<Option<Digest>, bulkhead_folder::Error> {
-        match self.membership()? {
-            Some(genesis) => Ok(Some(genesis)),
-            None => self.membership_in(&self.originals),
-        }
-    }
-
     fn membership_in(&self, place: &Path) -> Result<Option<Digest>, bulkhead_folder::Error> {
         if !place.join(SEAT).exists() {
             return Ok(None);
@@ -188,26 +180,6 @@ impl<'a> DataFolder<'a> {
         read.with_context(|| format!("cannot read {}", original.display()))
     }
 
-    /// Puts a copy of another folder's journal in the place of ours. A crash never leaves a part of it.
-    pub fn copy_journal(&self, from: &Self, name: &str) -> Result<()> {
-        let name = format!("{JOURNAL}{name}");
-        let copied = self.in_scratch(|scratch| {
-            let copy = scratch.join(&name);
-            copy_files(&from.path.join(&name), &copy)?;
-            for file in fs::read_dir(&copy)? {
-                sync(&file?.path())?;
-            }
-            sync(&copy)?;
-            let target = self.path.join(&name);
-            if target.exists() {
-                fs::rename(&target, scratch.join("replaced"))?;
-            }
-            fs::rename(copy, target)?;
-            Ok(sync(&self.path)?)
-        });
-        copied.with_context(|| format!("cannot copy {name} from {from} to {self}"))
-    }
-
     /// Decodes the start of each record of these old journals.
     pub fn read_all<T: DeserializeOwned>(
         &self,
@@ -271,18 +243,6 @@ impl<'a> DataFolder<'a> {
     pub fn begin(&self, plan: Digest) -> Result<()> {
         self.fence(|_| false)?;
         Ok(self.mark(&format!("{PLAN}{plan}"))?)
-    }
-
-    /// Makes way for the originals of the next refounding, once this one is over.
-    pub fn shelve_originals(&self) -> Result<()> {
-        if let Some(plan) = self.plan_begun()
-            && self.is_converted()?
-        {
-            let shelf = self.path.join(format!("{PREDECESSOR}-of-{plan:.16}"));
-            fs::rename(&self.originals, shelf)?;
-            sync(&self.path)?;
-        }
-        Ok(())
     }
 
     /// Whether a node of this release may have started here.

@@ -1,6 +1,6 @@
-//! The folders of one operator's nodes, and what any refounding writes into them.
+//! The folders of one operator's nodes, and what a refounding from format 11 writes into them.
 
-use super::data_folder::{DataFolder, PREDECESSOR};
+use super::data_folder::DataFolder;
 use crate::{eleven, twelve};
 use anyhow::{Context, Result};
 use bulkhead_control::refounding::{Contents, Homes};
@@ -19,7 +19,6 @@ pub struct NodeFolders<'a> {
     pub workers: BTreeMap<String, DataFolder<'a>>,
     /// How many of them are to have no shard.
     spares: usize,
-    pub has_cold_store: bool,
 }
 
 /// The earlier format that the operator's control node is in, or is on its way from.
@@ -27,10 +26,8 @@ pub fn old_format(runtime: &Runtime, operator: &Operator) -> Option<u32> {
     let path = &operator.control.folder;
     match DataFolder::new(runtime, path, twelve::ORIGINALS).membership() {
         Err(bulkhead_folder::Error::OtherFormat(format)) => Some(format),
-        _ if path.join(twelve::ORIGINALS).exists() => Some(twelve::FORMAT),
-        Ok(None) if path.join(eleven::ORIGINALS).exists() && !path.join(PREDECESSOR).exists() => {
-            Some(eleven::FORMAT)
-        }
+        Ok(None) if path.join(twelve::ORIGINALS).exists() => Some(twelve::FORMAT),
+        Ok(None) if path.join(eleven::ORIGINALS).exists() => Some(eleven::FORMAT),
         _ => None,
     }
 }
@@ -48,7 +45,6 @@ impl<'a> NodeFolders<'a> {
             runtime,
             owner: owner.clone(),
             spares: operator.policy.spares,
-            has_cold_store: operator.cold_store.is_some(),
             control: folder(&operator.control.folder),
             workers: workers
                 .map(|it| (it.address.clone(), folder(&it.folder)))

@@ -2,13 +2,29 @@
 
 use super::{Chosen, Place, Procedure, warn_of_report};
 use crate::{cold_store, files};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bulkhead_host::Runtime;
 use bulkhead_migrate::twelve::{ORIGINALS, Plan, Site};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::Operator;
+use std::fs;
 
-pub fn open<'a>(runtime: &'a Runtime, operator: &Operator, key: SecretKey) -> Result<Site<'a>> {
+/// In the exchange folder. It shows what a repeated step is about, once the folders are converted.
+const MARK: &str = "from-format-12";
+
+pub fn is_under_way(place: &Place) -> bool {
+    place.exchange.join(MARK).exists()
+}
+
+pub fn open<'a>(
+    runtime: &'a Runtime,
+    place: &Place,
+    operator: &Operator,
+    key: SecretKey,
+) -> Result<Site<'a>> {
+    fs::create_dir_all(&place.exchange)
+        .with_context(|| format!("cannot create {}", place.exchange.display()))?;
+    files::write_durably(&place.exchange.join(MARK), "")?;
     let cluster = files::read_toml(&operator.cluster)?;
     let cold = cold_store::retention(operator, &operator.control.folder)?;
     Site::open(runtime, operator, &cluster, key, cold)
@@ -26,7 +42,11 @@ fn chosen_plan(site: &Site, chosen: &Chosen) -> Result<Plan> {
 
 impl Procedure for Site<'_> {
     fn report(&self, place: &Place, give_up: Option<&str>) -> Result<String> {
-        ensure!(give_up.is_none(), "these folders are of format 12");
+        ensure!(
+            give_up.is_none() && !self.is_converted()?,
+            "these folders, or the files in {}, are of format 12. After lost disks, name an empty folder with `--exchange`",
+            place.exchange.display()
+        );
         place.write_own(self.operator(), "report", &Site::report(self)?)
     }
 

@@ -109,6 +109,51 @@ fn open_rounds_loads_and_awards_go_on_although_one_operator_lags_and_one_joins_l
     site.run("bidder rival audit").succeeds();
 }
 
+#[test]
+fn a_migrated_cluster_goes_on_after_four_lost_disks() {
+    let _turn = Turn::take();
+    let (_port, site) = unpack("protocol-13", TURN);
+    migrate(&site, 0..7, |command| drop(command.succeeds()));
+    let nodes = site.start(0..7);
+    site.await_all_ready();
+    drop(nodes);
+    for operator in 3..7 {
+        for node in ["control", "worker-0"] {
+            let disk = site.path(&format!("operator-{operator}/{node}"));
+            std::fs::remove_dir_all(&disk).unwrap();
+            std::fs::create_dir(disk).unwrap();
+        }
+    }
+    assert!(site.step("report", 0).fails().contains("--exchange"));
+    let step = |words: &str, operator| site.step(&format!("{words} --exchange lost"), operator);
+    let refusal = step("report", 0).fails();
+    for operator in 0..3 {
+        step(
+            &format!("report {}", refusal.split('`').nth(1).unwrap()),
+            operator,
+        )
+        .succeeds();
+    }
+    let plan = step("plan", 0).succeeds();
+    let hash = plan.split_whitespace().last().unwrap();
+    for operator in 0..5 {
+        step(&format!("sign {hash} --root root-{operator}.key"), operator).succeeds();
+    }
+    for operator in 0..7 {
+        step(&format!("finish {hash}"), operator).succeeds();
+    }
+    let _nodes = site.start(0..7);
+    site.await_all_ready();
+    site.run("admin close lane --round 3").succeeds();
+    site.run("admin close budget --round 134").succeeds();
+    assert_results_as_before(
+        &site,
+        "lane.txt",
+        &[("poster", 3), ("rival", 3), ("office", 3)],
+    );
+    assert_results_as_before(&site, "budget.txt", &[("buyer", 0), ("buyer", 134)]);
+}
+
 /// The size of each file that operator 0's nodes would read.
 fn outcome(site: &Site) -> BTreeSet<(PathBuf, usize)> {
     let folder = site.path("operator-0");

@@ -72,6 +72,11 @@ impl<'a> Site<'a> {
         self.genesis.id()
     }
 
+    /// Whether this release may have run on its control node's folder.
+    pub fn is_converted(&self) -> Result<bool> {
+        self.folders.control.is_converted()
+    }
+
     /// Changes nothing.
     pub fn report(&self) -> Result<Signed<Report>> {
         let (report, _) = self.read()?;
@@ -157,7 +162,6 @@ impl<'a> Site<'a> {
         Ok(Consent {
             signer: self.me,
             signatures: vec![self.key.sign(&plan.digest())],
-            by_root: None,
         })
     }
 

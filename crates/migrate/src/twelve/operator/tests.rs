@@ -386,7 +386,6 @@ fn an_operator_is_fenced_when_it_signs_joins_one_plan_only_and_leaves_no_seed_be
     let sign = |operator| crate::nodes::Consent {
         signer: OperatorId(operator),
         signatures: vec![cluster.key(operator).sign(&other.digest())],
-        by_root: None,
     };
     let consents = Vec::from_iter((2..7).map(sign));
     assert!(refusal(cluster.site(0).finish(&other, &consents[1..])).contains("there are 4"));
