@@ -56,6 +56,7 @@ pub mod result_view;
 pub mod results;
 pub mod resumption;
 pub mod roster;
+pub mod rules;
 pub mod seal;
 pub mod series;
 pub mod shards;

@@ -84,7 +84,7 @@ impl Survivors<'_> {
             round,
             stage,
         };
-        let windows = (0..deployment.program.form.stages).map(window);
+        let windows = (0..deployment.rules().of(round).stages).map(window);
         let agreed = windows.filter(|it| *it < deployment.first_open() && !self.ledger.is_cut(*it));
         agreed.flat_map(move |window| deployment.sharding(round).shards_of(window))
     }
@@ -125,13 +125,13 @@ impl Survivors<'_> {
     }
 
     pub fn take_stock(&self, deployment: &Deployment) -> Stocktaking {
-        let has_state = deployment.program.form.state_key.is_some();
         let mut stock = Stocktaking::default();
         let rounds = 0..deployment
             .first_future_round()
             .min(deployment.first_open().round + 1);
         for round in rounds {
-            let lacks_state = has_state && stock.lost.last().is_some_and(|it| it + 1 == round);
+            let lacks_state = deployment.inherits_state(round)
+                && stock.lost.last().is_some_and(|it| it + 1 == round);
             let shards = self.shards_of(deployment, round);
             let unstored = Vec::from_iter(shards.filter(|it| !self.have_record(*it)));
             let is_open = round == deployment.first_open().round;

@@ -100,11 +100,6 @@ impl StandingBids {
         self.changed.notify_one();
     }
 
-    /// It withdraws nothing that they have placed.
-    pub async fn remove_all(&self) -> Result<()> {
-        self.replace(self.lock().await, Vec::new()).await.map(drop)
-    }
-
     pub async fn is_empty(&self) -> bool {
         self.lock().await.is_empty()
     }

@@ -18,6 +18,7 @@ use bulkhead_primitives::{Instant, Time, Window};
 use bulkhead_protocol::{
     bidder::Calendar,
     limits::LAST_RESORT_SHEETS,
+    motion::Program,
     series::Series,
     sheet::{Bid, SHEET_BYTES_MAX, SheetId},
     timing,
@@ -151,7 +152,7 @@ impl Backlog {
         let Some(paced) = used.checked_sub(UNPACED) else {
             return true;
         };
-        let close = calendar.close_of(window, &context.me.program);
+        let close = calendar.close_of(window);
         if close == Time::NEVER {
             let pause = FIRST_PAUSE * (1 << paced);
             return self.last.is_none_or(|(_, at)| at + pause <= context.now);
@@ -207,9 +208,10 @@ impl Merger {
         &self,
         range: VersionRange,
         register: &Register,
+        program: &Program,
         context: &mut Context,
     ) -> Arc<SheetWithValues> {
-        let mut signer = Signer::new(register, range, None, context);
+        let mut signer = Signer::new(register, range, None, program, context);
         let epoch = self.sheets[0].sheet.header.seed_epoch();
         let mut header = signer.header(self.window(), epoch);
         header.set_series(Series {

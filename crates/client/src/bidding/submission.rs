@@ -28,6 +28,8 @@ pub(crate) const LIGHT_ORDERS: usize = 256;
 pub(crate) struct Submission {
     /// That of the bids or the postings.
     pub window: Window,
+    /// The version that its content was made for.
+    pub rule: Arc<crate::rule_versions::Rule>,
     /// That of the window's round.
     pub strict_quota: Option<Quota>,
     pub naming: Option<Naming>,
@@ -237,7 +239,7 @@ impl Submission {
                 Origin::Chosen(range)
             }
         };
-        let mut signer = Signer::new(register, range, self.mark, context);
+        let mut signer = Signer::new(register, range, self.mark, &self.rule.program, context);
         let mut awaiting_terms = None;
         match &self.content {
             Content::Bids(keys, drafts) => {

@@ -40,9 +40,9 @@ pub(in crate::bidding) fn sign_notice(
             let floor = signer.version_after(signed.highest_bid_version, iter::empty());
             series.floor = floor.ok_or_else(Rejection::out_of_versions)?;
             // The floor would take back an amendment of a load's terms, and so revive the terms themselves.
-            let inputs = &signer.me.program.form.inputs;
+            let inputs = &signer.program.form.inputs;
             let party = signer.me.party;
-            let may_post = signer.me.program.form.may_post(party);
+            let may_post = signer.program.form.may_post(party);
             for (auction, input, slot) in signed.slots() {
                 if may_post && inputs[usize::from(input)].may_come_from_poster(party) {
                     subjects.insert(Subject::Slot(auction, input, slot));

@@ -112,6 +112,7 @@ impl Deployment {
                 quotas: carried.quotas,
                 since: carried.since,
                 until_round: carried.until_round,
+                registered_at: None,
             };
             new.admissions.insert(party, admission);
         }

@@ -127,6 +127,7 @@ fn with_lowered_quotas() -> (Ledger, [Change; 1]) {
             Quota {
                 bids: 1,
                 slots: 1,
+                is_default: false,
                 ..it.quota
             },
         )
