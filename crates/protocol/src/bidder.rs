@@ -155,7 +155,6 @@ pub enum Request {
 }
 
 impl Request {
-
     /// Whether an [auditor] may make it.
     pub fn is_public(&self) -> bool {
         matches!(

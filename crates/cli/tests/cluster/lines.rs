@@ -147,7 +147,6 @@ fn a_late_administrator_fills_no_budget_and_five_who_ask_again_do() {
             .unwrap()["left"]
             .clone()
     };
-    // So the appointment is of protocol 13, however slowly the operators have told their releases.
     crate::processes::until(|| market.admin("release").status().unwrap().success());
     by_five();
     market.join("first", "lane", "carrier");

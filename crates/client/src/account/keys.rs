@@ -140,7 +140,7 @@ fn working_key(recovery_key: &KeyBytes, secret: &Secret, role: &str) -> SecretKe
 fn sealing_context(record: &AccountRecord) -> Digest {
     let name = (record.recovery_key, record.revision);
     let mut devices = Vec::from_iter(record.devices.iter().map(|it| (it.name.as_str(), it.key)));
-    // As a device of protocol 12 sees it, which must find the same pad.
+    // As a device of release 8ac24a05 saw it, which must find the same pad.
     devices.extend(record.new_recovery_key.map(|key| ("", key)));
     let content = (&record.profile, devices, &record.keyring.earlier_secrets);
     Digest::of("secret of an account", &(name, content))

@@ -172,9 +172,8 @@ impl Registry {
                 Acceptance::new(genesis, registrar.deployment, batch.clone(), &self.key);
             AccountEntry::Accepted(acceptance)
         };
-        // One gateway can put into the log what all others refuse, as under protocol 12 one of the
-        // previous release does. So they first judge a copy that no ledger takes. They look at its
-        // signature last.
+        // One gateway can put into the log what all others refuse for now. So they first judge a copy
+        // that no ledger takes. They look at its signature last.
         let trial = signed_for(&Digest::of("trial of an acceptance", &registrar.genesis));
         match self.submit(trial).await {
             Err(AccountError::Refused(reason)) if is_only_unsigned(&reason) => {}

@@ -10,7 +10,9 @@ use bulkhead_client::{
     migration::JournalRecord,
     proof::{Claim, Proof, VouchedResult},
 };
-use bulkhead_protocol::{bidder::Welcome, release::FIRST_PROTOCOL, results::ProvedResults, rules::RulePlan};
+use bulkhead_protocol::{
+    bidder::Welcome, release::FIRST_PROTOCOL, results::ProvedResults, rules::RulePlan,
+};
 use std::sync::Arc;
 
 /// `None` for a record that today's client has no use for.

@@ -140,7 +140,6 @@ impl Ledger {
         for deployment in &mut self.state.deployments {
             deployment.forget_before(deployment.first_to_remember());
             self.state
-                .additions
                 .later_key_seals
                 .forget_before(deployment.first_remembered());
         }

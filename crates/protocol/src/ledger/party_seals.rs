@@ -90,12 +90,10 @@ impl Ledger {
             .map(of_shard)
             .collect();
         let digest = Digest::of("agreement on a window", &shards);
-        Some(
-            match self.state.additions.later_key_seals.of_window(window) {
-                Some(seals) => Digest::of("agreement with later keys", &(digest, seals)),
-                None => digest,
-            },
-        )
+        Some(match self.state.later_key_seals.of_window(window) {
+            Some(seals) => Digest::of("agreement with later keys", &(digest, seals)),
+            None => digest,
+        })
     }
 
     /// Whether the party is revoked, and no sheet that its key signs from now on can count.
@@ -197,7 +195,7 @@ impl Ledger {
     ) -> Option<&PartySeals> {
         match later_key {
             None => self.party_seals(shard, party),
-            Some(key) => self.state.additions.later_key_seals.get(shard, party, key),
+            Some(key) => self.state.later_key_seals.get(shard, party, key),
         }
     }
 

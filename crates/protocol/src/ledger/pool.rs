@@ -7,7 +7,6 @@ use super::{Deployment, Ledger};
 use crate::{
     limits::{Pool, QUOTAS_MAX, Quota, WITHDRAWAL_SHEETS_MAX},
     party_seal::PARTY_SEAL_SHEETS_MAX,
-    release::ProtocolVersion,
 };
 use bulkhead_primitives::Party;
 
@@ -25,14 +24,9 @@ const CEILING: Quota = Quota {
     ..Quota::UNLIMITED
 };
 
-const SPARE_SHEETS_SINCE: ProtocolVersion = 13;
-
 impl Ledger {
     /// While an operator's book has fewer sheets that only withdraw, it takes them beyond any quota: rule Q9.
     pub fn spare_sheets(&self, deployment: &Deployment, round: u64) -> u64 {
-        if self.protocol() < SPARE_SHEETS_SINCE {
-            return 0;
-        }
         let capacity = deployment.former_capacity(round);
         capacity.unwrap_or(deployment.capacity).sheets / 4
     }

@@ -30,10 +30,6 @@ impl Default for Releases {
 }
 
 impl Releases {
-    pub fn protocol(&self) -> ProtocolVersion {
-        self.protocol
-    }
-
     pub fn log(&mut self, new: &Signed<NewRelease>) {
         Arc::make_mut(&mut self.logged).insert(new.signer, new.statement.clone());
     }
