@@ -41,10 +41,6 @@ use std::{ops::Range, time::Duration};
 /// The largest request that a gateway takes.
 pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 
-/// The first half of the cursor with which a bidder begins to read its sheets. No hash is this low. A bidder that knows
-/// no [later keys](crate::later_key) has zeros there.
-pub const FIRST_CURSOR: [u8; 16] = 1u128.to_be_bytes();
-
 /// A [`Request::Watch`] that names more auctions than this may be answered with all of the window's,
 /// since the worker need not keep so long a list.
 pub const EXACT_WATCH_MAX: usize = 1 << 10;
@@ -158,36 +154,15 @@ pub enum Request {
     Directory(DirectoryRequest),
     /// The version of the rule, or the offer, that has this digest in a calendar.
     Program(Digest),
+    /// The gateway's time. The number tells the answer from one to an earlier question.
+    Clock {
+        question: u64,
+    },
+    /// Whether the shard's record is [lost](Reply::Lost). Otherwise it has no reply.
+    IsLost(Shard),
 }
 
-/// No deployment's name begins so.
-const CLOCK_PREFIX: &str = "\0clock";
-
 impl Request {
-    /// On a link that has had its welcome, this asks for [`Reply::Clock`].
-    pub fn clock(question: u64) -> Self {
-        Self::Hello {
-            deployment: format!("{CLOCK_PREFIX}{question}"),
-            wants_code: false,
-        }
-    }
-
-    /// The number of a [question for the time](Self::clock), if this is one.
-    pub fn clock_question(&self) -> Option<u64> {
-        let Self::Hello { deployment, .. } = self else {
-            return None;
-        };
-        deployment.strip_prefix(CLOCK_PREFIX)?.parse().ok()
-    }
-
-    /// Likewise, this asks for [`Reply::Protocol`].
-    pub fn protocol() -> Self {
-        Self::Hello {
-            deployment: "\0protocol".into(),
-            wants_code: false,
-        }
-    }
-
     /// Whether an [auditor] may make it.
     pub fn is_public(&self) -> bool {
         matches!(
@@ -195,6 +170,8 @@ impl Request {
             Self::Hello { .. }
                 | Self::Calendar
                 | Self::Program(_)
+                | Self::Clock { .. }
+                | Self::IsLost(_)
                 | Self::Links
                 | Self::Auctions { .. }
                 | Self::Record { .. }
@@ -402,16 +379,20 @@ pub enum Reply {
     Roster(RosterHistory),
     /// With the digest that it was asked for by.
     Program(Digest, Box<Program>),
-    /// To [`Request::clock`]: the gateway's time.
+    /// To `Clock`: the gateway's time.
     Clock {
         question: u64,
         time: Time,
     },
-    /// To a [`LOSS_PROBE`](crate::record::LOSS_PROBE): the window is from before a refounding, the operator lacks
+    /// To `IsLost`: the window is from before a refounding, the operator lacks
     /// this shard's record, and no peer gives it.
     Lost(Shard),
-    /// To [`Request::protocol`]: that of the gateway's ledger.
-    Protocol(crate::release::ProtocolVersion),
+    /// To a request that the gateway's release cannot read. The link stays, so a later release's client can do
+    /// without.
+    Unsupported {
+        /// The number of the request's variant.
+        request: u32,
+    },
 }
 
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.
@@ -450,6 +431,8 @@ impl Part {
 /// A key's membership of a deployment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
+    /// That of the gateway's ledger, which alone may rise. It comes first, so that every release can read it.
+    pub protocol: crate::release::ProtocolVersion,
     pub genesis: Genesis,
     pub deployment: DeploymentId,
     /// The version that the hello has named.

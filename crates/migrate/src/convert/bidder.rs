@@ -11,7 +11,8 @@ use bulkhead_client::{
     proof::{Claim, Proof, VouchedResult},
 };
 use bulkhead_protocol::{
-    bidder::Welcome, result_view::ResultView, results::ProvedResults, rules::RulePlan,
+    bidder::Welcome, release::FIRST_PROTOCOL, result_view::ResultView, results::ProvedResults,
+    rules::RulePlan,
 };
 use std::sync::Arc;
 
@@ -39,6 +40,7 @@ pub fn bidder_record(old: BidderRecord) -> Option<JournalRecord> {
 pub fn proof(old: old::Proof) -> Proof {
     let program = program(&old.subject.program);
     let subject = Welcome {
+        protocol: FIRST_PROTOCOL,
         genesis: genesis(old.subject.genesis),
         deployment: old.subject.deployment,
         rules: RulePlan::new(&program),

@@ -67,6 +67,16 @@ impl<'a> Site<'a> {
         self.me
     }
 
+    /// Its id, which it keeps.
+    pub fn cluster(&self) -> Digest {
+        self.genesis.id()
+    }
+
+    /// Whether this release may have run on its control node's folder.
+    pub fn is_converted(&self) -> Result<bool> {
+        self.folders.control.is_converted()
+    }
+
     /// Changes nothing.
     pub fn report(&self) -> Result<Signed<Report>> {
         let (report, _) = self.read()?;
@@ -152,7 +162,6 @@ impl<'a> Site<'a> {
         Ok(Consent {
             signer: self.me,
             signatures: vec![self.key.sign(&plan.digest())],
-            by_root: None,
         })
     }
 
