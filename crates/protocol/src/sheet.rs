@@ -6,7 +6,7 @@
 
 use crate::{
     input_schema::InputSchema,
-    later_key::{self, LATER_KEYS_SINCE},
+    later_key,
     ledger::{Deployment, Ledger, WindowState},
     load::{CarriedRows, LoadRow, Terms},
     series::Series,
@@ -411,10 +411,6 @@ impl Sheet {
             return Err(Refusal::WrongProgram);
         }
         let later_key = self.header.later_key();
-        // A node of protocol 12 would take the wrong pad off.
-        if later_key.is_some() && ledger.protocol() < LATER_KEYS_SINCE {
-            return Err(Refusal::NotReady);
-        }
         let key = admission
             .signer(window.round, later_key)
             .ok_or(Refusal::NotAdmitted)?;
