@@ -4,7 +4,6 @@ use super::{Deployment, FormerKey, Ledger, Rejection, WindowState, require};
 use crate::{
     account::KeyBytes,
     incarnation::Scope,
-    later_key::LATER_KEYS_SINCE,
     party_seal::{LaterKeySeal, PARTY_SEAL_SHEETS_MAX, PartySeal, PartySeals},
     sheet::SheetId,
 };
@@ -91,12 +90,10 @@ impl Ledger {
             .map(of_shard)
             .collect();
         let digest = Digest::of("agreement on a window", &shards);
-        Some(
-            match self.state.additions.later_key_seals.of_window(window) {
-                Some(seals) => Digest::of("agreement with later keys", &(digest, seals)),
-                None => digest,
-            },
-        )
+        Some(match self.state.later_key_seals.of_window(window) {
+            Some(seals) => Digest::of("agreement with later keys", &(digest, seals)),
+            None => digest,
+        })
     }
 
     /// Whether the party is revoked, and no sheet that its key signs from now on can count.
@@ -137,10 +134,8 @@ impl Ledger {
             return Vec::new();
         }
         let mut keys = vec![None];
-        if self.protocol() >= LATER_KEYS_SINCE {
-            let later = FormerKey::later(&admission.former_keys, &admission.key, round);
-            keys.extend(later.map(|key| Some(key.to_bytes())));
-        }
+        let later = FormerKey::later(&admission.former_keys, &admission.key, round);
+        keys.extend(later.map(|key| Some(key.to_bytes())));
         keys.retain(|key| {
             let logged = self.seals_of_key(shard, party, key.as_ref());
             admission.bars(round, key.as_ref())
@@ -200,7 +195,7 @@ impl Ledger {
     ) -> Option<&PartySeals> {
         match later_key {
             None => self.party_seals(shard, party),
-            Some(key) => self.state.additions.later_key_seals.get(shard, party, key),
+            Some(key) => self.state.later_key_seals.get(shard, party, key),
         }
     }
 
