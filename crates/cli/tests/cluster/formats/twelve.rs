@@ -200,7 +200,7 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     }
     assert_the_webhook_goes_on(&site, shipper, &receiver);
     assert_answers_as_before(&site, "stored", &[]);
-    assert_answers_as_before(&site, "served", &["successor"]);
+    assert_answers_as_before(&site, "served", &[]);
 
     // That release left the second without its award.
     for (agent, award) in [(away, json!({"round": 1})), (reader, json!({"round": 4}))] {
