@@ -134,7 +134,7 @@ fn json_is_read_as_it_was_meant_and_answered_as_described() {
             r#"[{{"reference": 7.0, "parameters": {{"origin": "Gary", "destination": "Montre\u0301al",
             "pickup": "2140-03-04", "equipment": "Van", "weight": 100, {fields}}}}}]"#
         );
-        shipper.ask("POST /v1/rounds/1/postings?dry_run=true", &body)
+        shipper.ask("POST /v1/loads?last_round=1&dry_run=true", &body)
     };
     let (status, problem) = posting(r#""distance": 800, "distance": 80"#);
     assert_eq!(status, 422);
@@ -152,13 +152,13 @@ fn json_is_read_as_it_was_meant_and_answered_as_described() {
 
     let api = shipper.ask("GET /openapi.json", "").1;
     let schemas = &api["components"]["schemas"];
-    let answer = &api["paths"]["/v1/rounds/{round}/postings"]["post"]["responses"]["200"];
+    let answer = &api["paths"]["/v1/loads"]["post"]["responses"]["200"];
     let forms = &answer["content"]["application/json"]["schema"]["oneOf"];
     assert_eq!(forms[1]["$ref"], "#/components/schemas/ReadBack");
     let keys = Json::from_iter(read.as_object().unwrap().keys().cloned());
     assert_eq!(schemas["ReadBack"]["required"], keys);
     let reference = &schemas["Award"]["properties"]["reference"];
-    assert_eq!(reference["type"], json!(["integer", "string", "null"]));
+    assert_eq!(reference["type"], json!(["string", "null"]));
     assert!(schemas["Event"]["oneOf"][0]["allOf"].is_array());
     assert!(!api.to_string().contains(r#""items":false"#));
 }
