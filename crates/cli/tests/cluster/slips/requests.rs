@@ -134,7 +134,7 @@ fn json_is_read_as_it_was_meant_and_answered_as_described() {
             r#"[{{"reference": 7.0, "parameters": {{"origin": "Gary", "destination": "Montre\u0301al",
             "pickup": "2140-03-04", "equipment": "Van", "weight": 100, {fields}}}}}]"#
         );
-        shipper.ask("POST /v1/loads?dry_run=true", &body)
+        shipper.ask("POST /v1/loads?last_round=1&dry_run=true", &body)
     };
     let (status, problem) = posting(r#""distance": 800, "distance": 80"#);
     assert_eq!(status, 422);
