@@ -55,6 +55,12 @@ pub(super) struct SignedRow {
     pub sheet: SheetId,
 }
 
+pub(super) struct Mention {
+    pub version: u64,
+    pub withdraws: bool,
+    pub sheet: SheetId,
+}
+
 impl Register {
     pub fn of(&self, window: Window) -> &Signed {
         self.windows.get(&window).unwrap_or(&self.nothing)
@@ -158,18 +164,27 @@ impl Signed {
         self.bids.keys().copied()
     }
 
-    /// The sheets that have a higher version of a slot or a load.
-    pub fn above(&self, subject: Subject, version: u64) -> Vec<SheetId> {
+    /// Each row about a slot or a load.
+    pub fn mentions(&self, subject: Subject) -> Vec<Mention> {
         match subject {
             Subject::Slot(auction, input, slot) => {
-                let rows = self.bids((auction, input, slot)).iter();
-                let higher = rows.filter(|(it, row)| it.sheet.header.bids[*row].version > version);
-                higher.map(|(it, _)| it.id).collect()
+                let mention = |(it, row): &InSheet| Mention {
+                    version: it.sheet.header.bids[*row].version,
+                    withdraws: it.sheet.header.bids[*row].withdrawn,
+                    sheet: it.id,
+                };
+                self.bids((auction, input, slot))
+                    .iter()
+                    .map(mention)
+                    .collect()
             }
             Subject::Load(_) => {
-                let rows = self.rows_about(subject).iter();
-                let higher = rows.filter(|it| it.row.version > version);
-                higher.map(|it| it.sheet).collect()
+                let mention = |it: &SignedRow| Mention {
+                    version: it.row.version,
+                    withdraws: it.row.offer.is_none(),
+                    sheet: it.sheet,
+                };
+                self.rows_about(subject).iter().map(mention).collect()
             }
             Subject::Floor | Subject::Plan => Vec::new(),
         }
