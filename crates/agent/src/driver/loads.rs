@@ -271,7 +271,7 @@ impl Bidder {
         let rows = vec![0; orders.len()];
         arrival.set_slots([SlotId::Load(load.reference.clone())].into());
         self.check_admitted()?;
-        self.check_signable(window).await?;
+        self.check_open(window).await?;
         self.prepare_to_sign(window).await?;
         arrival.turn(Some(window)).await?;
         let client = self.client.for_request();
