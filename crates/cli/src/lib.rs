@@ -14,6 +14,7 @@ macro_rules! eprintln {
 }
 
 mod access;
+mod agent_calls;
 mod application;
 mod cold_store;
 pub mod commands;

@@ -1,23 +1,22 @@
-use crate::{print, print_line, print_line_and_go_on, tables};
-use anyhow::{Context, Result, bail, ensure};
-use axum::{
-    body::{Body, Bytes, to_bytes},
-    http::{Request, header},
+use crate::{
+    agent_calls::{Agent, items, with_agent},
+    print, print_line, print_line_and_go_on,
 };
-use bulkhead_agent::SOCKET_FILE;
-use hyper_util::rt::TokioIo;
-use serde::{Deserialize, Serialize};
-use serde_json::{Value, value::RawValue};
+use anyhow::{Context, Result, ensure};
+use axum::http::{Request, header};
+use serde::Serialize;
+use serde_json::Value;
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
-use tokio::net::UnixStream;
+
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Keep loads on the board until they are awarded, expire or are cancelled
 ///
-/// This speaks to `bulkhead agent HOME`, which must keep running to post them. What is printed is
-/// JSON, a line at a time.
+/// It works with or without a running agent. What is printed is JSON, a line at a time.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The shipper's folder
@@ -31,7 +30,7 @@ enum Action {
     /// Add loads from a CSV file, with the column reference and one for each parameter
     ///
     /// Your own inputs may have columns too, such as terms.reserve. If any row is wrong, none is
-    /// kept. To send a file again changes nothing.
+    /// kept. To send a file again tenders nothing twice.
     Add {
         /// The loads
         file: PathBuf,
@@ -48,14 +47,8 @@ enum Action {
     },
     /// Ask for loads to be cancelled. Each is free only once its state is cancelled or expired
     Cancel(References),
-    /// Let held loads run again, if you know that none of them was cancelled
-    Resume {
-        #[command(flatten)]
-        references: References,
-        /// Vouch that none was awarded in a round that the operators have lost
-        #[arg(long)]
-        unrecorded: bool,
-    },
+    /// Post drafts, which are the loads that an earlier release left in this folder
+    Resume(References),
     /// Print what has happened to this party, in order
     Events {
         /// The id of the last event that you have
@@ -76,16 +69,16 @@ struct AddOptions {
     /// The first [default: the first that takes postings]
     #[arg(long, value_name = "ROUND")]
     first_round: Option<u64>,
-    /// The public party or bool that tells of an award [default: winner, or the only public party]
-    #[arg(long, value_name = "OUTPUT")]
-    won_by: Option<String>,
-    /// Take references whose auctions have run without an award
-    #[arg(long)]
-    repost: bool,
-    /// Vouch that none was awarded or cancelled in a round that the operators have lost
-    #[arg(long)]
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    unrecorded: bool,
+    /// The rounds from one auction of a load to its next [default: as many as fill a minute]
+    #[arg(long, value_name = "ROUNDS")]
+    every: Option<u32>,
+    /// Tender these awarded or cancelled loads once more, by their ids, as in 12,40
+    #[arg(long, value_name = "IDS")]
+    again: Option<String>,
+    /// Nothing needs these any more
+    #[arg(long, hide = true, alias = "unrecorded", action = clap::ArgAction::Count)]
+    #[serde(skip)]
+    repost: u8,
     /// Take dates that are past and amounts of zero
     #[arg(long)]
     unusual: bool,
@@ -96,7 +89,7 @@ struct AddOptions {
 
 #[derive(Debug, clap::Args, Serialize)]
 struct Search {
-    /// Only those that are waiting, open, held, awarded, expired, cancelled or unknown
+    /// Only those that are draft, waiting, open, awarded, cancelled, expired, refused, ran or unknown
     #[arg(long)]
     state: Option<String>,
     /// Only those with each of these words in their reference or a parameter
@@ -108,89 +101,93 @@ struct Search {
 struct References {
     /// Of the loads
     #[arg(required = true)]
-    references: Vec<u64>,
-}
-
-#[derive(Deserialize)]
-struct LoadList<'a> {
-    #[serde(borrow)]
-    loads: Vec<&'a RawValue>,
-    hindrance: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct LoadStatus {
-    reference: Value,
-    state: String,
+    references: Vec<String>,
 }
 
 pub fn run(Arguments { home, action }: Arguments) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_io()
-        .build()?;
-    runtime.block_on(async {
-        match action {
-            Action::Add { file, options } => add(&home, &file, &options).await,
-            Action::List { search, csv } => list(&home, &search, csv).await,
-            Action::Cancel(references) => cancel(&home, references).await,
-            Action::Resume {
-                references,
-                unrecorded,
-            } => {
-                let verb = if unrecorded {
-                    "resume?unrecorded=true"
-                } else {
-                    "resume"
-                };
-                edit(&home, verb, references).await.map(drop)
-            }
-            Action::Events { after } => events(&home, after).await,
-        }
+    with_agent(&home, PATIENCE, async |agent| match &action {
+        Action::Add { file, options } => add(agent, file, options).await,
+        Action::List { search, csv } => list(agent, search, *csv).await,
+        Action::Cancel(references) => cancel(agent, references).await,
+        Action::Resume(references) => resume(agent, references).await,
+        Action::Events { after } => events(agent, *after).await,
     })
 }
 
-async fn add(home: &Path, file: &Path, options: &AddOptions) -> Result<()> {
-    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let query = serde_urlencoded::to_string(options)?;
-    let request =
-        Request::post(format!("/v1/loads?{query}")).header(header::CONTENT_TYPE, "text/csv");
-    let answer = ask(home, request.body(text.into())?, file).await?;
-    let answer: Value = serde_json::from_slice(&answer)?;
-    for note in items(&answer["notes"]).filter_map(Value::as_str) {
-        eprintln!("note: {}: {note}", file.display());
+/// The rows are a CSV file's, or else JSON. This prints the answer's notes.
+pub async fn post_loads(
+    agent: &Agent<'_>,
+    options: &impl Serialize,
+    name: Option<&str>,
+    rows: Vec<u8>,
+    file: Option<&Path>,
+) -> Result<Value> {
+    let mut request = Request::post(format!(
+        "/v1/loads?{}",
+        serde_urlencoded::to_string(options)?
+    ));
+    if file.is_some() {
+        request = request.header(header::CONTENT_TYPE, "text/csv");
     }
+    if let Some(name) = name {
+        request = request.header("Idempotency-Key", name);
+    }
+    let answer = agent.ask(request.body(rows.into())?, file).await?;
+    let answer: Value = serde_json::from_slice(&answer)?;
+    let source = file
+        .map(|it| format!("{}: ", it.display()))
+        .unwrap_or_default();
+    for note in items(&answer["notes"]).filter_map(Value::as_str) {
+        eprintln!("note: {source}{note}");
+    }
+    Ok(answer)
+}
+
+pub async fn all_loads(agent: &Agent<'_>, query: &str) -> Result<Value> {
+    let path = format!("/v1/loads?limit={}&{query}", u32::MAX);
+    Ok(agent.get_json(&path).await?["loads"].take())
+}
+
+async fn add(agent: &Agent<'_>, file: &Path, options: &AddOptions) -> Result<()> {
+    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let answer = post_loads(agent, options, None, text, Some(file)).await?;
     if options.dry_run {
         return items(&answer["rows"]).try_for_each(print_line);
     }
-    print_line(serde_json::json!({"new": answer["new"]}))
+    print_line_and_go_on(&answer)?;
+    check_saved(&answer)
 }
 
-async fn list(home: &Path, search: &Search, is_csv: bool) -> Result<()> {
+fn check_saved(answer: &Value) -> Result<()> {
+    ensure!(
+        answer["status"] == "saved",
+        "the loads are not saved yet, though they may still be; it is safe to run this again"
+    );
+    Ok(())
+}
+
+async fn list(agent: &Agent<'_>, search: &Search, is_csv: bool) -> Result<()> {
     let query = serde_urlencoded::to_string(search)?;
     if is_csv {
-        let file = get(home, format!("/v1/loads.csv?{query}")).await?;
+        let file = agent.get(&format!("/v1/loads.csv?{query}")).await?;
         return print(str::from_utf8(&file)?);
     }
-    let answer = get(home, format!("/v1/loads?limit={}&{query}", u32::MAX)).await?;
-    let LoadList { loads, hindrance } = serde_json::from_slice(&answer)?;
-    if let Some(hindrance) = hindrance {
-        eprintln!("note: some could not be posted or withdrawn: {hindrance}");
-    }
-    print_lines(&loads)
+    items(&all_loads(agent, &query).await?).try_for_each(print_line)
 }
 
-async fn cancel(home: &Path, references: References) -> Result<()> {
-    let loads = edit(home, "cancel", references).await?;
+async fn cancel(agent: &Agent<'_>, references: &References) -> Result<()> {
+    let loads = edit(agent, "cancel", references).await?;
+    items(&loads).try_for_each(print_line_and_go_on)?;
     let in_states = |states: &[&str]| {
-        let found = loads.iter().filter(|it| states.contains(&&*it.state));
-        Vec::from_iter(found.map(|it| it.reference.to_string()))
+        let found = items(&loads).filter(|it| states.iter().any(|state| it["state"] == *state));
+        Vec::from_iter(found.filter_map(|it| it["reference"].as_str()))
     };
-    if !in_states(&["waiting", "open", "held"]).is_empty() {
+    if !in_states(&["waiting", "open"]).is_empty() {
         eprintln!(
             "note: a load may still be awarded until `list` shows it as cancelled or expired"
         );
     }
-    let late = in_states(&["awarded", "unknown"]).join(", ");
+    let late = in_states(&["awarded", "ran", "unknown"]).join(", ");
     ensure!(
         late.is_empty(),
         "it is too late to cancel {late}; look among your awards"
@@ -198,88 +195,29 @@ async fn cancel(home: &Path, references: References) -> Result<()> {
     Ok(())
 }
 
-async fn edit(
-    home: &Path,
-    verb: &str,
-    References { references }: References,
-) -> Result<Vec<LoadStatus>> {
-    let body = serde_json::to_vec(&references)?;
+async fn resume(agent: &Agent<'_>, named: &References) -> Result<()> {
+    let answer = edit(agent, "resume", named).await?;
+    let is_named = |load: &&Value| named.references.iter().any(|it| load["reference"] == *it);
+    let loads = all_loads(agent, "").await?;
+    items(&loads)
+        .filter(is_named)
+        .try_for_each(print_line_and_go_on)?;
+    check_saved(&answer)
+}
+
+async fn edit(agent: &Agent<'_>, verb: &str, named: &References) -> Result<Value> {
+    let body = serde_json::to_vec(&named.references)?;
     let request = Request::post(format!("/v1/loads/{verb}")).body(body.into())?;
-    let answer = ask(home, request, home).await?;
-    print_lines(&serde_json::from_slice::<Vec<_>>(&answer)?)?;
-    Ok(serde_json::from_slice(&answer)?)
+    Ok(serde_json::from_slice(&agent.ask(request, None).await?)?)
 }
 
-async fn events(home: &Path, mut after: u64) -> Result<()> {
+async fn events(agent: &Agent<'_>, mut after: u64) -> Result<()> {
     loop {
-        let answer = get(home, format!("/v1/events?after={after}")).await?;
-        let page: Vec<_> = serde_json::from_slice(&answer)?;
-        if page.is_empty() {
-            return Ok(());
+        let page = agent.get_json(&format!("/v1/events?after={after}")).await?;
+        items(&page).try_for_each(print_line)?;
+        match items(&page).last().and_then(|it| it["id"].as_u64()) {
+            Some(last) => after = last,
+            None => return Ok(()),
         }
-        print_lines(&page)?;
-        // Ids have no gaps.
-        after += page.len() as u64;
-    }
-}
-
-fn print_lines(values: &[&RawValue]) -> Result<()> {
-    if values.is_empty() {
-        return Ok(());
-    }
-    print_line_and_go_on(Vec::from_iter(values.iter().map(|it| it.get())).join("\n"))
-}
-
-fn items(list: &Value) -> impl Iterator<Item = &Value> {
-    list.as_array().into_iter().flatten()
-}
-
-async fn get(home: &Path, path: String) -> Result<Bytes> {
-    ask(home, Request::get(path).body(Body::empty())?, home).await
-}
-
-/// Gives the body of a success. A refusal's rows are the lines of `source`.
-async fn ask(home: &Path, request: Request<Body>, source: &Path) -> Result<Bytes> {
-    let stream = connect(home).await.with_context(|| {
-        format!(
-            "no agent answers; start `bulkhead agent {}`, and keep it running",
-            home.display()
-        )
-    })?;
-    let (mut sender, connection) =
-        hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(connection);
-    let unclear = "the agent gave no answer; it is safe to run this again";
-    let answer = sender.send_request(request).await.context(unclear)?;
-    let is_success = answer.status().is_success();
-    let body = to_bytes(Body::new(answer.into_body()), usize::MAX);
-    let body = body.await.context(unclear)?;
-    if is_success {
-        return Ok(body);
-    }
-    let problem: Value = serde_json::from_slice(&body)?;
-    let words = |it: &Value| it["error"].as_str().unwrap_or_default().to_owned();
-    let flags: Vec<_> = items(&problem["confirm"])
-        .filter_map(Value::as_str)
-        .collect();
-    let in_query = format!("?{}=true", flags.join("=true&"));
-    let as_options = format!("--{}", flags.join(" --"));
-    let mut lines = vec![words(&problem).replace(&in_query, &as_options)];
-    for complaint in items(&problem["rows"]) {
-        let line = usize::deserialize(&complaint["row"])?;
-        lines.push(tables::complaint(source, line, &words(complaint)));
-    }
-    bail!("{}", lines.join("\n"))
-}
-
-async fn connect(home: &Path) -> std::io::Result<UnixStream> {
-    match UnixStream::connect(home.join(SOCKET_FILE)).await {
-        // A socket's path has about 100 bytes at most. On Linux an open folder has a short name too.
-        Err(error) if error.kind() == std::io::ErrorKind::InvalidInput => {
-            let folder = fs::File::open(home)?;
-            let number = std::os::fd::AsRawFd::as_raw_fd(&folder);
-            UnixStream::connect(format!("/proc/self/fd/{number}/{SOCKET_FILE}")).await
-        }
-        outcome => outcome,
     }
 }

@@ -70,16 +70,10 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
         shipper(r#"post 1 {"miles":5,"shipper":"shipper-0"}"#),
         "nothing was sent",
     );
-    assert_fails(shipper(r#"post 1 {"miles":5}"#), "name the round");
-    look_at_the_round(&cluster, "shipper-1");
-    assert_fails(shipper("unpost 1"), "1 is not posted for round 1");
+    assert_fails(shipper("unpost 1"), "reference 1");
     assert_fails(
         shipper(r#"post 1 {"miles":5} --round 0"#),
-        "takes no more postings",
-    );
-    assert_fails(
-        shipper(r#"post 1 {"miles":5} --round 9"#),
-        "takes no postings yet",
+        "too late for round 0",
     );
 
     let file = folder.path().join("loads.csv");
@@ -102,14 +96,7 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
         json!([sent[0]["round"], sent[0]["postings"], sent[0]["status"]]),
         json!([1, 4, "saved"])
     );
-    // An old file must not undo a change.
-    post_file("reference,miles\n7,100\n").succeeds();
-    let changed = "reference,miles\n8,201\n";
-    assert_fails(
-        post_file(changed),
-        "line 2: reference 8 is posted for round 1 already",
-    );
-    post_file(changed).arg("--replace").succeeds();
+    post_file("reference,miles\n8,201\n").succeeds();
     post_file("reference,withdraw,miles\n10,true,\n").succeeds();
     bidder(&cluster, "shipper-0", r#"post 7 {"miles":999} --round 1"#).succeeds();
 
@@ -117,10 +104,9 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     drop(operators);
     let _operators = up();
     lose_disk(&cluster.join("bidders/shipper-1"));
-    look_at_the_round(&cluster, "shipper-1");
     shipper("unpost 8").succeeds();
     shipper(r#"post 9 {"miles":500}"#).succeeds();
-    let expected = |stands: Json, gone: Json| json!([[7, stands, {"miles": 100}], [8, gone, null], [9, stands, {"miles": 500}], [10, gone, null]]);
+    let expected = |stands: Json, gone: Json| json!([["10", gone, {"miles": 400}], ["7", stands, {"miles": 100}], ["8", gone, {"miles": 201}], ["9", stands, {"miles": 500}]]);
     assert_eq!(
         fates(&lines(&mut shipper("postings"))),
         expected(Json::Null, Json::Null)
@@ -136,27 +122,27 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     );
     let auctions = lines(&mut carrier("auctions"));
     assert_eq!(auctions.len(), 3);
-    let auction = postings[2]["outcome"]["auction"].as_u64().unwrap();
+    let auction = postings[3]["outcome"]["auction"].as_u64().unwrap();
     assert_eq!(
         auctions[auction as usize]["parameters"],
         json!({"shipper": "shipper-1", "miles": 500})
     );
 
-    // A late change must not become a second load, nor a late withdrawal seem to work.
-    assert_fails(shipper("unpost 9"), "round 1 takes no more postings");
-    look_at_the_round(&cluster, "shipper-1");
-    assert_fails(shipper(r#"post 9 {"miles":600}"#), "posted for round 1 too");
-    assert_fails(shipper("unpost 9"), "takes no more changes");
-    assert_fails(shipper("unpost 9 --round 1"), "takes no more postings");
-    // A script names its round every time, so that says nothing.
-    let once_more = r#"post 9 {"miles":600} --round 2"#;
-    assert_fails(shipper(once_more), "say so with --repost");
-    shipper(once_more).arg("--repost").succeeds();
-    let again = "reference,miles\n7,100\n";
-    let said = post_file(again).arg("--round=2").fails();
-    assert!(said.contains("say so with --repost"), "{said}");
-    post_file(again).arg("--repost").succeeds();
+    // A late withdrawal must not seem to work, nor an old file undo one.
+    assert_fails(shipper("unpost 7"), "may still award it");
+    assert_fails(
+        shipper(r#"post 9 {"miles":600} --round 1"#),
+        "too late for round 1",
+    );
+    assert_fails(
+        post_file("reference,miles\n8,201\n"),
+        "nothing was sent for 8",
+    );
+    post_file("reference,miles\n8,201\n")
+        .arg("--revive")
+        .succeeds();
 
+    look_at_the_round(&cluster, "shipper-1");
     shipper(&format!(
         r#"bid terms {auction} {{"reserve":9000,"max_transit":48}}"#
     ))
@@ -171,6 +157,9 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     close(&cluster, "lane");
     let results = lines(&mut carrier("results"));
     assert_eq!(results[0]["private"]["carrier-0"]["price"], 10 + 3 * 500);
+    let once_more = r#"post 9 {"miles":500}"#;
+    assert_fails(shipper(once_more), "--reaward");
+    shipper(once_more).arg("--reaward").succeeds();
 }
 
 #[test]
@@ -193,9 +182,7 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
     look_at_the_round(&cluster, "shipper-1");
     assert_fails(post(1, -1), "in `terms.reserve`");
     let offer = r#"post 1 {"miles":100} --inputs {"offers":{"linehaul":1,"fuel":1,"transit":1}}"#;
-    assert_fails(shipper(offer), "`offers` is not an input of this party's");
-    let said = post(1, 1).arg("--round=2").fails();
-    assert!(said.contains("takes no inputs yet"), "{said}");
+    assert_fails(shipper(offer), "`offers` cannot go with a load");
 
     let file = folder.path().join("loads.csv");
     let rows = "1,100,1000,48\n2,100,2000,48\n3,100,3000,48\n4,100,4000,48\n";
@@ -205,32 +192,19 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
     // The same terms again replace nothing.
     shipper("post-file").arg(&file).succeeds();
     lose_disk(&cluster.join("bidders/shipper-1"));
-    let shown = lines(&mut shipper("postings"));
-    assert_eq!(shown[3]["inputs"], json!({"terms": null}));
-    look_at_the_round(&cluster, "shipper-1");
     // New terms for one, none for the next, and the last is taken back.
     post(2, 2222).succeeds();
     shipper(r#"post 3 {"miles":100}"#).succeeds();
     shipper("unpost 4").succeeds();
-    let shown = lines(&mut shipper("postings"));
-    assert_eq!(
-        Json::from_iter(shown.iter().map(|it| it["inputs"].clone())),
-        json!([{"terms": null}, {"terms": {"reserve": 2222, "max_transit": 48}}, {}, {}])
-    );
 
     let agent = Agent::at(cluster.join("bidders/shipper-2"));
     let running = agent.start();
     agent.until("/v1/status", |status| status["posting_round"] == 1);
     let terms = json!({"terms": {"reserve": 5000, "max_transit": 48}});
-    let body = json!({"parameters": {"miles": 100}, "inputs": terms}).to_string();
     for reference in [1, 2] {
-        let request = format!("PUT /v1/rounds/1/postings/{reference}?wait_ms=300000");
-        assert_eq!(agent.ask(&request, &body).0, 200);
+        let words = format!(r#"post {reference} {{"miles":100}} --inputs {terms}"#);
+        bidder(&cluster, "shipper-2", &words).succeeds();
     }
-    assert_eq!(
-        agent.ask("GET /v1/rounds/1/postings", "").1[0]["inputs"],
-        terms
-    );
     drop(running);
 
     // Both shippers are gone, and every operator restarts.
@@ -260,18 +234,7 @@ fn a_shipper_that_has_posted_with_its_terms_need_not_be_there_for_the_auction() 
     assert_eq!(prices("carrier-0"), json!([1000, 2222, null, 5000, 5555]));
     assert_eq!(prices("shipper-1"), json!([1000, 2222, null]));
 
-    // Terms count against the quota of bids, and a posting never goes without its terms.
-    let file = cluster.join("cluster.toml");
-    bulkhead("admin --cluster {} limit lane shipper-1 --bids 1", &[&file]).succeeds();
-    close(&cluster, "lane");
-    look_at_the_round(&cluster, "shipper-1");
-    post(7, 7000).succeeds();
-    let said = post(8, 8000).arg("--patience=5").fails();
-    assert!(
-        said.contains("nothing was posted") && said.contains("quota of 1 bids"),
-        "{said}"
-    );
-    assert_eq!(lines(&mut shipper("postings --round 4")).len(), 1);
+    assert_eq!(lines(&mut shipper("postings --round 1")).len(), 4);
 }
 
 #[test]

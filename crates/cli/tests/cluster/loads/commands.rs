@@ -13,13 +13,13 @@ fn the_guide_and_the_commands_work() {
         command.current_dir(&market.folder);
         command
     };
-    assert!(shipper("list").fails().contains("start `bulkhead agent"));
-    let _running = market.shipper.start();
+    assert_eq!(shipper("list").succeeds(), "");
     let mut guide = blocks(include_str!("../../../../../docs/loads.md"));
     let binaries = Path::new(env!("CARGO_BIN_EXE_bulkhead")).with_file_name("");
     let script = format!("PATH={binaries:?}:$PATH\n{}", guide.next().unwrap().2);
     follow(&script, market.folder.path());
 
+    let _running = market.shipper.start();
     fs::write(
         market.folder.path().join("bad.csv"),
         "reference,miles\n7,7\n8,far\n",
@@ -33,19 +33,24 @@ fn the_guide_and_the_commands_work() {
             .succeeds()
             .contains(r#""cancel_requested":false"#)
     );
-    assert_eq!(shipper("list --state held").succeeds(), "");
+    assert_eq!(shipper("list --state draft").succeeds(), "");
     let file = shipper("list --csv").succeeds();
     assert!(
-        file.ends_with("\n500,waiting,false,,,5,,2099-03-01T18:00:00Z,lane,320\n"),
+        file.contains("\n500,waiting,false,,,5,,2099-03-01T18:00:00Z,lane,")
+            && file.ends_with(",320\n"),
         "{file}"
     );
-    for (query, reference) in [("limit=1", 501), ("before=501", 500)] {
+    for (query, reference) in [("limit=1", "501"), ("before=501", "500")] {
         let page = market.shipper.ask(&format!("GET /v1/loads?{query}"), "").1;
         assert_eq!(page["loads"][0]["reference"], reference);
         assert!(page["loads"][1].is_null() && page["counts"]["waiting"] == 2);
     }
     market.list(1, &[]);
     market.await_states(&["waiting", "cancelled"]);
-    assert!(shipper("events").succeeds().contains("load.cancelled"));
-    assert_eq!(shipper("events --after 1").succeeds(), "");
+    let event: serde_json::Value = shipper("events").succeeds().parse().unwrap();
+    assert_eq!(event["type"], "load.cancelled");
+    assert_eq!(
+        shipper(&format!("events --after {}", event["id"])).succeeds(),
+        ""
+    );
 }
