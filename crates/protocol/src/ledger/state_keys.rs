@@ -13,7 +13,6 @@ use crate::{
     limits::{QUOTAS_MAX, Quota},
     load::STATE_KEYS_A_POSTING,
     motion::Change,
-    release::ProtocolVersion,
 };
 use bulkhead_primitives::{
     Party, Window,
@@ -25,8 +24,6 @@ use std::{
     sync::Arc,
 };
 
-/// Under an earlier protocol, a posting is left out if its party's room has gone to others.
-const SURPLUS_USED_SINCE: ProtocolVersion = 13;
 // The open rounds and the last agreed one may await their listing.
 const _: () = assert!((OPEN_ROUNDS + 1) * QUOTAS_MAX <= (QUOTAS_MAX - 1) * STATE_KEYS_A_POSTING);
 
@@ -65,8 +62,7 @@ impl Ledger {
         };
         let surplus = capacity.auctions.saturating_mul(QUOTAS_MAX - 1);
         require_now(
-            self.protocol() < SURPLUS_USED_SINCE
-                || self.known(*deployment)?.state_keys_under_way() <= surplus,
+            self.known(*deployment)?.state_keys_under_way() <= surplus,
             "the open rounds' postings could bring more keys of persistent state than that capacity pays for; try again when they are listed",
         )
     }
