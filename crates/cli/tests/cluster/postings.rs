@@ -106,7 +106,7 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     lose_disk(&cluster.join("bidders/shipper-1"));
     shipper("unpost 8").succeeds();
     shipper(r#"post 9 {"miles":500}"#).succeeds();
-    let expected = |stands: Json, gone: Json| json!([["10", gone, {"miles": 400}], ["7", stands, {"miles": 100}], ["8", gone, {"miles": 201}], ["9", stands, {"miles": 500}]]);
+    let expected = |stands: Json, gone: Json| json!([["7", stands, {"miles": 100}], ["8", gone, {"miles": 201}], ["9", stands, {"miles": 500}], ["10", gone, {"miles": 400}]]);
     assert_eq!(
         fates(&lines(&mut shipper("postings"))),
         expected(Json::Null, Json::Null)
@@ -122,7 +122,7 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
     );
     let auctions = lines(&mut carrier("auctions"));
     assert_eq!(auctions.len(), 3);
-    let auction = postings[3]["outcome"]["auction"].as_u64().unwrap();
+    let auction = postings[2]["outcome"]["auction"].as_u64().unwrap();
     assert_eq!(
         auctions[auction as usize]["parameters"],
         json!({"shipper": "shipper-1", "miles": 500})
