@@ -81,12 +81,12 @@ fn a_hidden_version_of_a_rule_keeps_its_acceptance_and_its_standing_bid() {
     exchange.ok(&format!("admin admit lane carrier-0={}", key.trim()));
     let agent = Agent::at(exchange.path("carrier-0"));
     exchange.hide(|exchange| {
-        with_rule(exchange, "admin succeed lane");
+        with_rule(exchange, "admin succeed --name lane-2 lane");
         let _running = agent.start();
         agent.until("/v1/status", |it| it["successor"] == "lane-2");
         let acceptance = r#"{"deployment": "lane-2"}"#;
         assert_eq!(agent.ask("POST /v1/successor/accept", acceptance).0, 200);
-        with_rule(exchange, "admin succeed --begin lane");
+        with_rule(exchange, "admin succeed --name lane-2 --begin lane");
         for round in 0..2 {
             exchange.ok(&format!("admin close lane --round {round}"));
         }
