@@ -162,7 +162,7 @@ impl Market {
     fn story(&self, reference: u64, prefix: &str) -> String {
         let (_, events) = self.shipper.ask("GET /v1/events", "");
         let events = events.as_array().unwrap().iter();
-        let own = events.filter(|it| it["data"]["reference"] == reference.to_string());
+        let own = events.filter(|it| it["data"]["reference"] == *reference.to_string());
         let types = own.filter_map(|it| it["type"].as_str()?.strip_prefix(prefix));
         Vec::from_iter(types).join(" ")
     }

@@ -163,7 +163,7 @@ fn a_posters_terms_and_awards_have_its_reference() {
     let auctions = shipper.ask("GET /v1/rounds/1/auctions", "").1;
     let [kept, dropped] = [41, 42].map(|reference| {
         let mut all = auctions.as_array().unwrap().iter();
-        all.find(|it| it["reference"] == reference.to_string())
+        all.find(|it| it["reference"] == *reference.to_string())
             .unwrap()["auction"]
             .clone()
     });
