@@ -96,7 +96,13 @@ impl Market {
         let bid = |it: &Value| json!({"auction": it["auction"], "value": value});
         let bids = Vec::from_iter(auctions.as_array().unwrap().iter().map(bid));
         let path = format!("rounds/{round}/bids/offers");
-        carrier.must("POST", &path, json!(bids)).await;
+        let send = || carrier.ask("POST", &path, json!(bids));
+        let mut answer = send().await;
+        // Another folder of the party that starts just then takes over, and the answer asks for the bids again.
+        while answer.0 == 412 {
+            answer = send().await;
+        }
+        assert_eq!(answer.0, 200, "{}", answer.1);
     }
 }
 
