@@ -13,8 +13,10 @@ use bulkhead_lab::{
 use bulkhead_primitives::{OperatorId, Party, codec};
 use bulkhead_protocol::{
     load::RunEnd,
+    motion::{Change, Succession},
     record::Record,
     resting::{LoadRecord, RestingLoad},
+    voucher::program_digest,
 };
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
@@ -259,6 +261,41 @@ fn two_operators_and_a_poster_that_cheat_change_no_terms_and_no_end() {
     assert_eq!(staged.took("results-differ"), 0);
 }
 
+/// The version has the same program, so the bidders go on without being asked.
+#[test]
+fn a_new_version_ends_every_load_through_a_power_cut_and_beside_two_cheaters() {
+    let mut scenario = lasting_market(POSTED_TOTAL, 2);
+    let cheats = vec![Cheat::FalseTerms, Cheat::FalseListing];
+    scenario.cheats = [0, 1].map(|it| (OperatorId(it), cheats.clone())).into();
+    let program = scenario.exchanges[0].program.clone();
+    let succession = Succession {
+        deployment: 0,
+        follows: program_digest(&program),
+        kept_state: Vec::new(),
+        keeps_parameters: true,
+        program,
+        defaults: Default::default(),
+    };
+    let staged = play(0, scenario, async |cluster| {
+        until_open(cluster, 2).await;
+        let change = Change::Succeed(succession.into());
+        cluster.admin.change(change).await.unwrap();
+        for round in 3..=6 {
+            until_open(cluster, round).await;
+            for node in cluster.nodes() {
+                cluster.boot(&Member::Node(node));
+            }
+        }
+    });
+    assert_took(
+        &staged,
+        &["load-newversion", "cheated: voted for a false report"],
+    );
+    let records = staged.audits[0].0.shards.iter();
+    let mut later = records.filter(|it| it.shard().window.round > 6);
+    assert!(later.any(|it| !it.loads.resting.0.is_empty()));
+}
+
 fn edit_terms(loads: &mut LoadRecord, edit: fn(&mut RestingLoad)) {
     for entry in &mut loads.resting.0 {
         let mut load = RestingLoad::decode(entry).unwrap();
@@ -277,8 +314,8 @@ fn the_audit_finds_any_change_to_terms_ends_or_news() {
     let (record, _) = play(0, scenario, async |_| {}).audits.remove(0);
     record.check_loads(&engine).unwrap();
 
-    type Change = fn(&mut Record);
-    let changes: [(&str, Change); 9] = [
+    type Edit = fn(&mut Record);
+    let changes: [(&str, Edit); 9] = [
         ("other terms", |it| drop(it.loads.resting.0.pop())),
         ("other terms", |it| {
             edit_terms(&mut it.loads, |load| load.changes ^= 1)

@@ -123,8 +123,10 @@ impl Aftermath<'_> {
             }
         }
         let overdrawn = self.overdrawn(&workload.rows);
+        let deployment = self.ledger.deployment(exchange.id);
         let lives = Lives::of(
             exchange,
+            deployment.context("nothing is deployed")?.rules(),
             &sheets,
             &workload.rows,
             &overdrawn,

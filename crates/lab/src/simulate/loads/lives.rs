@@ -7,9 +7,12 @@ use crate::simulate::exchange::Exchange;
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::SheetWithValues;
 use bulkhead_primitives::{AuctionId, Party};
-use bulkhead_protocol::load::{
-    End, Ending, LiveLoad, Load, LoadId, LoadRow, News, Obstacle, Offer, Reference, RowRefusal,
-    Run, Win,
+use bulkhead_protocol::{
+    load::{
+        End, Ending, LiveLoad, Load, LoadId, LoadRow, News, Obstacle, Offer, Reference, RowRefusal,
+        Run, Win,
+    },
+    rules::RulePlan,
 };
 use bulkhead_workload::{Listing, ResultRow, Row};
 use std::{
@@ -64,6 +67,7 @@ impl<'a> Lives<'a> {
     /// `bids` are those of the `sheets`, and `overdrawn` says whose do not stand in which round.
     pub fn of(
         exchange: &'a Exchange,
+        rules: &RulePlan,
         sheets: &[&SheetWithValues],
         bids: &[Row],
         overdrawn: &BTreeSet<(u64, Party)>,
@@ -88,7 +92,7 @@ impl<'a> Lives<'a> {
             for ((party, _), rows) in lives.rows_that_count(sent.copied()) {
                 lives.apply(round, party, &rows)?;
             }
-            lives.list(round);
+            lives.list(round, rules);
             lives.give_terms(round, bids, overdrawn);
         }
         Ok(lives)
@@ -274,7 +278,7 @@ impl<'a> Lives<'a> {
         })
     }
 
-    fn list(&mut self, round: u64) {
+    fn list(&mut self, round: u64, rules: &RulePlan) {
         let mut due = Vec::new();
         for live in self.now() {
             let span = live.load.span;
@@ -283,6 +287,8 @@ impl<'a> Lives<'a> {
                 .map_or(span.first_round, |run| run.round + u64::from(span.every));
             if since.max(round) > span.last_round {
                 self.end(round, live, Ending::Expired(None));
+            } else if rules.begins_at(round) {
+                self.end(round, live, Ending::NewVersion);
             } else if since <= round {
                 due.push(((span.last_round > round, since, live.load.id), live));
             }
