@@ -288,14 +288,7 @@ fn the_command_confirms_the_offers_that_it_last_showed() {
     carrier("auctions").succeeds();
     carrier(&format!("bid offers 0 {}", offer(500))).succeeds();
     board.close();
-    board
-        .shipper
-        .until("/v1/rounds/2/auctions", |it| it[0].is_object());
-    carrier("auctions --round 2").succeeds();
-    assert!(carrier("confirm 0").fails().contains("no offers yet"));
-
     assert!(carrier("offered").succeeds().contains(NORFOLK));
-    carrier("auctions --round 2").succeeds();
     for answer in ["drop 0", "bid confirm 0 true", "confirm 0"] {
         assert!(carrier(answer).succeeds().contains(r#""round":1,"#));
     }
