@@ -308,7 +308,9 @@ def read_back(site: Site, party: str) -> None:
 def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     """The offer is made while two operators are down, and then all are killed. One party accepts."""
     outage = pool.submit(site.strike, 0, "kill", nodes(1, 5), 4)
-    site.bulkhead("admin", "succeed", "lane", ROOT / "examples/lane.bh")
+    rule = site.folder / "next.bh"
+    rule.write_text((ROOT / "examples/lane.bh").read_text().replace("output winner to all;", "output winner to all; output again to all = winner;"))
+    site.bulkhead("admin", "succeed", "lane", rule)
     outage.result()
     site.strike(0, "kill", nodes(*OPERATORS), 1)
     for party in SHIPPERS + CARRIERS:
@@ -317,7 +319,7 @@ def offer_a_successor(site: Site, pool: ThreadPoolExecutor) -> None:
     site.until(party, "successor")
     code, answer = site.ask(party, "POST", "successor/accept", {"deployment": "lane-2"})
     site.note("accept", party=party, code=code, answer=answer)
-    site.bulkhead("admin", "succeed", "lane", ROOT / "examples/lane.bh", "--begin")
+    site.bulkhead("admin", "succeed", "lane", rule, "--begin")
     site.until(party, "status", lambda status: status["deployment"] == "lane-2" and status["posting_round"])
     code, answer = site.ask(party, "PUT", "loads/under-the-successor", {"parameters": {"miles": 1}})
     site.note("accepted", party=party, code=code, answer=answer)

@@ -97,11 +97,13 @@ class Exchange:
         return self.versions[max(first for first in self.versions if first <= number)]
 
     def offer_successor(self) -> None:
-        self.run("admin", "succeed", "lane", RULE)
+        """It must differ, since nobody is asked to accept the same program."""
+        (self.folder / "next.bh").write_text(RULE.read_text().replace("output winner to all;", "output winner to all; output again to all = winner;"))
+        self.run("admin", "succeed", "lane", self.folder / "next.bh")
 
     def begin_successor(self) -> None:
         """It holds from the first round that is not open."""
-        self.run("admin", "succeed", "lane", RULE, "--begin")
+        self.run("admin", "succeed", "lane", self.folder / "next.bh", "--begin")
         self.versions[self.open_round + 2] = f"lane-{len(self.versions) + 1}"
 
     def close(self) -> None:

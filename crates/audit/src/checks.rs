@@ -267,10 +267,6 @@ impl LoadsSoFar {
                 .reports
                 .check(&std::mem::take(&mut self.round), ledger)?;
         }
-        if deployment.takes_loads(window.round) && (window.stage == 0 || !self.round.is_empty()) {
-            self.round.extend_from_slice(records);
-            replay.reports.check(&self.round, ledger)?;
-        }
 
         let carried = deployment.carried_terms(window);
         let carried = carried.context("the loads of the round are not in the log")?;
@@ -291,6 +287,10 @@ impl LoadsSoFar {
         let terms = runs
             .check()
             .with_context(|| format!("the loads of {window} are unsound"))?;
+        if deployment.takes_loads(window.round) && (window.stage == 0 || !self.round.is_empty()) {
+            self.round.extend_from_slice(records);
+            replay.reports.check(&self.round, ledger)?;
+        }
         check_shuffle(records, lines, &terms, &overdrawn, deployment, engine)?;
         self.recorded = Some(records.iter().map(|it| it.loads.clone()).collect());
         Ok(())

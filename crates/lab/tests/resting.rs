@@ -106,24 +106,22 @@ fn terms_rest_while_seeds_are_erased_and_follow_their_load_from_shard_to_shard()
 
 #[test]
 fn loads_end_in_every_way_and_a_poster_cannot_change_its_terms_for_ever() {
-    let mut paths = std::collections::BTreeSet::new();
-    for seed in 0..3 {
-        let staged = play(seed, lasting_market(POSTED_TOTAL, 1), async |_| {});
-        paths.extend(staged.passed.paths.into_keys());
-    }
-    for ending in [
+    let mut unseen = vec![
         "awarded(none)",
         "cancelled",
         "replaced",
         "expired(none)",
         "termsspent",
         "refused(stale)",
-    ] {
-        assert!(
-            paths.contains(&format!("load-{ending}")),
-            "{ending}: {paths:#?}"
-        );
+    ];
+    for seed in 0..10 {
+        let staged = play(seed, lasting_market(POSTED_TOTAL, 1), async |_| {});
+        unseen.retain(|ending| staged.took(&format!("load-{ending}")) == 0);
+        if unseen.is_empty() {
+            return;
+        }
     }
+    panic!("no load has ended as {unseen:?}");
 }
 
 /// Its results may have awarded any of them.
@@ -267,10 +265,12 @@ fn a_new_version_ends_every_load_through_a_power_cut_and_beside_two_cheaters() {
     let mut scenario = lasting_market(POSTED_TOTAL, 2);
     let cheats = vec![Cheat::FalseTerms, Cheat::FalseListing];
     scenario.cheats = [0, 1].map(|it| (OperatorId(it), cheats.clone())).into();
-    let program = scenario.exchanges[0].program.clone();
+    let mut program = scenario.exchanges[0].program.clone();
+    let follows = program_digest(&program);
+    program.name += "-2";
     let succession = Succession {
         deployment: 0,
-        follows: program_digest(&program),
+        follows,
         kept_state: Vec::new(),
         keeps_parameters: true,
         program,
