@@ -244,6 +244,10 @@ impl Bidder {
                 // By then it may be too late for a load's last round.
                 Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
                 Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
+                // A version of the rule that is yet to begin would end the load.
+                Err(Error::Orders(_)) if client.rules().latest().first_round > window.round => {
+                    Vec::new()
+                }
                 posted => posted?.tickets,
             };
             try_join_all(tickets.into_iter().map(Ticket::verdict)).await
