@@ -56,7 +56,6 @@ mod taking_back;
 mod tests;
 mod tokens;
 mod tombstones;
-mod versions;
 
 pub use preferences::NAMES_FILE;
 pub use tokens::Site;

@@ -10,8 +10,7 @@ mod first_raise;
 mod inboxes;
 mod key_change;
 mod later_keys;
-mod lines;
-mod load_transfer;
+
 mod mirror;
 mod new_shard;
 mod one_close;
@@ -23,6 +22,7 @@ mod refounding;
 mod resharding;
 mod resumption;
 mod rosters;
+mod rule_versions;
 mod seats;
 mod tails;
 mod upgrades;

@@ -40,7 +40,7 @@ async fn standing_on(
     };
     let all = terms.as_array().cloned().unwrap_or(vec![terms]);
     let all = Value::from_iter((0..).zip(all).map(standing));
-    write(boot().await.archive.standing_bids_file(), &all);
+    write(boot().await.archive.files_of_version(0).standing_bids, &all);
     boot().await
 }
 
@@ -87,7 +87,10 @@ fn wins_of_blind_folders(folders: Vec<(Value, Option<[u64; 2]>)>) -> usize {
                 let machine = exchange.world.machine(&format!("folder-{number}"));
                 if let Some(miles) = followed {
                     let agent = start_hearing(&exchange, &machine, home.path(), Some).await;
-                    write(agent.archive.following_file(), &json!({"miles": miles}));
+                    write(
+                        agent.archive.files_of_version(0).following,
+                        &json!({"miles": miles}),
+                    );
                 }
                 let agent = standing_on(&exchange, &machine, home.path(), terms, hide_sheets);
                 let agent = agent.await;

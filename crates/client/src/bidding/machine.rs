@@ -142,7 +142,7 @@ impl Bidding {
             Input::Published(window) => {
                 self.open = self
                     .open
-                    .max(Some(window.next(context.me.program.form.stages)));
+                    .max(Some(window.next(&*context.me.shards.rules())));
                 self.fates.ask_for_verdicts(window, context);
                 self.fates.resends.expect_answers(window, context);
             }
@@ -213,7 +213,10 @@ impl Bidding {
             return;
         }
         let range = self.ranges.ours(me.shard(window));
-        let merged = merger.sign(range, &self.register, context);
+        let Some(rule) = me.rules.get(&me.shards.rules().of(window.round).program) else {
+            return;
+        };
+        let merged = merger.sign(range, &self.register, &rule.program, context);
         tracing::info!(
             path = "withdrawals-merged",
             sheets = merger.sheets.len(),
@@ -296,11 +299,11 @@ impl Bidding {
             .set_pause_max(timing::resend_max(calendar.schedule.least_time()));
         if Some(calendar.open) > self.open {
             self.open = Some(calendar.open);
-            if let Some(agreed) = calendar.open.previous(me.program.form.stages) {
+            if let Some(agreed) = calendar.open.previous(&calendar.rules) {
                 self.fates.ask_for_verdicts(agreed, context);
             }
         }
-        for (window, close) in calendar.moved_closes(&me.program) {
+        for (window, close) in calendar.moved_closes() {
             if self.moved_closes.insert(window, close) == Some(close) {
                 continue;
             }

@@ -7,6 +7,8 @@ mod bidder;
 #[cfg(not(target_family = "wasm"))]
 mod ledger;
 #[cfg(not(target_family = "wasm"))]
+mod lines;
+#[cfg(not(target_family = "wasm"))]
 mod nodes;
 mod signed;
 

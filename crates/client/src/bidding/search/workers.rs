@@ -6,6 +6,7 @@
 use super::WINDOW;
 use crate::{
     bidding::{Identity, Job, JobId, Work},
+    rule_versions::{FetchedRules, Rule},
     sheet::{Origin, SheetWithValues},
 };
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party};
@@ -54,20 +55,18 @@ impl Workers {
     }
 
     pub fn identity(&self) -> Identity {
+        let shards = crate::known_shards::KnownShards::default();
+        shards.believe_rules(self.ledger.deployments()[0].rules().versions());
         Identity {
-            shards: Default::default(),
+            rules: FetchedRules::new(Rule::new(self.ledger.deployments()[0].program.clone())),
+            shards: shards.into(),
             key: bidder_key(PARTY),
             former_keys: Vec::new(),
             former_pad_keys: Default::default(),
             former_secrets: Vec::new(),
             party: PARTY,
             deployment: WINDOW.deployment,
-            program: self
-                .ledger
-                .deployment(WINDOW.deployment)
-                .unwrap()
-                .program
-                .clone(),
+            first_shards: 1,
             roster: self.ledger.roster().clone().into(),
         }
     }
