@@ -578,3 +578,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1994](1994-seed-73002532-was-stuck.md) | A worker stayed on a link to a replaced counterpart |
 | [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing |
 | [2001](2001-gaps-in-the-mends-of-ids-and-sweeps.md) | Gaps in the mends of ids and sweeps (open) |
+| [2402](2402-a-new-version-published-old-state.md) | A new version of a rule published secret state |

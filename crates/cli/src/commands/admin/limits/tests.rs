@@ -732,9 +732,12 @@ fn under_new_version(ledger: &Ledger, source: &str) -> (Deployment, Result<()>) 
             text: source,
         })
         .unwrap();
-    let comparison =
-        bulkhead_deployment::succession::Comparison::new(&deployment.program, &rule.engine)
-            .unwrap();
+    let comparison = bulkhead_deployment::succession::Comparison::new(
+        &deployment.program,
+        &rule.engine,
+        &rule.source,
+    )
+    .unwrap();
     let succession = successor::plan(deployment, &compilation, "next", &rule, &comparison).unwrap();
     let fitting = successor::check(deployment, &succession);
     let changed = deployment.succeeded(&succession);
