@@ -217,11 +217,7 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
   await context.test("a new version is offered with what it releases, and used only once it is accepted", async () => {
     const source = readFileSync(join(here, "haul.bh"), "utf8").replace(/(read:|price to) winner/g, "$1 all");
     writeFileSync(join(folder, "haul.bh"), `// Prices are public now.\n${source}`);
-    await admin("deploy", "--any-network", join(folder, "haul.bh"), "--name", "haul-2");
-    await admin("list", "haul-2", listing, "--round", "0");
-    await admin("revoke", "haul", "carrier-2");
-    assert.match((await admin("succeed", "haul", "haul-2")).stdout, /admitted 2 to it/);
-    assert.match((await admin("succeed", "haul", "haul-2")).stdout, /admitted 0 to it/);
+    await admin("succeed", "haul", join(folder, "haul.bh"));
 
     await press(desk, "See what changes");
     await see(desk, "#successor .card:first-child li", /everyone may learn price/i);
@@ -237,29 +233,34 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
       const headers = { "If-Deployment": deployment };
       return ownerGets("PUT", `rounds/${round}/bids/offers/5/0`, { body: '{"price": 9}', headers });
     };
-    assert.deepEqual([await bid(0, "haul-2"), await bid(2, "haul")], [412, 200]);
+    assert.deepEqual([await bid(2, "haul-2"), await bid(2, "haul")], [412, 200]);
     await press(desk, "Accept haul-2");
     await desk.locator("#offer").waitFor({ state: "hidden" });
-    assert.deepEqual([await bid(0, "haul"), await bid(0, "haul-2")], [412, 200]);
+    await admin("succeed", "haul", join(folder, "haul.bh"), "--begin");
+    await admin("close", "haul");
+    await admin("close", "haul");
+    await see(desk, "#window", "Round 4");
+    assert.deepEqual([await bid(4, "haul"), await bid(4, "haul-2")], [412, 200]);
 
     // Both versions' awards come in the one stream, also after a crash.
     await restart();
     assert.equal((await asOwner("status")).deployment, "haul-2");
-    for (const [deployment, after] of [
-      ["haul-2", 17],
-      ["haul", 18],
-    ]) {
-      await admin("close", deployment);
-      const [award] = await events(await overTls(trader, "GET", `/v1/awards/stream?after=${after}`), 1);
-      assert.deepEqual([award.deployment, award.outputs.price], [deployment, 9]);
-    }
+    await admin("close", "haul");
+    const awards = await events(await overTls(trader, "GET", "/v1/awards/stream?after=17"), 2);
+    assert.deepEqual(
+      awards.map((it) => [it.deployment, it.outputs.price]),
+      [
+        ["haul", 9],
+        ["haul-2", 9],
+      ],
+    );
     await press(desk, "Awards");
     const download = desk.waitForEvent("download");
     await press(desk, "Save the proof of award 16");
     const verify = ["verify", await (await download).path(), "--cluster", join(folder, "cluster.toml")];
     assert.match((await run(verify)).stdout, /9223372036854775924/);
     await picture(desk, "awards-of-two-versions");
-    for (const [id, round] of Object.entries({ "1-0@0": 2, "2-0@0": 0 })) {
+    for (const [id, round] of Object.entries({ "1-0@0": 2, "3-0@0": 4 })) {
       const headers = { "Last-Event-ID": id };
       const [results] = await events(await overTls(trader, "GET", "/v1/results", { headers }), 1);
       assert.equal(results.round, round);

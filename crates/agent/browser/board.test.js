@@ -1,7 +1,8 @@
 // A carrier's day and a shipper's day under the freight rule, as docs/board.md tells them.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { PHONE, handsOn, isInSight, openPage, root, tabTo, visitAnew } from "./visit.js";
@@ -291,11 +292,21 @@ test("on the demo's whole board a load can be won, and a read-only colleague is 
   assert.equal(results.auctions[0].public.winner, "carrier-0");
 
   // The award keeps its names and units under a new version of the rule.
-  await admin("deploy", "--any-network", join(root, "examples/freight.bh"), "--name", "freight-2");
-  await admin("succeed", "freight", "freight-2");
+  const folder = mkdtempSync(join(tmpdir(), "bulkhead-next-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  const next = join(folder, "next.bh");
+  const source = readFileSync(join(root, "examples/freight.bh"), "utf8");
+  writeFileSync(next, source.replace("output winner to all;", "output winner to all; output again to all = winner;"));
+  await admin("succeed", "freight", next, "--begin");
   await page.getByText("See what changes").click();
   await page.getByText("Accept freight-2").click();
-  await see("#window", "Round 0");
+  await page.locator("#offer").waitFor({ state: "hidden" });
+  // The page loads itself anew once the version has begun.
+  const reloaded = page.waitForEvent("load");
+  await close();
+  await close();
+  await reloaded;
+  await see("#window", "Round 4");
   await tab("Awards");
   await see("#awards tbody tr", /freight, round 1.*\d miles.*Gullwing Haulage[\d,.]+ dollars/);
 });

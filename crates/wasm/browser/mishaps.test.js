@@ -1,8 +1,9 @@
 // A phone that is offline, lost, wrong about the time or pointed elsewhere tells its owner only what is true.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 import { PATIENCE_MS, PHONE, root } from "../../agent/browser/visit.js";
 import { TRUCK, addDevice, firstBid, openExchange } from "./exchange.js";
@@ -112,13 +113,20 @@ test("a phone whose clock is wrong shows the exchange's round and close", { time
 
 test("a phone keeps to its rule until its owner accepts the one that the site names", { timeout }, async (context) => {
   const { phone, admin, publish, proxy } = await carrier(context, "freight");
-  await admin(`deploy --any-network ${join(root, "examples/freight.bh")} --name freight-2`);
-  await admin("succeed freight freight-2");
+  const next = join(mkdtempSync(join(tmpdir(), "bulkhead-next-")), "next.bh");
+  context.after(() => rmSync(dirname(next), { recursive: true }));
+  const source = readFileSync(join(root, "examples/freight.bh"), "utf8");
+  writeFileSync(next, source.replace("output winner to all;", "output winner to all; output again to all = winner;"));
+  await admin(`succeed freight ${next} --begin`);
   publish("exchange.json", JSON.stringify({ deployment: "freight-2", proxies: { "127.0.0.1:*": `wss://${proxy.address}` } }));
   await phone.page.reload();
   await phone.see("#tally", "1 saved");
   await phone.page.getByText("See what changes").click();
   await phone.page.getByText("Accept freight-2").click();
+  await phone.page.locator("#offer").waitFor({ state: "hidden" });
+  await phone.see("#tally", "1 saved");
+  await admin("close freight");
+  await admin("close freight");
   await phone.see("#tally", "You have not bid");
 });
 

@@ -73,21 +73,24 @@ fn a_hidden_result_stands_and_a_machine_that_was_only_cut_off_stops() {
 fn a_hidden_version_of_a_rule_keeps_its_acceptance_and_its_standing_bid() {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    let deploy = |exchange: &Exchange, name: &str| {
-        let mut deploy = exchange.run(&format!("admin deploy --any-network --name {name}"));
-        deploy.arg(example("lane")).succeeds();
-    };
-    deploy(&exchange, "lane");
+    let mut deploy = exchange.run("admin deploy --any-network");
+    deploy.arg(example("lane")).succeeds();
+    let line = "output winner to all;";
+    let source = std::fs::read_to_string(example("lane")).unwrap();
+    let source = source.replace(line, &format!("{line} output again to all = winner;"));
+    std::fs::write(exchange.path("next.bh"), source).unwrap();
     let key = exchange.ok("bidder carrier-0 init --cluster cluster.toml --deployment lane");
     exchange.ok(&format!("admin admit lane carrier-0={}", key.trim()));
     let agent = Agent::at(exchange.path("carrier-0"));
     exchange.hide(|exchange| {
-        deploy(exchange, "lane-2");
-        exchange.ok("admin succeed lane lane-2");
+        exchange.ok("admin succeed lane next.bh --begin");
         let _running = agent.start();
         agent.until("/v1/status", |it| it["successor"] == "lane-2");
         let acceptance = r#"{"deployment": "lane-2"}"#;
         assert_eq!(agent.ask("POST /v1/successor/accept", acceptance).0, 200);
+        for round in 0..2 {
+            exchange.ok(&format!("admin close lane --round {round}"));
+        }
         agent.until("/v1/status", |it| it["deployment"] == "lane-2");
         let terms = json!({
             "input": "offers", "value": {"linehaul": 600, "fuel": 0, "transit": 4}, "limits": {},
