@@ -208,6 +208,7 @@ impl Playground {
                 if self.program.form.may_post(bidder.party) {
                     bidder.quota.postings += u64::from(postings_max);
                     bidder.quota.bids += u64::from(postings_max);
+                    bidder.quota.is_default = false;
                 }
             }
             let admission = Change::Admit {
