@@ -2,6 +2,7 @@
 //! auctions says whether one follows. Heads are kept for good, in records and in proofs, under signatures on these bytes.
 
 use super::Head;
+use bulkhead_primitives::{Digest, Window};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
@@ -10,8 +11,23 @@ use std::fmt;
 
 const HAS_BRANCH: u64 = 1 << u32::BITS;
 
+/// JSON has a head's fields by name.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Head")]
+struct ByName {
+    window: Window,
+    previous: Digest,
+    auctions: u32,
+    shards: Digest,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    branch: Option<Digest>,
+}
+
 impl Serialize for Head {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return ByName::serialize(self, serializer);
+        }
         let auctions = u64::from(self.auctions);
         let start = |count| (self.window, self.previous, count, self.shards);
         match self.branch {
@@ -23,6 +39,9 @@ impl Serialize for Head {
 
 impl<'de> Deserialize<'de> for Head {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return ByName::deserialize(deserializer);
+        }
         deserializer.deserialize_tuple(2, HeadVisitor)
     }
 }
@@ -57,7 +76,7 @@ impl<'de> Visitor<'de> for HeadVisitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::{Digest, codec, golden::sample};
+    use bulkhead_primitives::{codec, golden::sample};
 
     #[test]
     fn a_head_without_a_branch_is_just_its_other_fields() {
