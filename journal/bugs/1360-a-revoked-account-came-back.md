@@ -22,3 +22,5 @@ A log of protocol 12 must replay as it did, so three more things keep the defaul
 The models `lines` and `first_raise` search rules AC8 and I6.
 
 `a_revoked_account_stays_out_under_protocol_12_too` (protocol) is expected to fail. No mend exists there, since nodes of the previous release apply the same log.
+
+**Ended** by [format 13](../2340-one-break.md), which runs no earlier protocol and serves no earlier client.

@@ -11,3 +11,5 @@
 **Cost.** Up to seven digests in the ledger for each appointment. For an appointment of protocol 12, see 1704.
 
 **Test.** `a_late_administrator_fills_no_budget_and_five_who_ask_again_do` (cli).
+
+**Ended** by [format 13](../2340-one-break.md), which runs no earlier protocol and serves no earlier client.

@@ -14,3 +14,5 @@
 
 **Test.** `a_dismissal_spares_the_numbers_that_an_appointment_has_skipped` (cli), and `a_dismissal_revokes_no_key_that_the_administrators_admitted` (protocol).
 `a_dismissal_spares_an_account_that_was_admitted_under_protocol_12_too` (protocol) is expected to fail.
+
+**Ended** by [format 13](../2340-one-break.md), which runs no earlier protocol and serves no earlier client.

@@ -27,3 +27,5 @@ A worker that restarts withholds nothing that is over four rounds old. Five have
 
 **Tests.** In the command's cluster tests: `a_result_under_a_rule_with_state_is_kept_from_the_moment_that_it_can_be_read`, `a_rule_with_state_stops_at_a_published_round_whose_records_are_destroyed`,
 `a_published_round_that_nobody_can_finish_does_not_run_again` and `a_refounding_before_protocol_13_voids_no_published_round`. With slow disks, in the simulator: `vouchers::missed_seeds` (client).
+
+**Ended** by [format 13](../2340-one-break.md), which runs no earlier protocol and serves no earlier client.

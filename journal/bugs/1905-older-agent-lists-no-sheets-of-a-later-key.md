@@ -1,4 +1,4 @@
-# After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, partly open)
+# After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905)
 
 **Found by** an independent test of later keys and the rolling upgrade. It came with the mend of 1430.
 
@@ -16,3 +16,5 @@ No answer can show it a sheet whose signature it cannot check. An account avoids
 
 **Test.** `an_earlier_release_gets_no_list_of_an_open_window_that_it_would_misread` (client). What is left is in the old binary alone, which CI does not have, so no test is expected to fail.
 On real processes, an agent of 8ac24a05 answered 200 with the withdrawn bid before the mend, and 503 after it. After the close it had the right results, and listed the withdrawn bid as `saved`.
+
+**Ended** by [format 13](../2340-one-break.md), which runs no earlier protocol and serves no earlier client.

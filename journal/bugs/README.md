@@ -548,7 +548,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1902](1902-new-code-shut-out-older-devices.md) | `replace-code` shut out the devices of 8ac24a05 (finding 1902) |
 | [1903](1903-borrower-gets-no-room-to-withdraw.md) | A party that had used up its loan got no further room to withdraw (finding 1903) |
 | [1904](1904-pending-sheet-dies-with-its-key.md) | What is pending when an account's key changes is never sent (finding 1904) |
-| [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905, partly open) |
+| [1905](1905-older-agent-lists-no-sheets-of-a-later-key.md) | After a key change, an agent of 8ac24a05 gives a stale list as checked (finding 1905) |
 | [1911](1911-bidders-stayed-with-paused-workers.md) | Bidders stayed with paused workers that spares had replaced |
 | [1912](1912-a-restored-folder-passed-its-cap-after-a-lost-round.md) | A restored folder passed a standing bid's cap after a lost round |
 | [1913](1913-a-load-cancelled-in-a-lost-round-is-taken-again.md) | An empty folder took a load again that was cancelled in a lost round |
@@ -579,3 +579,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing |
 | [2001](2001-gaps-in-the-mends-of-ids-and-sweeps.md) | Gaps in the mends of ids and sweeps (open) |
 | [2402](2402-a-new-version-published-old-state.md) | A new version of a rule published secret state |
+| [2340](2340-a-win-under-an-earlier-version.md) | After the migration, a folder that has moved on misses a win under the earlier version (partly open) |
