@@ -76,6 +76,8 @@ pub struct AgentContext {
     pub tokens: Tokens,
     pub tombstones: Arc<Tombstones>,
     pub account: Option<OwnAccount>,
+    /// For a client of a deployment that the folder has left. Only one at a time may have its journals.
+    pub visitor: tokio::sync::Mutex<Config>,
     /// Set if other machines can reach the agent.
     pub site: OnceLock<Site>,
 }
@@ -150,6 +152,11 @@ impl AgentContext {
         let events = Arc::new(Events::open(&party_folder, awards.clone())?);
         Ok(Self {
             account: OwnAccount::of(&host, config),
+            visitor: Config {
+                observer: None,
+                ..config.clone()
+            }
+            .into(),
             host,
             home: home.into(),
             operators,
@@ -385,7 +392,7 @@ impl Attendance<'_> {
 }
 
 /// In format 12 a new version was another deployment, and the owner may have moved on to it.
-fn accepted_in_format_12(archive: &Path) -> Result<Option<String>> {
+pub(crate) fn accepted_in_format_12(archive: &Path) -> Result<Option<String>> {
     let accepted = files::read_checked_blocking::<Value>(&archive.join("successor.json"))?;
     let accepted = accepted.unwrap_or_default();
     let name = accepted

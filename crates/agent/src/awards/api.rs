@@ -1,7 +1,7 @@
 //! The list of awards in the API. It answers from the party's own disk, with or without the cluster,
 //! but does not pass a list off as whole while it is known to lack rounds.
 
-use super::{Award, export};
+use super::{Award, export, window_of};
 use crate::{
     bidder::{AgentContext, TIMEOUT},
     digits, platform,
@@ -14,6 +14,7 @@ use axum::{
     http::{HeaderMap, StatusCode, header},
     response::{IntoResponse, Response, sse::Event},
 };
+use bulkhead_client::Client;
 use bulkhead_protocol::timing;
 use futures::{TryStreamExt, stream};
 use jiff::civil::Date;
@@ -162,16 +163,27 @@ async fn prove_listed_award(
             "a refounding has declared that award void",
         ));
     }
-    found?;
+    let present = found?;
     if let Some((bidder, window)) = context.awards.origin_of(&batch_name) {
         let proving = bidder.client.prove_award(window, award.auction);
         return proofs::download(&bidder, &format!("award-{id}.json"), proving).await;
     }
-    let reason = format!(
-        "that award is of `{}`, which bidder.toml no longer names",
-        award.deployment
-    );
-    Err(Problem::new(StatusCode::NOT_FOUND, reason))
+    // In format 12 an earlier version of the rule was another deployment.
+    let mut config = context.visitor.lock().await;
+    config.deployment = award.deployment.clone();
+    let window = window_of(&batch_name).filter(|it| {
+        it.deployment != present.client.welcome().deployment
+            && present.batch_name(*it) == batch_name
+    });
+    let Some(window) = window else {
+        let reason = format!("that award is of `{}` in another cluster", award.deployment);
+        return Err(Problem::new(StatusCode::NOT_FOUND, reason));
+    };
+    let proving = async {
+        let client = Client::start(context.host.clone(), config.clone()).await?;
+        client.prove_award(window, award.auction).await
+    };
+    proofs::download(&present, &format!("award-{id}.json"), Box::pin(proving)).await
 }
 
 #[derive(Deserialize, IntoParams)]

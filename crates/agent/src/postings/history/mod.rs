@@ -41,6 +41,8 @@ pub enum Fate {
 pub struct Use {
     pub fate: Fate,
     pub round: u64,
+    /// The round is one of a deployment that the folder left in format 12.
+    pub is_of_earlier_version: bool,
 }
 
 #[derive(Default, Clone)]
@@ -93,6 +95,9 @@ impl Uses {
 
 impl Use {
     pub fn place(&self) -> String {
+        if self.is_of_earlier_version {
+            return format!("round {} of an earlier version of the rule", self.round);
+        }
         format!("round {}", self.round)
     }
 }
@@ -154,7 +159,19 @@ pub(crate) async fn look_up(
         _ => client.calendar().await,
     };
     let open = calendar.open;
-    let use_in = |round, fate| Use { fate, round };
+    let use_in = |round, fate| Use {
+        fate,
+        round,
+        is_of_earlier_version: false,
+    };
+    for reference in references {
+        if let Some(award) = source.history().earlier_awards.get(reference) {
+            uses.by_reference
+                .entry(*reference)
+                .or_default()
+                .push(award.clone());
+        }
+    }
     let mut note = |reference, round, fate| {
         let own = uses.by_reference.entry(reference).or_default();
         own.push(use_in(round, fate));

@@ -2,8 +2,10 @@
 //!
 //! The file only saves asking the operators again. If it is lost, old or damaged, the rounds that it lacks are read anew.
 
-use super::{Fate, Reading};
-use crate::{changes::ChangeFile, files, platform, postings::market_of};
+use super::{Fate, Reading, Use};
+use crate::{
+    bidder::accepted_in_format_12, changes::ChangeFile, files, platform, postings::market_of,
+};
 use anyhow::Result;
 use bulkhead_client::Client;
 use bulkhead_primitives::Window;
@@ -43,6 +45,8 @@ struct Store {
 
 pub struct History {
     store: Arc<Mutex<Store>>,
+    /// By reference.
+    pub(super) earlier_awards: BTreeMap<u64, Use>,
     /// As the operators have answered this process.
     pub(super) are_sheets_lost: parking_lot::Mutex<BTreeMap<Window, bool>>,
 }
@@ -143,6 +147,53 @@ impl Store {
     }
 }
 
+/// In format 12 each version of a rule was a deployment with a list of its own. No reference that was awarded under a
+/// version which the folder has left may run again unasked.
+fn earlier_awards(home: &Path, client: &Client) -> Result<BTreeMap<u64, Use>> {
+    let cluster = format!("{:.16}", client.roster().origin().to_string());
+    let mut lists = files::list_private_folder(&home.join(FOLDER))?;
+    lists.retain(|it| it.starts_with(&cluster) && !it.starts_with(&market_of(client)));
+    let mut awards = BTreeMap::new();
+    if lists.is_empty() {
+        return Ok(awards);
+    }
+    for archive in files::list_private_folder(home)? {
+        let rest = archive.strip_prefix(&format!("archive-{cluster}-d"));
+        let Some(Ok(deployment)) = rest.and_then(|it| Some(it.split_once('-')?.0.parse())) else {
+            continue;
+        };
+        if deployment == client.welcome().deployment
+            || accepted_in_format_12(&home.join(&archive))?.is_none()
+        {
+            continue;
+        }
+        let ancestors = client.roster().lineage().0.iter();
+        let void = Vec::from_iter(ancestors.map(|it| it.first_void_round(deployment)));
+        let prefix = format!("{cluster}-d{deployment}-");
+        for list in lists
+            .iter()
+            .filter(|it| it.starts_with(&prefix) && it.ends_with(".jsonl"))
+        {
+            let fates = Store::open(home.join(FOLDER).join(list), &void)
+                .summary
+                .fates;
+            for (reference, (round, fate)) in fates {
+                if fate.may_be_award() {
+                    awards.insert(
+                        reference,
+                        Use {
+                            fate,
+                            round,
+                            is_of_earlier_version: true,
+                        },
+                    );
+                }
+            }
+        }
+    }
+    Ok(awards)
+}
+
 impl History {
     pub async fn open(home: &Path, client: &Client) -> Result<Self> {
         // A checksum covers the name of its file's folder, and the bidder's own may be renamed.
@@ -157,6 +208,7 @@ impl History {
         *unread_round = (welcome.since.round + 1).max(*unread_round);
         Ok(Self {
             store: Arc::new(Mutex::new(store)),
+            earlier_awards: earlier_awards(home, client)?,
             are_sheets_lost: Default::default(),
         })
     }

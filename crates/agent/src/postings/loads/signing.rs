@@ -150,7 +150,7 @@ impl Bidder {
         let mut reason = None;
         references.retain(|reference| {
             let others = uses.of(*reference).iter();
-            let mut unread = others.filter(|it| it.round > round);
+            let mut unread = others.filter(|it| it.round > round && !it.is_of_earlier_version);
             let Some(rival) = unread.find(|it| it.fate == Fate::Running || it.fate.may_be_award())
             else {
                 return true;

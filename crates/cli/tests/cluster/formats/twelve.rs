@@ -132,7 +132,7 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let agents =
         ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
     let _running = agents.each_ref().map(Agent::start);
-    let [shipper, away, reader, ..] = &agents;
+    let [shipper, away, reader, _, mover] = &agents;
     assert_the_webhook_goes_on(&site, shipper, &receiver);
     // Nothing tells that release's folder from a backup, so its tokens are held.
     assert_eq!(shipper.ask("POST /v1/tokens/dispatch/resume", "").0, 200);
@@ -153,6 +153,10 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     }
     assert_answers_as_before(&site, "stored");
     assert_answers_as_before(&site, "served");
+
+    // It has accepted the successor, which is another market now.
+    fs::write(site.path("moved.json"), mover.text("/v1/awards/1/proof")).unwrap();
+    site.run("verify moved.json").succeeds();
 
     // That release left one of these without its reference, and the other without its award.
     for (agent, award) in [
