@@ -1,4 +1,4 @@
-# A node goes on from old state that it cannot notice (open)
+# A node goes on from old state that it cannot notice (a known limit)
 
 **Found by** a reading of the threat model against the promises.
 
@@ -26,3 +26,5 @@ So such an operator is a third fault.
 **Test.** `a_false_word_for_an_old_disk_beside_two_cheaters_does_not_fork_the_log` in `control` is expected to fail.
 
 [A second reading](../1261-a-review-of-the-bug-rounds-tests.md#three-arguments) found that for a false `vouch` this shows a trade, and not that no mend exists. A hypervisor's generation ID has not been tried.
+
+It is now in [the threat model](../../docs/threat-model.md#a-disk-may-be-an-old-copy). To treat a new generation ID as a reboot would not help a false `vouch`. For a snapshot, the node would have to read the ID before each vote and receipt, and we have no hypervisor to try that on.

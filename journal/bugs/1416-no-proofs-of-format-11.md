@@ -1,4 +1,4 @@
-# Awards and bids of format 11 could not be proved (partly open)
+# Awards and bids of format 11 could not be proved (a known limit)
 
 **Found by** a reading of the runbook against the promises.
 
@@ -16,7 +16,7 @@ The sheet names the rule by its old hash, so the proof must have the round's vou
 
 **Cost.** The first new voucher waits for those of the old rounds. A report of format 11 has one more field, so all operators must refound with one release.
 
-**Still open.**
+**What stays** is in [the threat model](../../docs/threat-model.md#what-a-proof-shows).
 
 - A round whose seeds are erased can get no voucher, and so no proofs, since no operator can derive its pad any more. That is what erasing is for.
 - A cluster that 8ac24a05 has carried over keeps the first round that its ledger names.

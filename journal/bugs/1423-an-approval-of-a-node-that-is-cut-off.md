@@ -8,4 +8,6 @@
 
 **No mend exists.** Take two runs in which a node signs and is then cut off, and restarts in only one. The others see the same messages in both. In the run without a restart they must enact, since five have approved and only one is away. So they enact in the other too.
 
+**The best that can be done** is a retraction that any peer takes. There is one already: a replacement of the control node, from any machine that reaches the others. [The threat model](../../docs/threat-model.md#an-approval-cannot-be-taken-back-while-its-node-is-cut-off) says so.
+
 **Test.** `a_restart_takes_an_approval_back_even_while_the_node_is_cut_off` (control) is expected to fail.

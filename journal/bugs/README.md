@@ -367,19 +367,19 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1406](1406-words-in-a-files-own-columns.md) | A weekday that contradicted its date was ignored |
 | [1407](1407-a-repeat-after-a-lost-disk.md) | After a lost disk, a repeat replaced a later bid |
 | [1408](1408-a-setting-could-lose-a-saved-bid.md) | `grace = true` could lose a saved bid |
-| [1409](1409-old-state-that-a-node-cannot-notice.md) | A node goes on from old state that it cannot notice (open) |
+| [1409](1409-old-state-that-a-node-cannot-notice.md) | A node goes on from old state that it cannot notice (a known limit) |
 | [1410](1410-a-refounding-voids-saved-bids.md) | A refounding voids the open rounds' saved bids |
 | [1411](1411-a-retirement-drops-a-saved-posting.md) | A retirement drops a saved posting |
 | [1412](1412-overdrawing.md) | A party that signs over twice its strict quota loses its saved bids |
 | [1413](1413-a-waiting-click-outranked-a-later-bid.md) | A click that waited outranked a later bid |
 | [1414](1414-a-confirmation-shown-as-pending.md) | A confirmation counted while another device listed it as pending |
 | [1415](1415-void-wins-stayed-counted.md) | A standing bid kept the wins of a void round |
-| [1416](1416-no-proofs-of-format-11.md) | Awards and bids of format 11 could not be proved (partly open) |
+| [1416](1416-no-proofs-of-format-11.md) | Awards and bids of format 11 could not be proved (a known limit) |
 | [1417](1417-wraps-in-written-types.md) | Arithmetic wrapped around in a written type, often with no warning |
 | [1418](1418-a-replayed-version-outranks-a-later-bid.md) | A replayed version can outrank a later bid |
 | [1419](1419-damage-is-noticed-late.md) | A damaged record that nobody asked for was noticed late (finding 1419) |
 | [1420](1420-the-ledgers-functions-were-not-hashed.md) | The circuits' hash left out the ledger's functions, rustc and the libraries (finding 1420) |
-| [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, open) |
+| [1421](1421-one-pad-on-two-outputs.md) | A window that is moved to other circuits keeps the pads of its outputs (finding 1421, a known limit) |
 | [1422](1422-the-host-of-the-phones-page.md) | The host of the phone's page can change its code (finding 1422, outside the model) |
 | [1423](1423-an-approval-of-a-node-that-is-cut-off.md) | An approval cannot be taken back while its node is cut off (finding 1423, no mend exists) |
 | [1424](1424-a-poster-can-steer-a-tie.md) | A poster can steer a tie by shifting auction numbers (finding 1424) |
