@@ -13,3 +13,5 @@
 **Cost.** A hung disk is noticed after 10 s, so that move comes later than one from a dead worker.
 
 **Tests.** `a_spare_takes_over_from_a_worker_that_calls_and_dies_for_ever` (control) and `a_spare_takes_over_from_a_worker_whose_disk_hangs` (lab). Each fails without its mend. A first test filled a simulated disk, and passed without the mend, since that worker dies before it calls. On real processes the shard now moved after ten restarts.
+
+**A second form.** A process that reported a shard before it died counted as alive, and the test passed only by the phase of a heartbeat. Now it must also have lived for a second.

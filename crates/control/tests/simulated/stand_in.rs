@@ -62,8 +62,6 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
         .unwrap();
     let homes = HomesCopy::open(&host).await.unwrap();
     let mut ticks = 0;
-    // No real process holds a shard as soon as it has called.
-    let loaded = host.now() + Duration::from_millis(100);
     loop {
         host.sleep(Duration::from_millis(50)).await;
         let Ok(mut link) = host
@@ -101,7 +99,7 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
                 let acts = matches!(feed, Feed::Close(_))
                     || matches!(feed, Feed::Tick | Feed::Spares(_)) && ticks.is_multiple_of(2);
                 told.lock().take(feed);
-                if acts && host.now() >= loaded {
+                if acts {
                     told.lock().report(me, &link.sender);
                 }
                 (next, progress) = (next + 1, host.now());

@@ -5,6 +5,7 @@
 
 use bulkhead_primitives::{Digest, Instant};
 use bulkhead_protocol::timing;
+use std::time::Duration;
 
 /// After so many starts in a row that came to nothing, a call alone no longer counts.
 const FAILED_STARTS_MAX: u32 = 2;
@@ -13,7 +14,7 @@ pub(super) struct Presence {
     pub heard: Instant,
     /// The latest process, and when it first called.
     process: Option<(Digest, Instant)>,
-    /// How many processes have called since one last held a shard or stayed up.
+    /// How many processes have called since one last stayed up for long enough.
     unproven_starts: u32,
 }
 
@@ -35,7 +36,7 @@ impl Presence {
     }
 
     pub fn note_report(&mut self, now: Instant) {
-        if (self.process).is_some_and(|(_, since)| now.since(since) >= timing::GIVE_UP_AFTER) {
+        if self.has_lived_for(timing::GIVE_UP_AFTER, now) {
             self.unproven_starts = 0;
         }
         if self.unproven_starts <= FAILED_STARTS_MAX {
@@ -49,10 +50,17 @@ impl Presence {
         self.note_report(now.min(self.heard + timing::HEARTBEAT));
     }
 
-    /// To hold a shard it must have written to its disk.
+    /// To hold a shard it must have written to its disk. But it may still die at its next write.
     pub fn note_shard_held(&mut self, now: Instant) {
-        self.unproven_starts = 0;
-        self.heard = now;
+        if self.has_lived_for(timing::HEARTBEAT, now) {
+            self.unproven_starts = 0;
+            self.heard = now;
+        }
+    }
+
+    fn has_lived_for(&self, span: Duration, now: Instant) -> bool {
+        self.process
+            .is_some_and(|(_, since)| now.since(since) >= span)
     }
 }
 
