@@ -378,7 +378,7 @@ fn floods_stop_nobody_and_false_certificates_are_checked_once_a_window() {
 }
 
 #[test]
-fn a_spoilt_ceremony_leaves_the_old_epoch_and_wrong_seeds_are_not_taken() {
+fn a_spoilt_ceremony_stops_no_renewal_and_wrong_seeds_are_not_taken() {
     let mut scenario = scenario(LANE, &[Cheat::SpoilSeeds]);
     scenario.policy.epoch_s = 2;
     // The lost disk is the second fault.
@@ -393,9 +393,9 @@ fn a_spoilt_ceremony_leaves_the_old_epoch_and_wrong_seeds_are_not_taken() {
             "cheated: spoilt a ceremony",
             "cheated: lent wrong seeds",
             "seeds-recovered",
+            "new-epoch",
         ],
     );
-    assert_eq!(staged.took("new-epoch"), 0);
 }
 
 /// Two operators help the bidder, by lying and by giving it receipts for sheets that they drop.

@@ -462,8 +462,10 @@ fn assert_wait_after_a_power_cut(operators: u8, has_administrators: bool, delay:
     let due = delay + bidding;
     let moment = Duration::from_millis(500);
     let wait = wait_after_a_power_cut(operators, has_administrators).unwrap();
+    // With fewer than seven the workers plead too, which takes up to a second to reach `status`.
+    let earliest = due - Duration::from_secs((operators < 7).into());
     assert!(
-        (due..due + moment).contains(&wait),
+        (earliest..due + moment).contains(&wait),
         "{operators} operators took {wait:?}"
     );
 }

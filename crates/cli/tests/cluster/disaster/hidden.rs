@@ -47,7 +47,9 @@ fn a_hidden_result_stands_and_a_machine_that_was_only_cut_off_stops() {
     exchange.ok("bidder carrier-0 --round 1 prove award 0");
     // One of the lost machines was only cut off, and gets its address back.
     exchange.nodes.remove(&6);
-    let ending = exchange.run("control --config late-6/operator.toml").output();
+    let ending = exchange
+        .run("control --config late-6/operator.toml")
+        .output();
     assert_eq!(ending.unwrap().status.code(), Some(3), "it is not replaced");
     forget_witnesses(&exchange.path("late-6").to_string_lossy());
     exchange.start(6..ALL.end);
