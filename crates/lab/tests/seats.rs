@@ -241,8 +241,6 @@ fn a_retired_folder_can_be_admitted_again_as_an_old_disk() {
             let member = Member::Node(node);
             let replaced = cluster.replace(node);
             rejoined(cluster).await;
-            // The disk says only once that it is old. It may do so before it hears that it is retired.
-            let before = cluster.world.paths().get(old_disk).copied();
             cluster.machine(&member).crash();
             cluster.reconnect(&replaced);
             cluster.reboot(&replaced);
@@ -250,6 +248,7 @@ fn a_retired_folder_can_be_admitted_again_as_an_old_disk() {
                 pass(cluster, 1).await;
             }
 
+            let before = cluster.world.paths().get(old_disk).copied();
             cluster.machine(&member).restore(&replaced.machine.image());
             cluster.admit(node, Some(3)).await;
             // A peer may have shown it its successor's vote before it stopped.
