@@ -79,3 +79,9 @@ A removal that never reached the operators before its folder was lost can still 
 | a worker | for each key, up to 32 sheets of last resort, but no more than its party can have rows. For a party that replaces its key, a second quota in the two open rounds |
 
 The capacity pays for neither of the last two, as it did not for sweeps or the later keys' allowance. See [1452](bugs/1452-more-than-six-quotas.md).
+
+## Repeated withdrawals (finding 2400)
+
+A trial as a user sent one withdrawal of 20 bids four times, under a quota of 40. The repeats took all rows of last resort, so the next withdrawal was refused and its bids won.
+Counting those rows for each sheet alone would have let a party make a worker hold 31 quotas of them. So the client saves them instead. It leaves out a row that repeats a saved withdrawal of the same range, and gives a request that withdraws no known bid only the rows that no known bid can need.
+Such a request may therefore be refused. Requests that mix standing bids with many empty slots can still use the rows up, and then only a floor is taken. The test is `repeats_of_a_withdrawal_leave_room_for_the_next` (client).

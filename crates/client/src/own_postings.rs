@@ -48,7 +48,7 @@ impl Client {
         };
         let sheets = self.sheets(window.round).await?;
         let mut references = BTreeMap::<u64, Vec<(&Posting, &Progress)>>::new();
-        for progress in &sheets {
+        for progress in sheets.iter().filter(|it| !it.is_replaced) {
             for posting in &progress.sheet.sheet.header.postings {
                 let versions = references.entry(posting.reference).or_default();
                 versions.push((posting, progress));

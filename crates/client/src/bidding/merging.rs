@@ -7,7 +7,7 @@
 use super::{
     context::Context,
     fates::{Fates, Outlook},
-    register::Register,
+    register::{Mention, Register, Signed},
     signing::{signer::Signer, withdrawals},
 };
 use crate::{
@@ -57,6 +57,8 @@ pub(super) struct Merger {
     /// Those that it stands in for.
     pub sheets: Vec<Arc<SheetWithValues>>,
     subjects: BTreeSet<Subject>,
+    /// One that is withdrawn already. If nothing else is left, it is the sheet's only row, which is free.
+    repeated: Option<Subject>,
     series: Series,
 }
 
@@ -77,6 +79,36 @@ pub(super) fn is_mergeable(sheet: &SheetWithValues, context: &Context) -> bool {
 fn is_urgent(sheet: &SheetWithValues) -> bool {
     let series = sheet.sheet.header.series();
     series.floor > 0 || series.disowns
+}
+
+/// The version of a withdrawal that counts, if no row that we know of can outrank it.
+fn withdrawn_at(mentions: &[Mention], fates: &Fates) -> Option<u64> {
+    let decides = |it: &&Mention| match fates.outlook(&it.sheet) {
+        Outlook::Counts => true,
+        Outlook::Open | Outlook::Fails => !it.withdraws,
+    };
+    let last = mentions
+        .iter()
+        .filter(decides)
+        .max_by_key(|it| it.version)?;
+    last.withdraws.then_some(last.version)
+}
+
+/// How many rows of last resort no bid that we know of can need. There is one at least for each that has been placed.
+fn spare_rows(signed: &Signed, fates: &Fates) -> usize {
+    let mut spare = 0;
+    for (auction, input, slot) in signed.slots() {
+        let mentions = signed.mentions(Subject::Slot(auction, input, slot));
+        let counts = |it: &&Mention| !it.withdraws && fates.outlook(&it.sheet) == Outlook::Counts;
+        let stands = withdrawn_at(&mentions, fates).is_none();
+        spare += mentions
+            .iter()
+            .filter(counts)
+            .count()
+            .saturating_sub(stands.into());
+    }
+    let resorts = signed.last_resorts.iter();
+    spare.saturating_sub(resorts.map(|it| it.sheet.header.bids.len()).sum())
 }
 
 impl Merging {
@@ -167,10 +199,11 @@ impl Merger {
     }
 
     pub fn needs_range(&self) -> bool {
-        !self.subjects.is_empty()
+        !self.subjects.is_empty() || self.repeated.is_some()
     }
 
-    /// Adds the sheet if it can. Gives its id if later decisions have left nothing of it.
+    /// Adds the sheet if it can. Gives its id if it is not to be merged: later decisions have left nothing of it, or it
+    /// withdraws nothing that we know of, and would take the room of what does.
     fn take(
         &mut self,
         sheet: &Arc<SheetWithValues>,
@@ -178,24 +211,50 @@ impl Merger {
         fates: &Fates,
     ) -> Option<SheetId> {
         let series = sheet.sheet.header.series();
+        let signed = register.of(sheet.window());
         let mut subjects = Vec::new();
+        let mut repeated = None;
+        let mut is_needed = is_urgent(sheet) || !series.tombstones.is_empty();
         for (subject, version) in sheet.row_versions() {
+            let mentions = signed.mentions(subject);
             // A merged row gets a new version, which must not undo what the party has said since.
-            let later = register.of(sheet.window()).above(subject, version);
-            match later.iter().map(|id| fates.outlook(id)).min() {
-                Some(Outlook::Counts) => {}
+            let later = mentions.iter().filter(|it| it.version > version);
+            match later.map(|it| fates.outlook(&it.sheet)).min() {
+                Some(Outlook::Counts) => continue,
                 Some(Outlook::Open) => return None,
-                Some(Outlook::Fails) | None => subjects.push(subject),
+                Some(Outlook::Fails) | None => {}
+            }
+            match (withdrawn_at(&mentions, fates), sheet.origin) {
+                // No other folder's row can lie between two versions of one range.
+                (Some(earlier), Origin::Chosen(range)) if earlier > range.floor => {
+                    repeated = Some(subject);
+                }
+                (earlier, _) => {
+                    // A load may be from an earlier round.
+                    let is_known = !matches!(subject, Subject::Slot(..))
+                        || mentions.iter().any(|it| !it.withdraws);
+                    is_needed |= earlier.is_none() && is_known;
+                    subjects.push(subject);
+                }
             }
         }
-        if subjects.is_empty() && series.tombstones.is_empty() && !is_urgent(sheet) {
-            return Some(sheet.id);
+        if !is_needed {
+            let has_room = || self.subjects.len() + subjects.len() <= spare_rows(signed, fates);
+            let is_worth_it = match subjects.len() {
+                0 => repeated.is_some(),
+                1 if self.subjects.is_empty() => true,
+                _ => has_room(),
+            };
+            if !is_worth_it {
+                return Some(sheet.id);
+            }
         }
         let has_tombstones = !series.tombstones.is_empty() || !self.series.tombstones.is_empty();
         let is_full = has_tombstones || self.subjects.len() + subjects.len() > ROWS_MAX;
         if self.sheets.is_empty() || !is_full {
             self.sheets.push(sheet.clone());
             self.subjects.extend(subjects);
+            self.repeated = self.repeated.or(repeated);
             self.series.floor = series.floor.max(self.series.floor);
             self.series.disowns |= series.disowns;
             self.series.tombstones.extend(&series.tombstones);
@@ -222,6 +281,11 @@ impl Merger {
             true => Origin::Chosen(range),
             false => Origin::Given,
         };
-        withdrawals::sign(&mut signer, header, &self.subjects, origin)
+        let repeated = BTreeSet::from_iter(self.repeated);
+        let subjects = match self.subjects.is_empty() {
+            true => &repeated,
+            false => &self.subjects,
+        };
+        withdrawals::sign(&mut signer, header, subjects, origin)
     }
 }

@@ -65,6 +65,12 @@ pub(crate) fn running_window(posted_in: Window) -> Window {
     }
 }
 
+pub(super) struct Mention {
+    pub version: u64,
+    pub withdraws: bool,
+    pub sheet: SheetId,
+}
+
 impl Register {
     pub fn of(&self, window: Window) -> &Signed {
         self.windows.get(&window).unwrap_or(&self.nothing)
@@ -191,18 +197,27 @@ impl Signed {
         self.bids.keys().copied()
     }
 
-    /// The sheets that have a higher version of a slot or a posting.
-    pub fn above(&self, subject: Subject, version: u64) -> Vec<SheetId> {
+    /// Each row about a slot or a load.
+    pub fn mentions(&self, subject: Subject) -> Vec<Mention> {
         match subject {
             Subject::Slot(auction, input, slot) => {
-                let rows = self.bids((auction, input, slot)).iter();
-                let higher = rows.filter(|(it, row)| it.sheet.header.bids[*row].version > version);
-                higher.map(|(it, _)| it.id).collect()
+                let mention = |(it, row): &InSheet| Mention {
+                    version: it.sheet.header.bids[*row].version,
+                    withdraws: it.sheet.header.bids[*row].withdrawn,
+                    sheet: it.id,
+                };
+                self.bids((auction, input, slot))
+                    .iter()
+                    .map(mention)
+                    .collect()
             }
             Subject::Posting(reference) => {
                 let rows = self.postings(reference).iter();
-                let higher = rows.filter(|(it, _)| it.version > version);
-                higher.map(|(_, id)| *id).collect()
+                Vec::from_iter(rows.map(|(it, sheet)| Mention {
+                    version: it.version,
+                    withdraws: it.parameters.is_none(),
+                    sheet: *sheet,
+                }))
             }
             Subject::Terms(_) | Subject::Floor | Subject::Plan => Vec::new(),
         }

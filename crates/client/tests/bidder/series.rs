@@ -307,3 +307,33 @@ fn a_tombstone_outlasts_a_floor_and_its_round() {
         assert_eq!(found, BTreeSet::from_iter(tombstones));
     });
 }
+
+/// Finding 2400. The repeats come from one process, or each from a new one.
+#[test]
+fn repeats_of_a_withdrawal_leave_room_for_the_next() {
+    for restarts in [false, true] {
+        after_a_flood(async move |exchange, mut carrier| {
+            let withdrawals = |auctions: std::ops::Range<u32>| {
+                let withdrawal = |it| Order {
+                    value: None,
+                    ..offer(it, 0)
+                };
+                Vec::from_iter(auctions.map(withdrawal))
+            };
+            for _ in 0..5 {
+                if restarts {
+                    exchange.machine(CARRIER).crash();
+                    carrier = exchange.client(CARRIER).await;
+                }
+                let sent = carrier.submit(WINDOW, withdrawals(0..LOADS / 2)).await;
+                if restarts {
+                    exchange.world.sleep(A_WHILE).await;
+                } else {
+                    assert_saved(sent).await;
+                }
+            }
+            assert_saved(carrier.submit(WINDOW, withdrawals(LOADS / 2..LOADS)).await).await;
+            assert_eq!(wins_of(exchange, &carrier).await, [].into());
+        });
+    }
+}
