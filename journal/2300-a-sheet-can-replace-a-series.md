@@ -85,3 +85,10 @@ The capacity pays for neither of the last two, as it did not for sweeps or the l
 A trial as a user sent one withdrawal of 20 bids four times, under a quota of 40. The repeats took all rows of last resort, so the next withdrawal was refused and its bids won.
 Counting those rows for each sheet alone would have let a party make a worker hold 31 quotas of them. So the client saves them instead. It leaves out a row that repeats a saved withdrawal of the same range, and gives a request that withdraws no known bid only the rows that no known bid can need.
 Such a request may therefore be refused. Requests that mix standing bids with many empty slots can still use the rows up, and then only a floor is taken. The test is `repeats_of_a_withdrawal_leave_room_for_the_next` (client).
+
+## After a disowning (findings 2401 and 2404)
+
+The same trial found disowned postings listed as saved. They now leave the list. The agent does not yet post its loads again in that round.
+
+Another device read the disowning before its first bid, but waited for that sheet's receipts before it believed it. So the bid went against the quota that the thief had used up. It now believes any such sheet of its own key.
+A bid that was signed before the device read it still stays pending. It would need a successor that disowns, as R8 gives one to a struck sheet. `a_bid_that_waited_for_quota_is_saved_after_a_disowning` (client) is expected to fail.

@@ -93,6 +93,11 @@ pub(crate) struct Bidding {
     recalled_rounds: BTreeSet<u64>,
 }
 
+fn disowns_by_our_key(header: &Header, context: &Context) -> bool {
+    let series = header.series();
+    series.disowns && series.earlier_signers == 0 && context.me.has_signed(header)
+}
+
 impl Bidding {
     /// The mark must be fresh.
     pub fn new(mark: Mark) -> Self {
@@ -409,8 +414,7 @@ impl Bidding {
     /// Whether the sheet is saved, and has our key disown all earlier ones.
     fn has_disowned(&self, id: &SheetId, context: &Context) -> bool {
         let header = self.fates.sheet(id).map(|it| &it.sheet.header);
-        let disowns = |it: &Header| it.series().disowns && it.series().earlier_signers == 0;
-        header.is_some_and(|it| disowns(it) && context.me.has_signed(it))
+        header.is_some_and(|it| disowns_by_our_key(it, context))
             && self.fates.outlook(id) == Outlook::Counts
     }
 
@@ -420,6 +424,12 @@ impl Bidding {
         mut sheets: Vec<Arc<SheetWithValues>>,
         context: &mut Context,
     ) {
+        // The owner has given its word on another device. The bid that waits for this reading cannot wait for receipts.
+        for sheet in &sheets {
+            if disowns_by_our_key(&sheet.sheet.header, context) {
+                self.register.note_disowned(sheet.window());
+            }
+        }
         let Some(window) = self.recovery.end_reading(id) else {
             let foreign = sheets.iter().filter(|sheet| !self.fates.is_ours(&sheet.id));
             return self.rivals.take_reading(id, foreign, &mut self.ranges);

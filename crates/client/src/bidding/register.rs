@@ -38,7 +38,7 @@ pub(super) struct Signed {
     pub taken_back: Vec<Arc<SheetWithValues>>,
     /// What counts against a strict quota, of the round's own key and of later ones.
     spent_by_key: [Rows; 2],
-    /// Whether our key has disowned the earlier ones, in a sheet that is saved.
+    /// Whether our key has disowned the earlier ones, in a sheet that is saved or that operators have shown us.
     pub is_disowned: bool,
     /// The highest.
     pub floor: u64,
@@ -144,9 +144,7 @@ impl Register {
     }
 
     pub fn note_disowned(&mut self, window: Window) {
-        if let Some(signed) = self.windows.get_mut(&window) {
-            signed.is_disowned = true;
-        }
+        self.windows.entry(window).or_default().is_disowned = true;
     }
 
     /// Other posts go on while these wait for their terms, and must take higher versions.

@@ -300,6 +300,54 @@ fn a_thief_that_has_used_up_the_quota_keeps_the_owner_from_no_bid() {
     });
 }
 
+/// A thief has used up the quota, and is removed. A laptop and a tablet are left.
+async fn after_a_thief_has_bid(exchange: &Exchange) -> AccountRecord {
+    let quota = Quota {
+        bids: 1,
+        ..Quota::UNLIMITED
+    };
+    let (code, mut record) = open_account_with(exchange, quota).await;
+    let (thief, _) = start(exchange, "phone", &record).await.unwrap();
+    assert_eq!(send(&thief, offer(0, 1)).await, Fate::Saved);
+    recover(exchange, &code, &mut record, "laptop").await;
+    let owner = registry(exchange, code.key());
+    let amended = owner.amend(&code, &record, adding("tablet")).await;
+    amended.unwrap().record
+}
+
+/// Finding 2404.
+#[test]
+fn a_disowning_gives_the_other_devices_a_quota_too() {
+    test(|exchange| async move {
+        let record = after_a_thief_has_bid(&exchange).await;
+        let (laptop, _) = start(&exchange, "laptop", &record).await.unwrap();
+        disown(&laptop).await;
+        let (tablet, _) = start(&exchange, "tablet", &record).await.unwrap();
+        let fate = fate_of_named(&exchange, &tablet, offer(1, 300)).await;
+        assert_eq!(fate, Some(Fate::Saved));
+    });
+}
+
+/// Finding 2404, open.
+#[test]
+#[should_panic(expected = "it is still held to the thief's quota")]
+fn a_bid_that_waited_for_quota_is_saved_after_a_disowning() {
+    test(|exchange| async move {
+        let record = after_a_thief_has_bid(&exchange).await;
+        let (laptop, _) = start(&exchange, "laptop", &record).await.unwrap();
+        let mut tickets = laptop.submit(WINDOW, vec![offer(1, 300)]).await.unwrap();
+        disown(&laptop).await;
+        let host = exchange.world.host();
+        let verdict = host.timeout(A_WHILE, tickets.remove(0).verdict()).await;
+        let fate = verdict.map(|it| it.unwrap().fate);
+        assert_eq!(
+            fate,
+            Some(Fate::Saved),
+            "it is still held to the thief's quota"
+        );
+    });
+}
+
 /// Its floor goes with its bids.
 #[test]
 fn disowning_leaves_nothing_of_a_thief() {
