@@ -16,6 +16,7 @@ import { standingInputs } from "./standing-form.js";
 import { Standing } from "./standing.js";
 import { Successor } from "./successor.js";
 import { Unsaved } from "./unsaved.js";
+import { announceUnanswered } from "./unsent.js";
 
 const PAUSE_MS = 250;
 const STATUS_PATIENCE_MS = 5_000;
@@ -46,6 +47,7 @@ async function start(needed, colleague) {
   fill(byId("title"), program.name);
   fill(byId("identity"), identity(colleague));
   showRule(byId("rule"), program);
+  announceUnanswered();
   const onNews = () => (byId("news").hidden = !byId("results").hidden);
   views = [
     ...tradingViews(needed),

@@ -6,6 +6,7 @@ import { call, download } from "./api.js";
 import { announce } from "./failures.js";
 import { fill, make, sentence, show, withCode } from "./parts.js";
 import { ask } from "./questions.js";
+import { whileUnanswered } from "./unsent.js";
 
 const COMPLAINTS_SHOWN = 200;
 const WRONG_VALUE = 422;
@@ -58,7 +59,7 @@ export async function send(change) {
   /** @type {Problem} */
   let problem;
   try {
-    return await call(search ? `${path}?${search}` : path, { method, body, type });
+    return await whileUnanswered(change.what, call(search ? `${path}?${search}` : path, { method, body, type }));
   } catch (thrown) {
     problem = /** @type {Problem} */ (thrown);
   } finally {

@@ -56,6 +56,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("standing.js"),
     page_file!("successor.js"),
     page_file!("unsaved.js"),
+    page_file!("unsent.js"),
     page_file!("upload.js"),
 ];
 

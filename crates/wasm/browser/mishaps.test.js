@@ -12,9 +12,9 @@ const LOADS = Array(3).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000
 const timeout = 4 * PATIENCE_MS;
 
 // A carrier's phone that has a saved bid in auction 0, whose shipper has given its terms.
-async function carrier(context, rule) {
+async function carrier(context, rule, roles = "carrier") {
   const exchange = await openExchange(context, rule, LOADS);
-  const code = await exchange.admit("office", "carrier");
+  const code = await exchange.admit("office", roles);
   const browser = await exchange.openPhone("profile");
   const phone = await browser.openTab();
   await addDevice(phone, code, "phone");
@@ -59,6 +59,30 @@ test("a withdrawal and a confirmation that never left are not called done, and a
   await see("#unconfirmed", "Not saved yet: 1 answer");
   await missTheClose(visit);
   await see("#failures", /auction 0 \(confirm, slot 0\) of round 0 is refused/);
+});
+
+test("a withdrawal that cannot be signed offline is shown, and told of if the page is closed", { timeout }, async (context) => {
+  const visit = await carrier(context, "freight");
+  const { button, see } = visit.phone;
+  await visit.type(`bidder office --round 0 bid offers 1 ${JSON.stringify({ ...TRUCK, linehaul: 2000 })}`);
+  await visit.phone.page.reload();
+  await see("#tally", "2 saved");
+  await visit.phone.page.locator("tr.choice").first().click();
+  visit.proxy.isDown = true;
+  await button("Withdraw").click();
+  await see("#unsaved", "may not be sent yet");
+  await missTheClose(visit);
+  await see("#failures", "It may not have been sent");
+});
+
+test("an offer to the role that is not shown is told of", { timeout }, async (context) => {
+  const { phone, close } = await carrier(context, "freight_confirmed", "carrier --role shipper");
+  await phone.page.getByRole("link", { name: "Act as shipper" }).click();
+  await phone.see("#identity", "shipper");
+  await close();
+  await phone.see(".elsewhere", "1 auction offered to you as carrier will be dropped");
+  await phone.page.getByRole("link", { name: "Answer now" }).click();
+  await phone.see("#unconfirmed", "1 auction offered to you will be dropped");
 });
 
 test("an offer shows all of its bids, and both answers fit a narrow screen", { timeout }, async (context) => {
