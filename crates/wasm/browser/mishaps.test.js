@@ -65,9 +65,7 @@ test("a withdrawal that cannot be signed offline is shown, and told of if the pa
   const visit = await carrier(context, "freight");
   const { button, see } = visit.phone;
   await visit.type(`bidder office --round 0 bid offers 1 ${JSON.stringify({ ...TRUCK, linehaul: 2000 })}`);
-  await visit.phone.page.reload();
   await see("#tally", "2 saved");
-  await visit.phone.page.locator("tr.choice").first().click();
   visit.proxy.isDown = true;
   await button("Withdraw").click();
   await see("#unsaved", "may not be sent yet");
@@ -148,6 +146,7 @@ test("a phone keeps to its rule until its owner accepts the one that the site na
   await phone.page.getByText("See what changes").click();
   await phone.page.getByText("Accept freight-2").click();
   await phone.page.locator("#offer").waitFor({ state: "hidden" });
+  await phone.button("Auctions").click();
   await phone.see("#tally", "1 saved");
   await admin("close freight");
   await admin("close freight");
