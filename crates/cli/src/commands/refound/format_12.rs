@@ -24,7 +24,10 @@ pub fn open<'a>(
 ) -> Result<Site<'a>> {
     fs::create_dir_all(&place.exchange)
         .with_context(|| format!("cannot create {}", place.exchange.display()))?;
-    files::write_durably(&place.exchange.join(MARK), "")?;
+    // Not by a rename, since operators may share this folder and come at the same moment.
+    let mark = place.exchange.join(MARK);
+    let marking = fs::File::create(&mark).and_then(|_| fs::File::open(&place.exchange)?.sync_all());
+    marking.with_context(|| format!("cannot write {}", mark.display()))?;
     let cluster = files::read_toml(&operator.cluster)?;
     let cold = cold_store::retention(operator, &operator.control.folder)?;
     Site::open(runtime, operator, &cluster, key, cold)
