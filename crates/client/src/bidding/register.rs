@@ -38,7 +38,7 @@ pub(super) struct Signed {
     pub taken_back: Vec<Arc<SheetWithValues>>,
     /// What counts against a strict quota, of the round's own key and of later ones.
     spent_by_key: [Rows; 2],
-    /// Whether our key has disowned the earlier ones, in a sheet that is saved.
+    /// Whether our key has disowned the earlier ones, in a sheet that is saved or that operators have shown us.
     pub is_disowned: bool,
     /// The highest.
     pub floor: u64,
@@ -63,6 +63,12 @@ pub(crate) fn running_window(posted_in: Window) -> Window {
         stage: 0,
         ..posted_in
     }
+}
+
+pub(super) struct Mention {
+    pub version: u64,
+    pub withdraws: bool,
+    pub sheet: SheetId,
 }
 
 impl Register {
@@ -138,9 +144,7 @@ impl Register {
     }
 
     pub fn note_disowned(&mut self, window: Window) {
-        if let Some(signed) = self.windows.get_mut(&window) {
-            signed.is_disowned = true;
-        }
+        self.windows.entry(window).or_default().is_disowned = true;
     }
 
     /// Other posts go on while these wait for their terms, and must take higher versions.
@@ -191,18 +195,27 @@ impl Signed {
         self.bids.keys().copied()
     }
 
-    /// The sheets that have a higher version of a slot or a posting.
-    pub fn above(&self, subject: Subject, version: u64) -> Vec<SheetId> {
+    /// Each row about a slot or a load.
+    pub fn mentions(&self, subject: Subject) -> Vec<Mention> {
         match subject {
             Subject::Slot(auction, input, slot) => {
-                let rows = self.bids((auction, input, slot)).iter();
-                let higher = rows.filter(|(it, row)| it.sheet.header.bids[*row].version > version);
-                higher.map(|(it, _)| it.id).collect()
+                let mention = |(it, row): &InSheet| Mention {
+                    version: it.sheet.header.bids[*row].version,
+                    withdraws: it.sheet.header.bids[*row].withdrawn,
+                    sheet: it.id,
+                };
+                self.bids((auction, input, slot))
+                    .iter()
+                    .map(mention)
+                    .collect()
             }
             Subject::Posting(reference) => {
                 let rows = self.postings(reference).iter();
-                let higher = rows.filter(|(it, _)| it.version > version);
-                higher.map(|(_, id)| *id).collect()
+                Vec::from_iter(rows.map(|(it, sheet)| Mention {
+                    version: it.version,
+                    withdraws: it.parameters.is_none(),
+                    sheet: *sheet,
+                }))
             }
             Subject::Terms(_) | Subject::Floor | Subject::Plan => Vec::new(),
         }
