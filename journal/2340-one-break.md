@@ -36,7 +36,7 @@ in the tests. Those take seconds, and verify every converted record, head, sheet
 A stop of all nodes, and room for a second copy of each folder and of the cold store, which is read and written once. `audit` starts at the migration. A welcome is two bytes longer. Nothing was timed.
 
 ## What went wrong
-- Raising the first protocol failed 19 unit tests. Their fixtures had been on protocol 12 all along, so they tested rules that no new cluster ran. Nine were about protocol 12 itself and went, with one that had passed and one about old clients. Ten were ported.
+- Raising the first protocol failed 19 unit tests. Their fixtures had been on protocol 12 all along, so they tested rules that no new cluster ran. Eight were about protocol 12 itself and went, and eleven were ported.
 - Format 13 could not start on protocol 13, as the rule had been: released clients know that number. It starts on 14.
 - `refound` chose its procedure by the subfolder `format-12`, which stays. A later disaster on a migrated cluster would have been taken for a repeat of the migration. A mark in the exchange folder decides now, and a test loses four disks after a migration.
 - The test that kills the migration first compared the cold store's half-written temporary files too, and failed. It now leaves those out.
