@@ -9,8 +9,7 @@ State went on if its type, key and mechanism agreed. Nothing looked at what the 
 | --- | --- |
 | Drop all secret state | Every new version would lose the deposits |
 | Ask the state's owner | State has none. It mixes many parties' bids |
-| Demand the same computation behind each release | Nearly any change of an auction changes what a budget is compared with |
-| Demand the same releases, as `explain` lists them | Chosen |
+| Demand the same releases, as `explain` lists them | Built in f428aa5c, and lost. A version can keep `declassify best.sender`, and choose `best` by one bit of the balance |
+| Demand the same program | Chosen. No release ever carried secret state into another program, so users lose nothing |
 
-Each release that depends on the variable must have an old one's expression, type and recipient, or go to somebody who was told the variable itself. `explain` follows a value through other state too.
-A version can still change what a released name is worked out from. That takes five operators' approval of its source, and three can read every bid anyway.
+Public state goes on wherever its type and key agree. To hand a secret to a changed program would take the consent of all who fed it, or a proof that its releases tell no more.

@@ -1,38 +1,25 @@
 //! What a rule's new version has in common with the one that it follows: rules RV2 and RV4 of
 //! `docs/protocol/governance.md`. The ledger cannot read a program, so each operator checks this before it approves.
 
-mod releases;
-
 use anyhow::{Result, bail, ensure};
 use bulkhead_engine::Engine;
 use bulkhead_language::interface::{Field, Interface, Role};
 use bulkhead_protocol::motion::{Program, Succession};
-use releases::Releases;
 
 /// Two versions of a rule.
 pub struct Comparison {
     old: Engine,
     new: Engine,
-    /// Both are `None` if there is no state to hand on.
-    old_releases: Option<Releases>,
-    new_releases: Option<Releases>,
 }
 
 impl Comparison {
-    /// `new` must have just been compiled, from `source`. This fails unless it has the old version's roles.
-    pub fn new(old: &Program, new: &Engine, source: &str) -> Result<Self> {
+    /// `new` must have just been compiled. This fails unless it has the old version's roles.
+    pub fn new(old: &Program, new: &Engine) -> Result<Self> {
         // Only a program that has just been compiled has the declared types of its state. One that this
         // compiler no longer makes is compared by its scalars alone.
-        let old_source = &old.source;
         let old = crate::recompile(old).or_else(|_| crate::load(old))?;
         check_roles(&old.interface().roles, &new.interface().roles)?;
-        let has_state = !old.program().program.state.is_empty();
-        let releases = |text, engine: &Engine| {
-            has_state.then(|| Releases::of(text, engine.program().options))?
-        };
         Ok(Self {
-            old_releases: releases(old_source, &old),
-            new_releases: releases(source, new),
             old,
             new: new.clone(),
         })
@@ -87,11 +74,7 @@ impl Comparison {
         let has_same_type = declared(&self.old).is_none_or(|old| Some(old) == declared(&self.new));
         // Under another key, one party's state could become another's.
         let has_same_key = key_of_state(self.old.interface()) == key_of_state(self.new.interface());
-        // Those whose secrets it holds have not accepted the new version.
-        let new_releases = self.new_releases.as_ref();
-        let tells_no_more = new_releases
-            .is_some_and(|it| it.tell_no_more_than(self.old_releases.as_ref(), variable));
-        has_same_type && has_same_key && tells_no_more && self.new.can_inherit(&self.old, variable)
+        has_same_type && has_same_key && self.new.can_inherit(&self.old, variable)
     }
 }
 
@@ -138,8 +121,7 @@ mod tests {
         };
         let (source, old) = engine(old);
         let old = crate::describe("old", &source, &old, 1, TripleLayout::SMALL);
-        let (source, new) = engine(new);
-        Comparison::new(&old, &new, &source)
+        Comparison::new(&old, &engine(new).1)
     }
 
     #[test]
@@ -181,41 +163,5 @@ mod tests {
             ["speed"]
         );
         assert!(kept(rule("depot", "Slow, Fast", "u16", adding)).is_empty());
-    }
-
-    /// Finding 2402.
-    #[test]
-    fn secret_state_goes_on_only_if_the_new_version_tells_no_more_of_it() {
-        let budget =
-            include_str!("../../../examples/budget.bh").replace("committee 7 tolerating 2;", "");
-        let keeps = |from: &str, to: &str| {
-            assert!(budget.contains(from));
-            let comparison = compare(&budget, &budget.replace(from, to)).unwrap();
-            comparison.kept_state() == ["balance"]
-        };
-        let left = "output left to Buyer = declassify balance to {read: Buyer};";
-        let paying = "balance -|= price;";
-        assert!(keeps(paying, "\n\n balance -|= price;"));
-        assert!(keeps(left, ""));
-        let to_its_reader = "output half to Buyer = declassify balance / 2 to {read: Buyer};";
-        assert!(keeps(left, to_its_reader));
-        let unrelated = "output sum to all = declassify deposit.or(0) to {read: all};";
-        assert!(keeps(left, unrelated));
-
-        assert!(!keeps(
-            left,
-            "output left to all = declassify balance to {read: all};"
-        ));
-        assert!(!keeps(
-            left,
-            "output rich to all = declassify balance > 9 to {read: all};"
-        ));
-        let by_a_copy = "output left to all = declassify copy to {read: all}; copy = balance;";
-        let moved = budget.replace(
-            "state per order;",
-            "state per order; state copy: u32 {read: nobody, trust: all} = 0;",
-        );
-        let moved = moved.replace(left, by_a_copy);
-        assert!(compare(&budget, &moved).unwrap().kept_state().is_empty());
     }
 }

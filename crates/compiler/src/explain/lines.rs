@@ -9,7 +9,7 @@ use serde::Serialize;
 use std::fmt;
 
 /// A line of the rule, or of a file that it imports.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Line {
     /// Counted from 1 through all the files, as the log holds them.
     #[serde(skip)]

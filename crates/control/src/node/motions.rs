@@ -294,7 +294,7 @@ fn check(motion: &Motion, committee: Committee, present: Option<&Program>) -> Ve
         // The ledger enacts it only after that very version.
         let followed = present.filter(|it| program_digest(it) == succession.follows);
         let followed = followed.ok_or("the rule has another version than the motion follows")?;
-        let comparison = Comparison::new(followed, &engine, &program.source);
+        let comparison = Comparison::new(followed, &engine);
         comparison
             .and_then(|it| it.check(succession))
             .map_err(|error| error.to_string())?;

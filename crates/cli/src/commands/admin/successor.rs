@@ -82,7 +82,7 @@ impl AdminSession {
         if deployment.program.name == name && is_made_of(&deployment.program, &rule) {
             return Ok(has_begun(&deployment));
         }
-        let comparison = Comparison::new(&deployment.program, &rule.engine, &rule.source)?;
+        let comparison = Comparison::new(&deployment.program, &rule.engine)?;
         let succession = plan(&deployment, &compilation, &name, &rule, &comparison)?;
         let dropped = listed(&comparison.dropped_state());
         if !options.begin {
@@ -96,7 +96,7 @@ impl AdminSession {
         }
         if let Some(dropped) = dropped.filter(|_| !options.drop_state) {
             anyhow::bail!(
-                "the state {dropped} would be lost, since the new version lacks it, has it with another type or key, or tells more of it; \
+                "the state {dropped} would be lost, since the new version lacks it, or has it with another type or key, or in public; \
                  mend that, or add --drop-state"
             );
         }

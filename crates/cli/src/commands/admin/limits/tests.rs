@@ -732,12 +732,9 @@ fn under_new_version(ledger: &Ledger, source: &str) -> (Deployment, Result<()>) 
             text: source,
         })
         .unwrap();
-    let comparison = bulkhead_deployment::succession::Comparison::new(
-        &deployment.program,
-        &rule.engine,
-        &rule.source,
-    )
-    .unwrap();
+    let comparison =
+        bulkhead_deployment::succession::Comparison::new(&deployment.program, &rule.engine)
+            .unwrap();
     let succession = successor::plan(deployment, &compilation, "next", &rule, &comparison).unwrap();
     let fitting = successor::check(deployment, &succession);
     let changed = deployment.succeeded(&succession);
