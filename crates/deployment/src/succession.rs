@@ -74,7 +74,12 @@ impl Comparison {
         let has_same_type = declared(&self.old).is_none_or(|old| Some(old) == declared(&self.new));
         // Under another key, one party's state could become another's.
         let has_same_key = key_of_state(self.old.interface()) == key_of_state(self.new.interface());
-        has_same_type && has_same_key && self.new.can_inherit(&self.old, variable)
+        // Those whose inputs made a secret have agreed to the old releases alone, and are not asked again.
+        // Any change can steer a release, even one that reads as before.
+        let is_same_rule = self.old.program().program == self.new.program().program
+            || self.old.program().hash() == self.new.program().hash();
+        let stays_secret = is_same_rule || !self.old.has_secret_state_in(variable);
+        has_same_type && has_same_key && stays_secret && self.new.can_inherit(&self.old, variable)
     }
 }
 
@@ -140,7 +145,7 @@ mod tests {
     }
 
     #[test]
-    fn state_goes_on_only_under_the_same_name_type_key_and_secrecy() {
+    fn state_goes_on_only_under_the_same_type_and_key_and_a_secret_only_under_the_same_rule() {
         let rule = |key: &str, speeds: &str, total: &str, body: &str| {
             format!(
                 "party Buyer; enum Speed {{ {speeds} }}
@@ -156,7 +161,10 @@ mod tests {
         let old = rule("lane", "Slow, Fast", "u16", adding);
         let kept = |new: String| compare(&old, &new).unwrap().kept_state();
         assert_eq!(kept(old.clone()), ["speed", "total"]);
-        assert_eq!(kept(rule("lane", "Fast, Slow", "u16", adding)), ["total"]);
+        assert!(kept(rule("lane", "Fast, Slow", "u16", adding)).is_empty());
+        for leak in [adding.replace("Buyer", "all"), adding.replace("+", "-")] {
+            assert_eq!(kept(rule("lane", "Slow, Fast", "u16", &leak)), ["speed"]);
+        }
         assert_eq!(kept(rule("lane", "Slow, Fast", "u8", "")), ["speed"]);
         assert_eq!(
             kept(rule("lane", "Slow, Fast", "u16", "output total to all;")),

@@ -260,16 +260,17 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
 }
 
 #[test]
-fn state_goes_on_where_its_type_agrees_and_is_never_dropped_unasked() {
+fn secret_state_goes_on_only_under_the_same_program_and_is_never_dropped_unasked() {
     let market = Market::with_rule("budget");
     let budget = fs::read_to_string(example("budget")).unwrap();
-    // Its secret comes before the balance, which must therefore move within each carry.
-    let counting = budget
-        .replace("state per order;", "state per order; state spent: u16 {read: nobody, trust: all} = 5;")
-        .replace("balance -|= price;", "balance -|= price; spent +|= price as u16; output spent to Buyer = declassify spent to {read: Buyer};");
-    let wider = counting
-        .replace("spent: u16", "spent: u32")
-        .replace("price as u16", "price");
+    let telling = budget.replace(
+        "left to Buyer = declassify balance to {read: Buyer}",
+        "left to all = declassify balance to {read: all}",
+    );
+    let counting = budget.replace(
+        "balance -|= price;",
+        "balance -|= price; output spent to Buyer = declassify price to {read: Buyer};",
+    );
     let trade = |round: u64, order: u32, deposit: u32| {
         fs::write(
             market.folder.path().join("orders.csv"),
@@ -309,19 +310,19 @@ fn state_goes_on_where_its_type_agrees_and_is_never_dropped_unasked() {
         }
     };
     assert_eq!(trade(0, 7, 100), json!([90, null]));
-    begin(&counting, "--begin");
+    begin(&budget, "--begin");
     assert_eq!(trade(1, 8, 50), json!([40, null]));
     assert_eq!(trade(2, 7, 0), json!([80, null]));
     // Order 8 rests through the new version's first round.
-    assert_eq!(trade(3, 7, 0), json!([70, 15]));
-    assert_eq!(trade(4, 8, 0), json!([30, 15]));
+    assert_eq!(trade(3, 7, 0), json!([70, null]));
+    assert_eq!(trade(4, 8, 0), json!([30, null]));
 
-    let said = market.succeed("budget", &wider, "--begin").fails();
-    assert!(said.contains("`spent` would be lost"), "{said}");
-    begin(&wider, "--begin --drop-state");
-    assert_eq!(trade(5, 7, 0), json!([60, 25]));
+    let said = market.succeed("budget", &telling, "--begin").fails();
+    assert!(said.contains("`balance` would be lost"), "{said}");
+    begin(&counting, "--begin --drop-state");
+    assert_eq!(trade(5, 7, 0), json!([60, null]));
     market.pass("budget", 1);
-    assert_eq!(trade(7, 7, 0), json!([50, 15]));
+    assert_eq!(trade(7, 7, 15), json!([5, 10]));
     market.party("buyer-0", "audit").succeeds();
 }
 

@@ -61,6 +61,12 @@ impl Engine {
         !old.is_empty() && old.len() == new.len() && old.iter().zip(&new).all(agree)
     }
 
+    /// Whether any part of a variable of persistent state is kept from the public record.
+    pub fn has_secret_state_in(&self, variable: &str) -> bool {
+        let mut places = places_of(&self.compiled, variable).into_iter();
+        places.any(|(_, place)| matches!(place, Place::Secret(_)))
+    }
+
     /// For a version's first window, whose carries `former` has written at the end of a round. These
     /// variables go on, and the others start from their constants.
     pub fn inheriting(&self, former: &Self, variables: &[String]) -> Result<Self, Error> {

@@ -96,8 +96,8 @@ impl AdminSession {
         }
         if let Some(dropped) = dropped.filter(|_| !options.drop_state) {
             anyhow::bail!(
-                "the state {dropped} would be lost, since the new version lacks it, or has it with another type or key, or in public; \
-                 mend that, or add --drop-state"
+                "the state {dropped} would be lost, since it is secret and the program has changed, or the new version lacks it, or has it with another type or key; \
+                 let the parties draw it down first, and then add --drop-state"
             );
         }
         check(&deployment, &succession)?;
