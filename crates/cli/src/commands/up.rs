@@ -173,15 +173,21 @@ impl Arguments {
                 bidders.push((party, key));
             }
         }
-        let bidders = first_bidders(&program, bidders);
-        let admitted = admin
-            .change(Change::Admit {
+        // A migration can change the default quotas, so the first admission is not simply repeated.
+        let ledger = bulkhead_audit::fetch_ledger(admin).await?;
+        let is_admitted = |(party, _): &(Party, _)| {
+            let deployed = ledger.deployment_named(name);
+            deployed.is_some_and(|it| it.admission(*party).is_some())
+        };
+        if !bidders.iter().all(is_admitted) {
+            let admission = Change::Admit {
                 deployment,
-                bidders,
-            })
-            .await;
-        admitted
-            .context("cannot admit the bidders; was --members another number the first time?")?;
+                bidders: first_bidders(&program, bidders),
+            };
+            admin.change(admission).await.context(
+                "cannot admit the bidders; was --members another number the first time?",
+            )?;
+        }
         if let Some(period) = self.period {
             start_clock(host, admin, deployment, period).await;
         }
