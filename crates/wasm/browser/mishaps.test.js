@@ -108,7 +108,7 @@ test("a phone that shuts the others out is warned first, and sees what they have
   await enter("#screen", { code, device: "new" });
   await page.getByLabel("Shut out all other devices").check();
   await button("Add this device").click();
-  await see("dialog", "is then dropped");
+  await see("dialog", "stands, until you change or withdraw it");
   await answer("Shut them out");
   await button("Open the board").click();
   await see("#tally", "1 saved");

@@ -17,7 +17,7 @@ test("a broker confirms and drops, finds its award after an absence, posts, remo
   await addDevice(phone, code, "phone");
   await button("Open the board").click();
   await firstBid(phone, 0, 2400);
-  await upload([`round,auction,linehaul,${Object.keys(TRUCK)}`, `1,1,2500,${Object.values(TRUCK)}`]);
+  await upload([`round,auction,linehaul,${Object.keys(TRUCK)}`, `0,1,2500,${Object.values(TRUCK)}`]);
   await see("#tally", "2 saved");
   for (const auction of [0, 1]) {
     await exchange.type(`bidder cluster/bidders/shipper-0 --round 0 bid terms ${auction} {"reserve":3000,"max_transit":48}`);
