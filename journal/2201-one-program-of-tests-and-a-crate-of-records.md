@@ -16,7 +16,9 @@ CI had grown from 7 minutes to 40. On 32 cores, at 4760f03e:
   Three programs stay apart, since they count a whole process's memory or descriptors, or must not share a process with busy threads.
 - **Real tests run beside the simulated ones.** Those now run in Linux's idle class, which yields a core at once. Before, a machine was either computing or waiting.
   The reason for the old order was that real processes miss closes on a busy machine. With a load of 100 from builds at `nice 5`, none of the 558 missed a deadline.
-  One was killed from outside, by a signal whose sender was not found.
+  One was killed from outside, and in a later run another ended without a word. The likely sender is the scenarios' clean-up, which killed
+  every process number that it had noted, even of nodes that had ended. A machine with 32,768 numbers gives them out again several times in one run of CI.
+  It now kills only its own children. That this was the sender is not proved.
 - **Twice as many real tests at a time.** One takes 0.8 cores on average, and had four.
 - **The longest tests start first**, by name.
 

@@ -7,6 +7,8 @@ SITE=$(mktemp -d)
 export SITE BINARIES=${B%/*} PORT=24000 BULKHEAD_HEAVY_THREADS=4 BULKHEAD_LIGHT_THREADS=2
 cd "$SITE" || exit 2
 "$machines" prepare 127.0.0.1{,,,,,,} 2>/dev/null || exit 2
+# These nodes are no children of this shell, so `finish` leaves them.
+trap 'kill -9 "${pids[@]}" 2>/dev/null; finish' EXIT
 for n in {0..6}; do
     "$machines" start $n healthy || bug "operator $n cannot be started"
     for pid in $(cat disks/$n/processes); do pids[$pid]=$pid; done

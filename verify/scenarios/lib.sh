@@ -21,10 +21,17 @@ OFFER='{"linehaul": 500, "fuel": 1, "transit": 9}'
 STATUS=0
 declare -A pids has_folder wipes
 
+# kill_children PID...: the number of a child that has ended may be another program's by now.
+kill_children() {
+    local pid
+    for pid in "$@"; do
+        if grep -qsx "PPid:.$$" "/proc/$pid/status"; then kill -9 "$pid"; fi
+    done 2>/dev/null
+}
+
 # Ends the processes in `pids`, and unmounts what MOUNTED lists.
 finish() {
-    kill -CONT "${pids[@]}" 2>/dev/null
-    kill -9 "${pids[@]}" 2>/dev/null
+    kill_children "${pids[@]}"
     wait 2>/dev/null
     [ -z "$SITE" ] || forget_witnesses "$SITE"
     cd /
@@ -97,7 +104,7 @@ start() {
 
 # stop OPERATOR.NODE
 stop() {
-    kill -9 "${pids[$1]}" 2>/dev/null
+    kill_children "${pids[$1]}"
     wait "${pids[$1]}" 2>/dev/null
     unset "pids[$1]"
 }
