@@ -462,10 +462,8 @@ fn assert_wait_after_a_power_cut(operators: u8, has_administrators: bool, delay:
     let due = delay + bidding;
     let moment = Duration::from_millis(500);
     let wait = wait_after_a_power_cut(operators, has_administrators).unwrap();
-    // With fewer than seven the workers plead too, which takes up to a second to reach `status`.
-    let earliest = due - Duration::from_secs((operators < 7).into());
     assert!(
-        (earliest..due + moment).contains(&wait),
+        (due..due + moment).contains(&wait),
         "{operators} operators took {wait:?}"
     );
 }
@@ -473,7 +471,9 @@ fn assert_wait_after_a_power_cut(operators: u8, has_administrators: bool, delay:
 #[test]
 fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
     let grace = Duration::from_millis(Scenario::calm().policy.grace_ms);
-    assert_wait_after_a_power_cut(5, true, 2 * grace);
+    // The workers plead too. Their pleas catch a report that leaves a second before the next.
+    let earlier_report = Duration::from_secs(1);
+    assert_wait_after_a_power_cut(5, true, 2 * grace - earlier_report);
     // Seven need nobody. They trust no disk, and pass empty views until the log has named them.
     let wary_voting = Duration::from_millis(500);
     assert_wait_after_a_power_cut(7, false, grace + wary_voting);
