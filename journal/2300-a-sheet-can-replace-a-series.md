@@ -84,7 +84,9 @@ The capacity pays for neither of the last two, as it did not for sweeps or the l
 
 A trial as a user sent one withdrawal of 20 bids four times, under a quota of 40. The repeats took all rows of last resort, so the next withdrawal was refused and its bids won.
 Counting those rows for each sheet alone would have let a party make a worker hold 31 quotas of them. So the client saves them instead. It leaves out a row that repeats a saved withdrawal of the same range, and gives a request that withdraws no known bid only the rows that no known bid can need.
-Such a request may therefore be refused. Requests that mix standing bids with many empty slots can still use the rows up, and then only a floor is taken. The test is `repeats_of_a_withdrawal_leave_room_for_the_next` (client).
+Such a request may therefore be refused. Requests that mix standing bids with many empty slots can still use the rows up, and then only a floor is taken.
+On real processes the trial then held for 4 to 24 repeats, and failed at 40: the next withdrawal was pending for 20 s, and was refused at a close by hand. The cause is not known; Q10's doubling pauses are suspected.
+The test is `repeats_of_a_withdrawal_leave_room_for_the_next` (client).
 
 ## After a disowning (findings 2401 and 2404)
 
