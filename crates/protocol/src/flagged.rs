@@ -5,6 +5,7 @@ use crate::{
     results::Head,
     seal::{BookPrefix, Seal},
 };
+use bulkhead_primitives::{Digest, Time, Window};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
@@ -64,8 +65,25 @@ where
     }
 }
 
+/// JSON has a head's fields by name.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Head")]
+struct HeadByName {
+    window: Window,
+    previous: Digest,
+    auctions: u32,
+    shards: Digest,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    branch: Option<Digest>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    closed: Option<Time>,
+}
+
 impl Serialize for Head {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return HeadByName::serialize(self, serializer);
+        }
         let before = (self.window, self.previous);
         Flagged(before, self.auctions, self.shards, self.branch, self.closed).serialize(serializer)
     }
@@ -73,6 +91,9 @@ impl Serialize for Head {
 
 impl<'de> Deserialize<'de> for Head {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return HeadByName::deserialize(deserializer);
+        }
         let Flagged((window, previous), auctions, shards, branch, closed) =
             deserializer.deserialize_tuple(3, Reader::<Flagged<_, _, _, _>>(PhantomData))?;
         Ok(Self {
@@ -122,7 +143,7 @@ impl<'de> Deserialize<'de> for Seal {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::{Digest, Time, codec, golden::sample};
+    use bulkhead_primitives::{codec, golden::sample};
 
     const TIME: Option<Time> = Some(Time {
         unix_micros: 1 << 50,

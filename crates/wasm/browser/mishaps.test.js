@@ -1,8 +1,9 @@
 // A phone that is offline, lost, wrong about the time or pointed elsewhere tells its owner only what is true.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 import { PATIENCE_MS, PHONE, root } from "../../agent/browser/visit.js";
 import { TRUCK, addDevice, firstBid, openExchange } from "./exchange.js";
@@ -11,9 +12,9 @@ const LOADS = Array(3).fill("shipper-0,Norfolk,Columbus,571,2099-01-01,Van,20000
 const timeout = 4 * PATIENCE_MS;
 
 // A carrier's phone that has a saved bid in auction 0, whose shipper has given its terms.
-async function carrier(context, rule) {
+async function carrier(context, rule, roles = "carrier") {
   const exchange = await openExchange(context, rule, LOADS);
-  const code = await exchange.admit("office", "carrier");
+  const code = await exchange.admit("office", roles);
   const browser = await exchange.openPhone("profile");
   const phone = await browser.openTab();
   await addDevice(phone, code, "phone");
@@ -60,6 +61,28 @@ test("a withdrawal and a confirmation that never left are not called done, and a
   await see("#failures", /auction 0 \(confirm, slot 0\) of round 0 is refused/);
 });
 
+test("a withdrawal that cannot be signed offline is shown, and told of if the page is closed", { timeout }, async (context) => {
+  const visit = await carrier(context, "freight");
+  const { button, see } = visit.phone;
+  await visit.type(`bidder office --round 0 bid offers 1 ${JSON.stringify({ ...TRUCK, linehaul: 2000 })}`);
+  await see("#tally", "2 saved");
+  visit.proxy.isDown = true;
+  await button("Withdraw").click();
+  await see("#unsaved", "may not be sent yet");
+  await missTheClose(visit);
+  await see("#failures", "It may not have been sent");
+});
+
+test("an offer to the role that is not shown is told of", { timeout }, async (context) => {
+  const { phone, close } = await carrier(context, "freight_confirmed", "carrier --role shipper");
+  await phone.page.getByRole("link", { name: "Act as shipper" }).click();
+  await phone.see("#identity", "shipper");
+  await close();
+  await phone.see(".elsewhere", "1 auction offered to you as carrier will be dropped");
+  await phone.page.getByRole("link", { name: "Answer now" }).click();
+  await phone.see("#unconfirmed", "1 auction offered to you will be dropped");
+});
+
 test("an offer shows all of its bids, and both answers fit a narrow screen", { timeout }, async (context) => {
   const { phone, close } = await carrier(context, "freight_confirmed");
   await phone.bid(null, { ...TRUCK, slot: 1, linehaul: 1500, fuel: "0.45" });
@@ -85,7 +108,7 @@ test("a phone that shuts the others out is warned first, and sees what they have
   await enter("#screen", { code, device: "new" });
   await page.getByLabel("Shut out all other devices").check();
   await button("Add this device").click();
-  await see("dialog", "is then dropped");
+  await see("dialog", "stands, until you change or withdraw it");
   await answer("Shut them out");
   await button("Open the board").click();
   await see("#tally", "1 saved");
@@ -112,13 +135,21 @@ test("a phone whose clock is wrong shows the exchange's round and close", { time
 
 test("a phone keeps to its rule until its owner accepts the one that the site names", { timeout }, async (context) => {
   const { phone, admin, publish, proxy } = await carrier(context, "freight");
-  await admin(`deploy --any-network ${join(root, "examples/freight.bh")} --name freight-2`);
-  await admin("succeed freight freight-2");
+  const next = join(mkdtempSync(join(tmpdir(), "bulkhead-next-")), "next.bh");
+  context.after(() => rmSync(dirname(next), { recursive: true }));
+  const source = readFileSync(join(root, "examples/freight.bh"), "utf8");
+  writeFileSync(next, source.replace("output winner to all;", "output winner to all; output again to all = winner;"));
+  await admin(`succeed freight ${next} --begin`);
   publish("exchange.json", JSON.stringify({ deployment: "freight-2", proxies: { "127.0.0.1:*": `wss://${proxy.address}` } }));
   await phone.page.reload();
   await phone.see("#tally", "1 saved");
   await phone.page.getByText("See what changes").click();
   await phone.page.getByText("Accept freight-2").click();
+  await phone.page.locator("#offer").waitFor({ state: "hidden" });
+  await phone.button("Auctions").click();
+  await phone.see("#tally", "1 saved");
+  await admin("close freight");
+  await admin("close freight");
   await phone.see("#tally", "You have not bid");
 });
 

@@ -179,7 +179,7 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let agents =
         ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
     let _running = agents.each_ref().map(Agent::start);
-    let [shipper, away, reader, ..] = &agents;
+    let [shipper, away, reader, _, mover] = &agents;
     // Nothing tells that release's folder from a backup, so its tokens are held.
     assert_eq!(shipper.ask("POST /v1/tokens/dispatch/resume", "").0, 200);
     // That release did not note how far it had read, so events wait until the operators can fill any gap.
@@ -201,6 +201,12 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     assert_the_webhook_goes_on(&site, shipper, &receiver);
     assert_answers_as_before(&site, "stored", &[]);
     assert_answers_as_before(&site, "served", &[]);
+
+    // It has accepted the successor, which is another market now.
+    let awards = mover.until("/v1/awards", |it| it[0]["id"].is_u64());
+    let proof = mover.text(&format!("/v1/awards/{}/proof", awards[0]["id"]));
+    fs::write(site.path("moved.json"), proof).unwrap();
+    site.run("verify moved.json").succeeds();
 
     // That release left the second without its award.
     for (agent, award) in [(away, json!({"round": 1})), (reader, json!({"round": 4}))] {
