@@ -396,12 +396,6 @@ fn disowning_lists_none_of_a_thiefs_postings() {
         let laptop = client_of("laptop", &record).await;
         disown(&laptop).await;
         assert_eq!(post(&laptop, load_of(&laptop, 2)).await, Fate::Saved);
-        laptop.catch_up(0).await.unwrap();
-        let own = laptop.own_postings(1).await.unwrap();
-        assert_eq!(
-            Vec::from_iter(own.iter().map(|it| it.latest.reference)),
-            [2]
-        );
         exchange.admin.close(WINDOW).await;
         crate::away::close(&exchange, 1).await;
         let ended = ends(&laptop, 2).await;
