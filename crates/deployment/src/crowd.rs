@@ -53,22 +53,22 @@ pub fn pool_within(
     changes: &[(Party, Quota)],
     percent: u8,
 ) -> Pool {
-    let load = deployment.load_with(Pool::NONE, deployment.first_future_round(), changes);
+    let bounds = deployment.bounds_with(Pool::NONE, deployment.first_future_round(), changes);
     let part = |room: u64, used: u64| room.saturating_sub(used) / 100 * u64::from(percent);
     let form = &deployment.program.form;
     let mut pool = Pool {
-        sheets: part(capacity.sheets, load.sheets),
+        sheets: part(capacity.sheets, bounds.sheets),
         ..Pool::NONE
     };
     if form.group_key.is_some() {
         return pool;
     }
     // Sheets are what runs short. Half of the other kinds is left for busy parties' quotas, and for listings.
-    let entries = part(capacity.sender_entries, load.sender_entries) / u64::from(form.stages);
-    pool.bids = part(capacity.bids, load.bids).min(entries) / 2;
-    pool.slots = part(auction_bids_max, load.largest_auction) / 2;
+    let entries = part(capacity.sender_entries, bounds.sender_entries) / u64::from(form.stages);
+    pool.bids = part(capacity.bids, bounds.bids).min(entries) / 2;
+    pool.slots = part(auction_bids_max, bounds.largest_auction) / 2;
     if form.poster.is_some() && form.state_key.is_none() {
-        pool.postings = part(capacity.auctions, load.auctions) / 2;
+        pool.postings = part(capacity.auctions, bounds.auctions) / 2;
     }
     pool
 }

@@ -47,22 +47,22 @@ impl Demand {
     fn in_round(deployment: &Deployment, round: u64, capacity: Capacity) -> Self {
         let program = deployment.program_of(round);
         let listed = deployment.most_auctions(round);
-        let load = deployment.promised_load(listed, deployment.pool(round), round, &[]);
-        let auctions = load.auctions.max(load.state_keys);
+        let bounds = deployment.promised_bounds(listed, deployment.pool(round), round, &[]);
+        let auctions = bounds.auctions.max(bounds.state_keys);
 
         // A capacity pays for all its limits at once. Bids and sheets take about the same.
         let memory = |used, room| part(capacity.memory_bytes, used, room);
         let bids_and_sheets_bytes =
-            memory(load.bids, capacity.bids) / 2 + memory(load.sheets, capacity.sheets) / 2;
+            memory(bounds.bids, capacity.bids) / 2 + memory(bounds.sheets, capacity.sheets) / 2;
         // However many shards share a worker, each runs one batch at least, in a quarter of its part.
-        let batch_bytes = if load.largest_auction <= program.batch_bids_max {
+        let batch_bytes = if bounds.largest_auction <= program.batch_bids_max {
             program.batch_bytes
         } else {
             program.auction_bytes
         };
         let memory_bytes = bids_and_sheets_bytes
             .max(memory(auctions, capacity.auctions))
-            .max(memory(load.sender_entries, capacity.sender_entries))
+            .max(memory(bounds.sender_entries, capacity.sender_entries))
             .max(batch_bytes.max(BATCH_BYTES_MIN).saturating_mul(4));
 
         let divided_bytes = capacity
@@ -71,11 +71,11 @@ impl Demand {
         let disk = |parts, used, room| part(divided_bytes / PARTS * parts, used, room);
         // The disk also has the sheets that the shard takes for others to clear.
         let skew = deployment.sharding(round).intake_skew_max();
-        let bids = load.bids.max(load.intake_bids.div_ceil(skew));
-        let auctions = auctions.max(load.intake_postings.div_ceil(skew));
+        let bids = bounds.bids.max(bounds.intake_bids.div_ceil(skew));
+        let auctions = auctions.max(bounds.intake_postings.div_ceil(skew));
         let disk_bytes = capacity.fixed_disk_bytes
             + disk(PARTS_FOR_BIDS, bids, capacity.bids)
-            + disk(PARTS_FOR_SHEETS, load.sheets, capacity.sheets)
+            + disk(PARTS_FOR_SHEETS, bounds.sheets, capacity.sheets)
             + disk(PARTS_FOR_AUCTIONS, auctions, capacity.auctions);
         Self {
             memory_bytes,

@@ -12,7 +12,7 @@ use bulkhead_engine::{Budget, Engine};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     circuits::{Circuits, Network},
-    ledger::{Deployment, Load},
+    ledger::{Deployment, RoundBounds},
     limits::{Capacity, Pool, Quota},
     motion::{Change, Program},
 };
@@ -102,35 +102,36 @@ impl<'a> Windows<'a> {
         sizing::default_auction_time(Some(self.period))
     }
 
-    fn future_load(&self, pool: Pool, changes: &[(Party, Quota)]) -> Load {
+    fn future_bounds(&self, pool: Pool, changes: &[(Party, Quota)]) -> RoundBounds {
         let round = self.deployment.first_future_round();
         let listed = self.deployment.most_auctions(round);
-        self.deployment.promised_load(listed, pool, round, changes)
+        self.deployment
+            .promised_bounds(listed, pool, round, changes)
     }
 
     /// With the longest listing of any round that has not closed.
-    fn load(&self, changes: &[(Party, Quota)]) -> Load {
+    fn bounds(&self, changes: &[(Party, Quota)]) -> RoundBounds {
         let deployment = self.deployment;
         let round = deployment.first_future_round();
-        let mut load = self.future_load(self.pool, changes);
+        let mut bounds = self.future_bounds(self.pool, changes);
         let first = deployment
             .first_open()
             .round
             .max(deployment.rules().latest().first_round);
         for open in first..round {
             let listed = deployment.auctions(open).len() as u64;
-            load.auctions = load.auctions.max(self.in_one_shard(listed));
+            bounds.auctions = bounds.auctions.max(self.in_one_shard(listed));
         }
-        load
+        bounds
     }
 
     /// What defaults and pools are cut for. Where nobody posts, no listing has a say in it.
-    fn planned_load(&self, pool: Pool, changes: &[(Party, Quota)]) -> Load {
-        let mut load = self.future_load(pool, changes);
-        if load.postings == 0 {
-            load.auctions = 0;
+    fn planned_bounds(&self, pool: Pool, changes: &[(Party, Quota)]) -> RoundBounds {
+        let mut bounds = self.future_bounds(pool, changes);
+        if bounds.postings == 0 {
+            bounds.auctions = 0;
         }
-        load
+        bounds
     }
 
     fn in_one_shard(&self, auctions: u64) -> u64 {
@@ -139,14 +140,14 @@ impl<'a> Windows<'a> {
 
     /// It spends all the quotas on auctions that are as large as the slots allow. A list may be dearer
     /// than the others that its senders have, so each is also tried without those.
-    fn largest_round(&self, load: Load) -> LargestRound {
-        let Some(engine) = self.engine.as_ref().filter(|_| load.largest_auction > 0) else {
+    fn largest_round(&self, bounds: RoundBounds) -> LargestRound {
+        let Some(engine) = self.engine.as_ref().filter(|_| bounds.largest_auction > 0) else {
             return LargestRound::default();
         };
         let interface = engine.interface();
         let mut lists = Vec::from_iter(interface.inputs.iter().enumerate());
         lists.retain(|(_, input)| !interface.is_single(input));
-        let mut largest = self.round_without(engine, load, &[]);
+        let mut largest = self.round_without(engine, bounds, &[]);
         for (index, list) in &lists {
             let mut unused = Vec::new();
             for (other_index, other) in &lists {
@@ -158,7 +159,7 @@ impl<'a> Windows<'a> {
             if unused.is_empty() {
                 continue;
             }
-            let round = self.round_without(engine, load, &unused);
+            let round = self.round_without(engine, bounds, &unused);
             if round.seconds_max > largest.seconds_max {
                 largest = round;
             }
@@ -167,14 +168,19 @@ impl<'a> Windows<'a> {
     }
 
     /// The round that spreads the quotas evenly over all inputs but the `unused` ones.
-    fn round_without(&self, engine: &Engine, load: Load, unused: &[usize]) -> LargestRound {
+    fn round_without(
+        &self,
+        engine: &Engine,
+        bounds: RoundBounds,
+        unused: &[usize],
+    ) -> LargestRound {
         let interface = engine.interface();
         let mut bids_per_input = Vec::new();
         let mut bids_per_stage = vec![0; interface.stages.len()];
         for (index, input) in interface.inputs.iter().enumerate() {
             let mut bids = cost::most_bids(interface, input, u64::MAX)
-                .min(load.largest_auction)
-                .min(load.bids);
+                .min(bounds.largest_auction)
+                .min(bounds.bids);
             if unused.contains(&index) {
                 bids = 0;
             }
@@ -202,13 +208,13 @@ impl<'a> Windows<'a> {
                 }
             })
         };
-        let all_bids = load.bids.saturating_mul(counted.bids);
+        let all_bids = bounds.bids.saturating_mul(counted.bids);
         let mut auctions = in_all_shards(all_bids.div_ceil(bids));
         let mut longest = forecast(auctions, &bids_per_input);
 
         // Parties may instead spread their bids over all the auctions that are listed or can be posted.
         // With groups, the bound on one auction below covers any such round.
-        let most = in_all_shards(load.auctions.saturating_mul(counted.auctions));
+        let most = in_all_shards(bounds.auctions.saturating_mul(counted.auctions));
         if most > auctions && program.form.group_key.is_none() {
             let thinned = |bids: u64| bids.saturating_mul(auctions).div_ceil(most);
             let each = bids_per_input.iter().map(|it| thinned(*it as u64) as usize);
@@ -220,7 +226,7 @@ impl<'a> Windows<'a> {
             }
         }
         // Bids can steer a rule's loops into more work than made-up ones do.
-        let auction_s = engine.auction_time(load.largest_auction).as_secs_f64();
+        let auction_s = engine.auction_time(bounds.largest_auction).as_secs_f64();
         LargestRound {
             auctions,
             bids,
@@ -254,7 +260,7 @@ impl<'a> Windows<'a> {
 
     /// Why the largest round that the latest quotas allow may not fit its window. `None` if it fits.
     pub fn overrun(&self) -> Option<String> {
-        let round = self.largest_round(self.load(&[]));
+        let round = self.largest_round(self.bounds(&[]));
         if round.seconds_max <= self.period.as_secs_f64() {
             return None;
         }
@@ -263,10 +269,10 @@ impl<'a> Windows<'a> {
 
     /// Refuses to go from `before` to these windows and quotas if a round could then overrun.
     pub fn check(&self, before: &Self, changes: &[(Party, Quota)]) -> Result<()> {
-        let round = self.largest_round(self.load(changes));
+        let round = self.largest_round(self.bounds(changes));
         let part = self.part_taken(&round);
         // Quotas that are too high already may be lowered one at a time.
-        if part > 1.0 && part > before.part_taken(&before.largest_round(before.load(&[]))) {
+        if part > 1.0 && part > before.part_taken(&before.largest_round(before.bounds(&[]))) {
             bail!(self.describe(&round));
         }
         // Rounds that are closed by hand would keep the clock from being started.
@@ -276,10 +282,10 @@ impl<'a> Windows<'a> {
         Ok(())
     }
 
-    fn open_load(&self, round: u64) -> Load {
+    fn open_bounds(&self, round: u64) -> RoundBounds {
         let deployment = self.deployment;
         let listed = deployment.most_auctions(round);
-        deployment.promised_load(listed, deployment.pool(round), round, &[])
+        deployment.promised_bounds(listed, deployment.pool(round), round, &[])
     }
 
     /// A period, a network or a newcomer counts at once, and a lower quota or a revocation only after
@@ -291,12 +297,12 @@ impl<'a> Windows<'a> {
             if deployment.runs_former_version(round) {
                 continue;
             }
-            let load = self.open_load(round);
-            let former = before.open_load(round);
-            if (self.period, self.network, load) == (before.period, before.network, former) {
+            let bounds = self.open_bounds(round);
+            let former = before.open_bounds(round);
+            if (self.period, self.network, bounds) == (before.period, before.network, former) {
                 continue;
             }
-            let part = self.part_taken(&self.largest_round(load));
+            let part = self.part_taken(&self.largest_round(bounds));
             ensure!(
                 part <= 1.0 || part <= before.part_taken(&before.largest_round(former)),
                 "round {round} is open and keeps its quotas, with which it may not fit its window of {} s; try \
@@ -322,13 +328,13 @@ impl<'a> Windows<'a> {
     /// Refuses to give a round so many listed auctions if it could then overrun.
     pub fn check_listing(&self, round: u64, listed: u64) -> Result<()> {
         let pool = self.deployment.pool(round);
-        let load_of = |listed| self.deployment.promised_load(listed, pool, round, &[]);
-        let largest = self.largest_round(load_of(listed));
+        let bounds_of = |listed| self.deployment.promised_bounds(listed, pool, round, &[]);
+        let largest = self.largest_round(bounds_of(listed));
         if self.part_taken(&largest) <= 1.0 {
             return Ok(());
         }
         // No listing is short enough for quotas that are too high in any case, and trade must go on.
-        let unlisted = self.largest_round(load_of(0));
+        let unlisted = self.largest_round(bounds_of(0));
         ensure!(
             self.part_taken(&unlisted) > 1.0,
             "with {listed} auctions in round {round}, {}, or list fewer",
@@ -360,13 +366,13 @@ impl<'a> Windows<'a> {
                 ..uncut
             }
         };
-        let part_of = |load| self.part_taken(&self.largest_round(load));
+        let part_of = |bounds| self.part_taken(&self.largest_round(bounds));
         let part_with = |pool| {
-            let load = self.planned_load(pool, changes);
-            let largest_auction = load.largest_auction.min(SMALL_AUCTION_BIDS);
-            part_of(load).max(part_of(Load {
+            let bounds = self.planned_bounds(pool, changes);
+            let largest_auction = bounds.largest_auction.min(SMALL_AUCTION_BIDS);
+            part_of(bounds).max(part_of(RoundBounds {
                 largest_auction,
-                ..load
+                ..bounds
             }))
         };
         let taken = part_with(Pool::NONE);
@@ -401,9 +407,9 @@ impl<'a> Windows<'a> {
             let defaults = after_cuts(of_bids, of_postings);
             let quotas =
                 Vec::from_iter(parties.iter().map(|party| (*party, defaults[&party.role])));
-            let mut load = self.planned_load(self.pool, &quotas);
-            load.auctions = load.auctions.saturating_add(self.in_one_shard(listed));
-            self.part_taken(&self.largest_round(load))
+            let mut bounds = self.planned_bounds(self.pool, &quotas);
+            bounds.auctions = bounds.auctions.saturating_add(self.in_one_shard(listed));
+            self.part_taken(&self.largest_round(bounds))
         };
         if part_with(0, 0, USUAL_LISTING) <= 1.0 {
             return after_cuts(0, 0);
@@ -449,7 +455,7 @@ fn fewest_cuts(fits: impl Fn(i32) -> bool) -> i32 {
 /// A move takes the open rounds along. They keep their slots, which may hold saved bids.
 pub(crate) fn check_slots_of_open_rounds(deployment: &Deployment, most_bids: u64) -> Result<()> {
     for round in (deployment.first_open().round..deployment.first_future_round()).rev() {
-        let bids = deployment.load(round, &[]).largest_auction;
+        let bids = deployment.bounds(round, &[]).largest_auction;
         ensure!(
             bids <= most_bids,
             "round {round} is open and keeps its slots, with which one auction can have {bids} bids. On that network \
@@ -475,7 +481,7 @@ pub fn move_to(deployment: &Deployment, circuits: Circuits) -> Result<Change> {
             let engine = engine_for(deployment, &circuits)?;
             let budget = deployment.program.auction_time;
             let most_bids = most_bids_in(&engine, budget);
-            let bids = after.load(&[]).largest_auction;
+            let bids = after.bounds(&[]).largest_auction;
             ensure!(
                 bids <= most_bids,
                 "on that network an auction of {bids} bids could take {:.0} s, and its budget is {} s. Lower --slots \

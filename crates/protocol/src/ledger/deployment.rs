@@ -427,8 +427,8 @@ impl Deployment {
                             <= self.listed_ahead_max(self.capacity),
                     LISTED_TOO_FAR_AHEAD,
                 )?;
-                let load = self.load_of(auctions, round, &[]);
-                self.has_room_to_clear(self.capacity_of_version(round), round, &load)?;
+                let bounds = self.bounds_of(auctions, round, &[]);
+                self.has_room_to_clear(self.capacity_of_version(round), round, &bounds)?;
                 self.allows_state_keys(round, parameters)
             }
             std::cmp::Ordering::Greater => {
@@ -472,7 +472,7 @@ impl Deployment {
             auction_bids_max.is_some() || !needs_bound,
             "a move to another network must name the most bids that one auction may have there",
         )?;
-        let largest_auction = self.load(self.first_future_round, &[]).largest_auction;
+        let largest_auction = self.bounds(self.first_future_round, &[]).largest_auction;
         require_now(
             auction_bids_max.is_none_or(|most| largest_auction <= most),
             "with the parties' slots, one auction could exceed the deployment's budget on that network",

@@ -147,7 +147,7 @@ mod tests {
     #[test]
     fn the_load_has_all_the_slots_and_postings_that_five_operators_can_lend() {
         let mut ledger = ledger(2);
-        let before = ledger.deployments()[0].load(0, &[]);
+        let before = ledger.deployments()[0].bounds(0, &[]);
         let pool = Pool {
             slots: 240,
             postings: 600,
@@ -155,7 +155,7 @@ mod tests {
         };
         assert!(set_pool(&mut ledger, pool));
         let deployment = &ledger.deployments()[0];
-        let after = deployment.load(0, &[]);
+        let after = deployment.bounds(0, &[]);
         let lent = deployment.lendable(0);
         assert!(lent.slots > 0 && lent.postings > 0);
         assert!(5 * 2 * lent.slots <= after.largest_auction - before.largest_auction);

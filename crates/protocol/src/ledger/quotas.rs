@@ -57,7 +57,7 @@ impl Admission {
 
 /// What the quotas and the pool of one round add up to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Load {
+pub struct RoundBounds {
     /// That any one shard may have to clear.
     pub bids: u64,
     /// That the fullest intake shard may have to take, with those that only withdraw.
@@ -146,40 +146,40 @@ impl Deployment {
 
     /// The largest round that the quotas allow, with `changes` added to them or in their place.
     /// The rounds that are not open yet share their quotas, so each stands for all of them.
-    pub fn load(&self, round: u64, changes: &[(Party, Quota)]) -> Load {
-        self.load_of(self.most_auctions(round), round, changes)
+    pub fn bounds(&self, round: u64, changes: &[(Party, Quota)]) -> RoundBounds {
+        self.bounds_of(self.most_auctions(round), round, changes)
     }
 
     /// The same, if the round listed so many auctions.
-    pub fn load_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> Load {
-        self.load_in_full(listed, self.pool(round), round, changes, &[])
+    pub fn bounds_of(&self, listed: u64, round: u64, changes: &[(Party, Quota)]) -> RoundBounds {
+        self.bounds_in_full(listed, self.pool(round), round, changes, &[])
     }
 
-    /// [`Self::load`], if the round had this pool.
-    pub fn load_with(&self, pool: Pool, round: u64, changes: &[(Party, Quota)]) -> Load {
-        self.load_in_full(self.most_auctions(round), pool, round, changes, &[])
+    /// [`Self::bounds`], if the round had this pool.
+    pub fn bounds_with(&self, pool: Pool, round: u64, changes: &[(Party, Quota)]) -> RoundBounds {
+        self.bounds_in_full(self.most_auctions(round), pool, round, changes, &[])
     }
 
-    /// [`Self::load_of`] with this pool, and with all whom the registrar may still admit. They come with no
+    /// [`Self::bounds_of`] with this pool, and with all whom the registrar may still admit. They come with no
     /// further motion, so whatever only operators check must allow for them.
-    pub fn promised_load(
+    pub fn promised_bounds(
         &self,
         listed: u64,
         pool: Pool,
         round: u64,
         changes: &[(Party, Quota)],
-    ) -> Load {
-        self.load_in_full(listed, pool, round, changes, self.registrar.budget())
+    ) -> RoundBounds {
+        self.bounds_in_full(listed, pool, round, changes, self.registrar.budget())
     }
 
-    fn load_in_full(
+    fn bounds_in_full(
         &self,
         listed: u64,
         pool: Pool,
         round: u64,
         changes: &[(Party, Quota)],
         awaited: &[RoleBudget],
-    ) -> Load {
+    ) -> RoundBounds {
         let form = &self.program_of(round).form;
         let sharding = self.sharding(round);
         let clearing_shards = u64::from(sharding.even_parts());
@@ -250,7 +250,7 @@ impl Deployment {
                 .largest_auction_among(&slots)
                 .saturating_add(pool.slots),
         };
-        Load {
+        RoundBounds {
             bids,
             sheets: fullest(|it| it.sheets),
             intake_bids: fullest(|it| it.bids).saturating_mul(clearing_shards),
@@ -307,45 +307,45 @@ impl Deployment {
         if round < self.first_future_round() {
             pool = pool.max(self.pool(round));
         }
-        let load = self.load_with(pool, round, changes);
+        let bounds = self.bounds_with(pool, round, changes);
         require_now(
-            load.bids <= capacity.bids,
+            bounds.bids <= capacity.bids,
             "the quotas of bids would add up to more than the capacity",
         )?;
         require_now(
-            load.sheets <= capacity.sheets,
+            bounds.sheets <= capacity.sheets,
             "the quotas of sheets in one shard would add up to more than the capacity",
         )?;
         // These quotas may stay in force for any round that the administrators have listed ahead.
         let later_listings = self.listings.range(round.saturating_add(1)..);
         let listed = later_listings.map(|(_, listing)| listing.len()).max();
-        let auctions = load.postings.saturating_add(listed.unwrap_or(0) as u64);
+        let auctions = bounds.postings.saturating_add(listed.unwrap_or(0) as u64);
         let auctions_max = capacity
             .auctions
             .saturating_mul(self.sharding(round).even_parts().into());
         require_now(
-            load.postings == 0 || auctions <= auctions_max,
+            bounds.postings == 0 || auctions <= auctions_max,
             "the quotas of postings and the listed auctions would add up to more than the capacity",
         )?;
         let skew = self.sharding(round).intake_skew_max();
         require_now(
-            load.intake_bids <= capacity.bids.saturating_mul(skew)
-                && load.intake_postings <= capacity.auctions.saturating_mul(skew),
+            bounds.intake_bids <= capacity.bids.saturating_mul(skew)
+                && bounds.intake_postings <= capacity.auctions.saturating_mul(skew),
             "the parties of one intake shard would have too large a part of the quotas",
         )?;
         // Saved postings may have taken the keys into the surplus. That must not hold up a change that adds none.
         let adds_no_keys = || {
             round >= self.first_future_round()
                 && capacity.auctions >= self.capacity.auctions
-                && load.state_keys <= self.state_keys_promised(round, &BTreeMap::new())
+                && bounds.state_keys <= self.state_keys_promised(round, &BTreeMap::new())
         };
         require_now(
-            load.state_keys <= capacity.auctions || adds_no_keys(),
+            bounds.state_keys <= capacity.auctions || adds_no_keys(),
             "the keys of persistent state, with those that parties may post, would be more than the capacity",
         )?;
-        self.has_room_to_clear(capacity, round, &load)?;
+        self.has_room_to_clear(capacity, round, &bounds)?;
         require_now(
-            load.largest_auction <= self.auction_bids_max_of(round),
+            bounds.largest_auction <= self.auction_bids_max_of(round),
             "with these parties' slots, one auction could exceed the deployment's budget",
         )
     }
@@ -355,15 +355,15 @@ impl Deployment {
         &self,
         capacity: Capacity,
         round: u64,
-        load: &Load,
+        bounds: &RoundBounds,
     ) -> Result<(), Rejection> {
         require_now(
-            load.sender_entries <= capacity.sender_entries,
+            bounds.sender_entries <= capacity.sender_entries,
             "the outputs to every sender in every auction would be more than the capacity",
         )?;
         require_now(
             self.program_of(round).form.group_key.is_none()
-                || load.largest_auction <= self.auction_bids_max_of(round),
+                || bounds.largest_auction <= self.auction_bids_max_of(round),
             "a round is cleared as one, and with so many bids or auctions it could exceed the deployment's budget",
         )
     }
@@ -444,7 +444,7 @@ impl Deployment {
             self.listed_ahead() <= self.listed_ahead_max(capacity),
             LISTED_TOO_FAR_AHEAD,
         )?;
-        let auctions = self.load(self.first_future_round(), &[]).auctions;
+        let auctions = self.bounds(self.first_future_round(), &[]).auctions;
         require_now(
             auctions <= capacity.auctions || capacity.auctions >= self.capacity.auctions,
             "more auctions are listed or may be posted than that capacity has room for",
@@ -459,7 +459,7 @@ impl Deployment {
                 || self.runs_former_version(*round)
                 || capacity.pool.max(self.pool(*round)) != capacity.pool
                 || self.fits(capacity, *round, &[]).is_err()
-                || self.load(*round, &[]).auctions > capacity.auctions
+                || self.bounds(*round, &[]).auctions > capacity.auctions
         };
         let unfinished = self.first_in_backlog().round..self.first_future_round();
         self.former_capacities = unfinished

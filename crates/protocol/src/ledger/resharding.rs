@@ -87,7 +87,7 @@ impl Deployment {
         let changed = self.resharded(shards, capacity);
         changed.allows_limits(None, &[])?;
         require_now(
-            changed.load(self.first_future_round(), &[]).auctions <= capacity.auctions,
+            changed.bounds(self.first_future_round(), &[]).auctions <= capacity.auctions,
             "more auctions are listed or may be posted than so many shards have room for",
         )
     }

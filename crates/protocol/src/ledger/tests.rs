@@ -1,11 +1,15 @@
 use super::*;
 use crate::{
     circuits::{Circuits, CircuitsSerial, Network},
+    close::MoveClose,
     close::{Cause, OutageReport},
     fixtures::*,
     genesis::NewEpoch,
+    genesis::SignedEpoch,
     motion::Schedule,
+    motion::{ApprovedMotion, Change},
     receipt::{Basis, Promise, Receipt, ReceiptTally},
+    seal::CertifiedSeal,
     sheet::{Header, Refusal},
 };
 use bulkhead_primitives::Time;

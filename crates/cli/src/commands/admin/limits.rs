@@ -454,23 +454,23 @@ pub(super) fn check_fit(
     let Err(reason) = deployment.fits(capacity, round, changes) else {
         return Windows::of(deployment)?.check_quotas(capacity.pool, changes);
     };
-    let load = deployment.load_with(capacity.pool, round, changes);
+    let bounds = deployment.bounds_with(capacity.pool, round, changes);
     let mut entries = String::new();
-    if load.sender_entries > capacity.sender_entries {
+    if bounds.sender_entries > capacity.sender_entries {
         let most = capacity.sender_entries;
-        entries = format!("{} outputs to senders of {most}, ", load.sender_entries);
+        entries = format!("{} outputs to senders of {most}, ", bounds.sender_entries);
     }
     let auctions_max = capacity
         .auctions
         .saturating_mul(deployment.next_sharding().even_parts().into());
     let mut postings = String::new();
-    if load.postings > 0 {
-        postings = format!(" {} postings of {auctions_max} auctions,", load.postings);
+    if bounds.postings > 0 {
+        postings = format!(" {} postings of {auctions_max} auctions,", bounds.postings);
     }
-    if load.state_keys > capacity.auctions {
+    if bounds.state_keys > capacity.auctions {
         postings += &format!(
             " {} keys of state of {},",
-            load.state_keys, capacity.auctions
+            bounds.state_keys, capacity.auctions
         );
     }
     let mut afterwards = "";
@@ -478,17 +478,17 @@ pub(super) fn check_fit(
         afterwards =
             "\nThose numbers include the pool, which `admin limit --pool` can make smaller.";
     }
-    if deployment.postings_quota(round - 1) > load.postings {
+    if deployment.postings_quota(round - 1) > bounds.postings {
         afterwards = "\nThe open rounds keep their higher quotas of postings, which count until they have closed.";
     }
     bail!(
         "{reason}: {entries}{} bids of {}, {} sheets of {},{postings} and {} bids in one auction of {}.\n\
          Give less with --bids, --sheets, --slots or --postings, or make room with `admin limit --memory` or `--disk`.{afterwards}",
-        load.bids,
+        bounds.bids,
         capacity.bids,
-        load.sheets,
+        bounds.sheets,
         capacity.sheets,
-        load.largest_auction,
+        bounds.largest_auction,
         deployment.auction_bids_max()
     )
 }
@@ -518,12 +518,12 @@ fn chosen(
 fn show(deployment: &Deployment, interface: &Interface) -> String {
     let round = deployment.first_future_round();
     let capacity = deployment.capacity();
-    let load = deployment.load(round, &[]);
+    let bounds = deployment.bounds(round, &[]);
     let mut lines = vec![format!(
         "from round {round}, the fullest shard has quotas for {} of {} bids and {} of {} sheets, in {} MiB of memory and {} MiB of disk",
-        load.bids,
+        bounds.bids,
         capacity.bids,
-        load.sheets,
+        bounds.sheets,
         capacity.sheets,
         capacity.memory_bytes >> 20,
         capacity.disk_bytes >> 20
@@ -533,7 +533,7 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
         deployment.auctions_max(round)
     );
     if interface.poster.is_some() {
-        auctions += &format!(", of which {} are kept for postings", load.postings);
+        auctions += &format!(", of which {} are kept for postings", bounds.postings);
     }
     lines.push(auctions);
     if capacity.pool != Pool::NONE {

@@ -136,20 +136,20 @@ fn check_results(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
     for listings in auctions.chunk_by(|one, next| one.round == next.round) {
         let round = listings[0].round;
         let listed = listings.iter().map(|it| u64::from(it.auction) + 1).max();
-        let load = deployment.load_of(listed.unwrap_or(0), round, &[]);
+        let bounds = deployment.bounds_of(listed.unwrap_or(0), round, &[]);
         ensure!(
-            load.sender_entries <= capacity.sender_entries,
+            bounds.sender_entries <= capacity.sender_entries,
             "nothing was listed: a shard of round {round} could have {} outputs to senders, and the memory \
              pays for {}; list fewer auctions, lower --bids, or raise it with `admin limit --memory`",
-            load.sender_entries,
+            bounds.sender_entries,
             capacity.sender_entries
         );
         ensure!(
             deployment.program_of(round).form.group_key.is_none()
-                || load.largest_auction <= deployment.auction_bids_max_of(round),
+                || bounds.largest_auction <= deployment.auction_bids_max_of(round),
             "nothing was listed: round {round} is cleared as one, and with {} auctions, postings included, it \
              could exceed its budget; list fewer, or lower --postings with `admin limit`",
-            load.auctions
+            bounds.auctions
         );
     }
     let new_keys = deployment.new_state_keys(first, auctions.iter().map(|it| &it.parameters));

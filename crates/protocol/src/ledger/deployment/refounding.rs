@@ -121,7 +121,10 @@ impl Deployment {
             new.loads.note_unchained(*round);
         }
         for round in old.first_open.round..=old.first_future_round {
-            let sheets = new.load(round, &[]).sheets.saturating_add(old.spare_sheets);
+            let sheets = new
+                .bounds(round, &[])
+                .sheets
+                .saturating_add(old.spare_sheets);
             new.capacity.sheets = new.capacity.sheets.max(sheets);
         }
         // So nobody computes an old window again. Whoever lacks its record fetches that.

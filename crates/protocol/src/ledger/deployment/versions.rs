@@ -192,7 +192,7 @@ impl Deployment {
         changed.allows_limits(None, &[])?;
         let first_round = self.first_future_round;
         require_now(
-            changed.load(first_round, &[]).auctions <= changed.capacity.auctions,
+            changed.bounds(first_round, &[]).auctions <= changed.capacity.auctions,
             "more auctions are listed or may be posted than the new version has room for",
         )?;
         let mut ahead = changed.listings.range(first_round..);

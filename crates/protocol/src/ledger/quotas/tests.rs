@@ -213,7 +213,9 @@ fn room_that_is_freed_goes_to_a_newcomer_only_after_the_open_rounds() {
         open_round_2(&mut ledger);
         assert_eq!(refusal(&ledger, 4, 1, 0), Some(Refusal::AdmittedFrom(2)));
         assert_eq!(refusal(&ledger, 4, 2, 0), None);
-        assert!((0..4).all(|round| ledger.deployments()[0].load(round, &[]).bids <= CAPACITY.bids));
+        assert!(
+            (0..4).all(|round| ledger.deployments()[0].bounds(round, &[]).bids <= CAPACITY.bids)
+        );
     }
 }
 

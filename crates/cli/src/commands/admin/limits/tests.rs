@@ -169,7 +169,7 @@ fn tidewaters_shippers_can_post_and_change_all_their_loads_within_the_defaults()
         );
         assert_eq!(quota.postings > 0, interface.check_poster(party).is_ok());
     }
-    assert!(deployment.load(0, &[]).postings <= deployment.auctions_max(0) / 2);
+    assert!(deployment.bounds(0, &[]).postings <= deployment.auctions_max(0) / 2);
 }
 
 #[test]
@@ -290,7 +290,7 @@ fn no_party_gets_the_slots_to_keep_an_auction_going_beyond_its_time() {
     assert!(plan(&ledger.deployments()[1], &first_carriers(1), stuffing).is_err());
 
     admit(&mut ledger, &first_carriers(10), QuotaOptions::default());
-    let largest_auction = ledger.deployments()[1].load(0, &[]).largest_auction;
+    let largest_auction = ledger.deployments()[1].bounds(0, &[]).largest_auction;
     assert!(rule.engine.auction_time(largest_auction) <= Duration::from_secs(600));
 }
 
@@ -302,9 +302,9 @@ fn overrun(ledger: &Ledger) -> Option<String> {
 /// [`overrun`], since it adds the forecast's margin to the bound on one auction too.
 fn overrun_with_full_margin(engine: &Engine, deployment: &Deployment) -> Option<String> {
     let period = deployment.schedule.period;
-    let load = deployment.load(deployment.first_future_round(), &[]);
+    let bounds = deployment.bounds(deployment.first_future_round(), &[]);
     // Windows that are closed by hand have no length.
-    if period == Duration::ZERO || load.largest_auction == 0 {
+    if period == Duration::ZERO || bounds.largest_auction == 0 {
         return None;
     }
     // The dearest round spends all the quotas on auctions that are as large as the slots allow.
@@ -313,20 +313,20 @@ fn overrun_with_full_margin(engine: &Engine, deployment: &Deployment) -> Option<
     let mut bids_per_stage = vec![0; interface.stages.len()];
     for input in &interface.inputs {
         let bids = most_bids(interface, input, u64::MAX)
-            .min(load.largest_auction)
-            .min(load.bids);
+            .min(bounds.largest_auction)
+            .min(bounds.bids);
         bids_per_input.push(bids as usize);
         bids_per_stage[usize::from(input.stage)] += bids;
     }
     let bids = bids_per_stage.into_iter().max()?.max(1);
-    let auctions_per_shard = load.bids.div_ceil(bids);
+    let auctions_per_shard = bounds.bids.div_ceil(bids);
     let auctions = auctions_per_shard
         .saturating_mul(deployment.program.shards.into())
         .min(u32::MAX.into());
     let forecast = of_round(engine, auctions as usize, &bids_per_input);
     let forecast_s = forecast.wait.total_s;
     // Bids can steer a rule's loops into more work than made-up ones do.
-    let total_s = forecast_s.max(engine.auction_time(load.largest_auction).as_secs_f64());
+    let total_s = forecast_s.max(engine.auction_time(bounds.largest_auction).as_secs_f64());
     let period_s = period.as_secs_f64();
     if total_s * (1.0 + FORECAST_ERROR) <= period_s {
         return None;
@@ -443,10 +443,10 @@ fn cost_of_divisions(cheap_inputs: usize) -> bulkhead_compiler::explain::Cost {
     admit(&mut ledger, &first_carriers(4), QuotaOptions::default());
 
     let deployment = &ledger.deployments()[1];
-    let load = deployment.load(deployment.first_future_round(), &[]);
-    let auctions = load.bids.div_ceil(load.largest_auction) as usize;
+    let bounds = deployment.bounds(deployment.first_future_round(), &[]);
+    let auctions = bounds.bids.div_ceil(bounds.largest_auction) as usize;
     let mut bids_per_input = vec![0; 1 + cheap_inputs];
-    bids_per_input[0] = load.bids as usize / auctions;
+    bids_per_input[0] = bounds.bids as usize / auctions;
     of_round(&rule.engine, auctions, &bids_per_input)
 }
 
@@ -534,7 +534,7 @@ fn move_to_a_slower_network(period_s: u64) {
     assert_eq!(deployment.circuits(), circuits);
     let engine = bulkhead_deployment::tuned(&rule.engine, &deployment.circuits());
     let round = deployment.first_future_round();
-    let time = engine.auction_time(deployment.load(round, &[]).largest_auction);
+    let time = engine.auction_time(deployment.bounds(round, &[]).largest_auction);
     assert!(
         time <= Duration::from_secs(600),
         "on the slower network, an auction can pass its budget: {time:?}"
@@ -638,7 +638,7 @@ fn the_open_rounds_stay_within_their_time_after_a_move_to_a_slower_network() {
     let deployment = &ledger.deployments()[1];
     let engine = bulkhead_deployment::tuned(&rule.engine, &circuits);
     for round in deployment.first_open().round..deployment.first_future_round() {
-        let bids = deployment.load(round, &[]).largest_auction;
+        let bids = deployment.bounds(round, &[]).largest_auction;
         assert!(
             engine.auction_time(bids) <= deployment.program.auction_time,
             "an auction of a round that was open at the move can pass its budget"
@@ -661,9 +661,9 @@ fn the_default_quotas_of_postings_leave_room_for_the_outputs_to_every_carrier() 
     let parties = Vec::from_iter(shippers.chain(first_carriers(640)));
     admit(&mut ledger, &parties, QuotaOptions::default());
     let deployment = &ledger.deployments()[1];
-    let load = deployment.load(1, &[]);
-    assert_eq!(load.sender_entries, 640 * load.postings);
-    assert!(load.sender_entries > deployment.capacity().sender_entries / 2);
+    let bounds = deployment.bounds(1, &[]);
+    assert_eq!(bounds.sender_entries, 640 * bounds.postings);
+    assert!(bounds.sender_entries > deployment.capacity().sender_entries / 2);
 }
 
 #[test]

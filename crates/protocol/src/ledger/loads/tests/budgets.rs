@@ -114,7 +114,7 @@ fn auctions_that_may_be_posted_count_towards_the_outputs_to_senders() {
     };
     // Each of the four carriers can bid in all eight auctions.
     let mut ledger = postable_with(1, None, few, |it| it.capacity.sender_entries = 32);
-    assert_eq!(deployment(&ledger).load(1, &[]).sender_entries, 32);
+    assert_eq!(deployment(&ledger).bounds(1, &[]).sender_entries, 32);
     let more = Quota {
         postings: 3,
         ..QUOTA
@@ -140,20 +140,20 @@ fn with_groups_one_of_four_shards_clears_all_that_may_be_posted() {
         it.form.inputs[1].slots = 1;
     };
     let mut ledger = postable_with(4, None, quota, with_groups);
-    let together = deployment(&ledger).load(1, &[]);
+    let together = deployment(&ledger).bounds(1, &[]);
     assert_eq!(together.auctions, ALL_POSTINGS);
     assert_eq!(together.largest_auction, QUOTAS_MAX * ALL_POSTINGS);
     assert_not_now(enact(&mut ledger, admit(party(9), quota)), "cleared as one");
     assert_not_now(list(&mut ledger, 1, vec![load(0, 0)]), "cleared as one");
 
     let apart = postable_with(4, None, quota, |_| {});
-    assert_eq!(deployment(&apart).load(1, &[]).auctions, ALL_POSTINGS / 4);
+    assert_eq!(deployment(&apart).bounds(1, &[]).auctions, ALL_POSTINGS / 4);
 }
 
 #[test]
 fn with_groups_terms_add_to_the_bids_of_an_input_that_others_give_too() {
     let ledger = postable_with(1, None, QUOTA, |it| it.form.group_key = Some(Vec::new()));
-    let most = deployment(&ledger).load(1, &[]);
+    let most = deployment(&ledger).bounds(1, &[]);
     assert_eq!(
         most.largest_auction,
         QUOTAS_MAX * (most.bids + ALL_POSTINGS)
@@ -238,7 +238,7 @@ fn posted_and_listed_keys_of_state_share_one_capacity() {
     }
     let capacity = deployment(&ledger).capacity().auctions;
     assert_eq!(listed, capacity);
-    assert_eq!(deployment(&ledger).load(99, &[]).state_keys, capacity);
+    assert_eq!(deployment(&ledger).bounds(99, &[]).state_keys, capacity);
     // A key that a party has posted is known to the administrators' listings.
     list(&mut ledger, 99, vec![load(0, 0)]).unwrap();
 }
@@ -275,8 +275,8 @@ fn a_registrars_budget_is_promised_what_its_parties_will_take() {
     let deployment = deployment(&ledger);
     let parties = Vec::from_iter((100..105).map(|number| (party(number), QUOTA)));
     assert_eq!(
-        deployment.promised_load(0, deployment.pool(2), 2, &[]),
-        deployment.load(2, &parties)
+        deployment.promised_bounds(0, deployment.pool(2), 2, &[]),
+        deployment.bounds(2, &parties)
     );
 }
 

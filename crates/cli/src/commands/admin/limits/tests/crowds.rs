@@ -41,7 +41,7 @@ fn the_line_carries_all_of_the_pool_within_a_window() {
     admit(&mut ledger, &first_carriers(2_000), QuotaOptions::default());
     let deployment = &ledger.deployments()[1];
     assert!(deployment.pool(0).bids > 100_000);
-    let auctions = deployment.load(0, &[]).bids as usize / 200;
+    let auctions = deployment.bounds(0, &[]).bids as usize / 200;
     let seconds = of_round(&rule.engine, auctions, &[1, 200]).sent_bytes / (100 * 125_000);
     assert!(seconds <= 60, "{seconds} s");
 }

@@ -18,7 +18,7 @@ fn the_line_carries_the_default_quotas_in_small_auctions_too() {
     let deployment = &ledger.deployments()[1];
     let windows = Windows::of(deployment).unwrap();
     windows.check_listing(0, 2_000).unwrap();
-    let bids = deployment.load(0, &[]).bids as usize;
+    let bids = deployment.bounds(0, &[]).bids as usize;
     let is_accepted = |auctions: &usize| windows.check_listing(0, *auctions as u64).is_ok();
     let sizes = [32, 128, 512, 2_048, 4_096, 8_192, 16_384].map(|each| (bids / (2 * each), each));
     let longest = 2_000 + Vec::from_iter(2_001..4_000).partition_point(is_accepted);
