@@ -7,8 +7,8 @@ import { doubts, firstPrices } from "./outliers.js";
 import { make } from "./parts.js";
 import { prefer, preferences } from "./preferences.js";
 
-const PUBLIC_PRESENCE =
-  "Who bids in which auction is public, so others can see which ones you go for. Only what you bid is sealed.";
+const PRESENCE =
+  "The operators and their auditors see in which auctions you bid, and your rivals do not. What you bid is sealed.";
 export const SHAM_POSTINGS =
   "A sham posting can learn a standing price: whoever puts up an auction within your limits gets your bid, " +
   "and may read your price from its result.";
@@ -66,7 +66,7 @@ export async function checkPrices(program, input, bid, others) {
 /** Before the first bid. Whether to go on. */
 export async function giveNotice() {
   if (preferences.hasReadNotice) return true;
-  const paragraphs = [PUBLIC_PRESENCE, SHAM_POSTINGS, "The tab “Who learns what” has the whole account."];
+  const paragraphs = [PRESENCE, SHAM_POSTINGS, "The tab “Who learns what” has the whole account."];
   if (!(await ask("Before your first bid", paragraphs, "I understand"))) return false;
   preferences.hasReadNotice = true;
   // If this cannot be kept, the notice only comes again.

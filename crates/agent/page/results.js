@@ -78,7 +78,7 @@ export class Results {
   #isMine(result) {
     // Once the answers are in, to have been offered a load or to have dropped it is to have got nothing.
     if (this.#program.confirming_stage !== null && result.stage >= this.#program.confirming_stage)
-      return isSomething(result.private) || result.public?.winner === this.#program.party;
+      return { ...result.public, ...result.private }.winner === this.#program.party || isSomething(gains(result));
     return isSomething(result.private) || Object.values(result.public ?? {}).includes(this.#program.party);
   }
 
@@ -202,11 +202,16 @@ export class Results {
       keys: [(result) => result.auction, ...columnsOf(parameters).keys],
       items: results,
       row,
-      words: (it) => [it.auction, ...Object.values(it.parameters), ...Object.values(it.public ?? {})],
+      words: (it) => [it.auction, ...Object.values(it.parameters), ...Object.values({ ...it.public, ...it.private })],
       isChosen: (result) => this.#isMine(result),
       none: "You took no part in this round.",
     });
   }
+}
+
+// Its private outputs, but for those that say who was offered the load or dropped it.
+function gains(result) {
+  return { ...result.private, offered: null, dropped: null };
 }
 
 // One result for each auction, with the outputs of all its stages.

@@ -88,7 +88,7 @@ export class StandingForm {
     this.#onKept = onKept;
     this.#inputs = standingInputs(program);
     this.#limits = new LimitControls(program, () => this.follow());
-    const outputs = program.outputs.filter((output) => output.public);
+    const outputs = program.outputs.filter((output) => output.may_count_wins);
     const parties = outputs.filter(({ schema }) => required(schema).format === "party");
     parties.sort((one, other) => Number(other.name === "winner") - Number(one.name === "winner"));
     const flags = outputs.filter(({ schema }) => required(schema).type === "boolean");
@@ -99,7 +99,7 @@ export class StandingForm {
     const capAdvice =
       signs.length > 0
         ? "Wins by hand within these limits count too."
-        : "This rule names no winner in public, so each bid counts as a win.";
+        : "This rule keeps the winner from the operators, so each bid counts as a win.";
     const wordsAdvice = make("small", "Each must begin a word of the auction's details.");
     fill(
       this.#where,

@@ -54,7 +54,7 @@ export interface Program {
   posted_parameters: RecordSchema | null;
   posting_csv_template: string | null;
   inputs: Input[];
-  outputs: { name: string; public: boolean; schema: Schema }[];
+  outputs: { name: string; public: boolean; may_count_wins: boolean; schema: Schema }[];
 }
 
 export interface Window {
@@ -179,7 +179,7 @@ export interface AuctionResult extends Auction {
 }
 
 export interface OfferedAuction extends Auction {
-  offered: string;
+  offered: string | null;
   bids: Bid[];
   answer: Bid | null;
   profiles?: Record<string, Profile>;

@@ -28,7 +28,7 @@ use bulkhead_protocol::{
     results::AuctionResult,
     series,
     sheet::{Sheet, SheetId},
-    shuffle::ParticipationBuilder,
+    shuffle::{Participation, ParticipationBuilder},
     standing::{BidEntry, Stands, resolve_in},
 };
 use serde::Serialize;
@@ -246,6 +246,8 @@ impl Auditor {
 pub(crate) struct LoadsSoFar {
     /// By shard, of the last window.
     recorded: Option<Vec<LoadRecord>>,
+    /// The same.
+    participations: Option<Vec<Participation>>,
     /// The records of the last round so far, unless the audit has begun within it. The log has all
     /// reports on that round before it agrees the next.
     round: Vec<Record>,
@@ -291,8 +293,27 @@ impl LoadsSoFar {
             self.round.extend_from_slice(records);
             replay.reports.check(&self.round, ledger)?;
         }
-        check_shuffle(records, lines, &terms, &overdrawn, deployment, engine)?;
+        let bidders = check_shuffle(records, lines, &terms, &overdrawn, deployment, engine)?;
+        self.check_participations(records, bidders)?;
         self.recorded = Some(records.iter().map(|it| it.loads.clone()).collect());
+        Ok(())
+    }
+
+    /// `bidders` has, by shard, who has bid where in this very window.
+    fn check_participations(&mut self, records: &[Record], bidders: Vec<Participation>) -> Result<()> {
+        for (index, (record, mut expected)) in records.iter().zip(bidders).enumerate() {
+            let shard = record.shard();
+            if shard.window.stage > 0 && record.salt().is_salted() {
+                // An audit that has begun within the round can only see that nobody is left out.
+                let earlier = self.participations.as_ref().and_then(|it| it.get(index));
+                expected = expected.after(earlier.unwrap_or(&record.participation));
+            }
+            ensure!(
+                expected == record.participation,
+                "shard {shard} has another list of who bid where than the agreed sets show"
+            );
+        }
+        self.participations = Some(records.iter().map(|it| it.participation.clone()).collect());
         Ok(())
     }
 }
@@ -382,6 +403,7 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
 }
 
 /// Repeats the shuffle: holds each shard's results against the bids that all shards took for it.
+/// Gives, by shard, who has bid where.
 fn check_shuffle<'a>(
     window: &[Record],
     mut lines: BTreeMap<AuctionId, Vec<BidEntry<&'a [u8]>>>,
@@ -389,7 +411,8 @@ fn check_shuffle<'a>(
     overdrawn: &BTreeSet<Party>,
     deployment: &Deployment,
     engine: &Engine,
-) -> Result<()> {
+) -> Result<Vec<Participation>> {
+    let mut bidders = Vec::new();
     for record in window {
         let shard = record.shard();
         let mut participation = ParticipationBuilder::default();
@@ -418,12 +441,9 @@ fn check_shuffle<'a>(
             check_guilt(shard.window, result, &lines, overdrawn, schema, engine)
                 .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
         }
-        ensure!(
-            participation.finish() == record.participation,
-            "shard {shard} has another list of who bid where than the agreed sets show"
-        );
+        bidders.push(participation.finish());
     }
-    Ok(())
+    Ok(bidders)
 }
 
 /// The bids and terms of all shards' agreed sheets, so none that is struck or replaced. Each line holds its

@@ -1,6 +1,7 @@
 //! One deployment's public record: the whole log, and every agreed window's sheets and results.
 //!
-//! All of it hangs from the operators' signatures, so it may come from anybody. It holds no secret.
+//! All of it hangs from the operators' signatures, so it may come from anybody. It holds no bid, but it shows who
+//! has bid where, and every account. So the operators give it only to auditors.
 //!
 //! [`fetch`] gets it from a running cluster, [`PublicRecord::write`] stores it as a folder, and
 //! [`PublicRecord::audit_folder`] checks every byte of such a folder offline. A [`LiveAudit`] makes
@@ -51,7 +52,7 @@ pub struct PublicRecord {
     pub shards: Vec<Record>,
 }
 
-/// Fetches the record of the client's deployment, trusting no operator.
+/// Fetches the record of the client's deployment, trusting no operator. The client must be an auditor.
 pub async fn fetch(host: &Host, admin: &Admin, client: &Client) -> Result<PublicRecord> {
     let record = PublicRecord::fetch_log(admin, client.welcome().deployment).await?;
     let (record, replay) = host

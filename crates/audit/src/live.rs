@@ -8,7 +8,7 @@ use crate::{
     log::{self, Replay},
     snapshot,
 };
-use anyhow::{Context, Result, bail};
+use anyhow::{ensure, Context, Result, bail};
 use bulkhead_client::{Client, LogSource};
 use bulkhead_consensus::Verifier;
 use bulkhead_primitives::{Shard, Window};
@@ -121,6 +121,13 @@ impl LiveAudit {
         from_round: Option<u64>,
     ) -> Result<Self> {
         let host = client.host().clone();
+        let is_auditor = host.timeout(patience, client.is_auditor()).await;
+        ensure!(
+            is_auditor.context("too few operators have answered in time")?,
+            "only auditors may read the record, since it shows who has bid where. Audit with an operator's \
+             identity.key, or have the administrators name this key with `bulkhead admin auditor`. \
+             A party's client checks its own receipts and results as they come"
+        );
         let genesis = host.timeout(patience, signed_genesis(&client)).await;
         let genesis = genesis
             .flatten()

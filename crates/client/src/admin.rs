@@ -263,6 +263,12 @@ impl Admin {
         self.enact(Motion { serial, change }).await
     }
 
+    /// Lets a key read the log and every record. It may have been named before.
+    pub async fn name_auditor(&self, key: &PublicKey) -> Result<(), NotEnacted> {
+        let key = key.clone();
+        self.change(Change::Auditor { key, is_named: true }).await
+    }
+
     /// The ids of the motions that some operators approve and the log has not enacted, each with those
     /// operators. It is the word of whichever of ours answers first.
     pub async fn proposals(&self) -> Vec<(Digest, Vec<OperatorId>)> {

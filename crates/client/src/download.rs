@@ -12,7 +12,7 @@
 //! This shares out many pages over all operators at once, and so is not a
 //! [`Fetcher`](bulkhead_host::Fetcher), which gets one thing from as few as it can.
 
-use crate::{Error, Opened, opener::Opener};
+use crate::{Error, opener::{OpenedViews, Opener}};
 use bulkhead_host::{Rng, Task};
 use bulkhead_primitives::{AuctionId, Committee, Instant, OperatorId, Shard, codec};
 use bulkhead_protocol::{
@@ -46,7 +46,7 @@ impl Room {
     }
 }
 
-type Fetched = Result<Vec<Opened>, Error>;
+type Fetched = Result<OpenedViews, Error>;
 
 #[derive(Clone, Default)]
 struct Page {
@@ -214,8 +214,11 @@ impl Attempt {
             if let Some(excerpt) = self.fetch().await {
                 // A valid proof may be of other results than those that we asked for.
                 let shown = excerpt.results.iter().map(|result| &result.auction);
-                let is_as_asked =
-                    excerpt.cleared.shard == self.shard && shown.eq(&self.page.auctions);
+                // A view that lacks our output is valid too, and smaller. None is larger than ours.
+                let size_bytes: u64 = excerpt.results.iter().map(|it| it.size_bytes()).sum();
+                let is_as_asked = excerpt.cleared.shard == self.shard
+                    && shown.eq(&self.page.auctions)
+                    && size_bytes == self.page.size_bytes;
                 let valid = is_as_asked && self.opener.verify(&excerpt);
                 self.opener.report(
                     self.operator,

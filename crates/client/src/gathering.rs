@@ -10,6 +10,9 @@
 //! operators, one of which is honest, list each auction, or t + 1 do not. That is settled for each
 //! shard by itself, since an operator with a dead worker still speaks for its other shards.
 //!
+//! They list each with its size, and only a view of that size is taken. So no cheater can pass off the
+//! party's private output as none.
+//!
 //! An *excerpt* is those of a shard's results that concern this party, with their Merkle proof
 //! ([`ProvedResults`]). It costs nothing unless it brings news. Of a long excerpt most operators
 //! send only the table of contents. It comes from the others, or in pages: see [`Delivery`].
@@ -18,7 +21,7 @@ use crate::{
     Client, Error, Opened,
     download::{Download, HEDGE},
     extracts::Extracts,
-    opener::Opener,
+    opener::{OpenedViews, Opener},
     quorum_rpc::{Inquiry, UnreadRoom},
 };
 use bulkhead_primitives::{AuctionId, Instant, OperatorId, Shard, Time, Window, codec};
@@ -207,8 +210,9 @@ struct Gathering {
     /// `None` until the head is certified.
     next_silence_check: Option<Instant>,
     unsettled: Vec<ShardState>,
-    /// Verified. But a cheater may have shown us true results that do not concern us.
-    opened: BTreeMap<AuctionId, Opened>,
+    /// Verified, by auction and size. But a cheater may have shown us true results that do not concern us,
+    /// or that lack our output.
+    opened: BTreeMap<(AuctionId, u64), Opened>,
     /// Those of the settled shards.
     results: Vec<Opened>,
 }
@@ -275,7 +279,7 @@ impl Gathering {
             let next_look = patiences.chain(self.next_silence_check).min();
             tokio::select! {
                 biased;
-                page = next_page(&mut self.unsettled) => self.keep(page?),
+                page = next_page(&mut self.unsettled) => self.opened.extend(page?),
                 (operator, reply) = self.watch.next() => self.hear(operator, reply)?,
                 () = host.sleep_until(next_look.unwrap_or(Instant::NEVER)) => {}
             }
@@ -297,11 +301,14 @@ impl Gathering {
             let entry_bytes = size_of::<(AuctionId, u64)>() as u64;
             room_bytes += entry_bytes * u64::from(answer.head.statement.auctions);
         }
+        // Under any other rule, honest operators leave out what we may not read.
+        let is_public = self.opener.client.engine().interface().outputs_to_all();
+        let owed = if is_public { &self.also } else { &Interest::NamingMe };
         let unsettled = &mut self.unsettled;
         if add_claims(
             unsettled,
             self.sharding,
-            &self.also,
+            owed,
             operator,
             answer,
             room_bytes,
@@ -313,7 +320,7 @@ impl Gathering {
 
     /// Drops the claims that were made under another head, and opens whatever is new in the rest.
     async fn open_excerpts(&mut self, head: &Head) -> Result<(), Error> {
-        let mut news = BTreeMap::<AuctionId, ResultView>::new();
+        let mut news = BTreeMap::<(AuctionId, u64), ResultView>::new();
         for state in &mut self.unsettled {
             state.claims.retain(|it| it.head == *head);
             for claim in &mut state.claims {
@@ -323,8 +330,8 @@ impl Gathering {
                 let Some(bytes) = claim.part.as_ref().and_then(|part| part.excerpt.as_ref()) else {
                     continue;
                 };
-                let is_known = |(auction, _): &(AuctionId, u64)| {
-                    self.opened.contains_key(auction) || news.contains_key(auction)
+                let is_known = |entry: &(AuctionId, u64)| {
+                    self.opened.contains_key(entry) || news.contains_key(entry)
                 };
                 if claim.contents().iter().all(is_known) {
                     continue;
@@ -341,19 +348,15 @@ impl Gathering {
                     valid,
                 );
                 if valid {
-                    news.extend(excerpt.results.into_iter().map(|it| (it.auction, it)));
+                    let views = excerpt.results.into_iter();
+                    news.extend(views.map(|it| ((it.auction, it.size_bytes()), it)));
                 }
             }
         }
-        news.retain(|auction, _| !self.opened.contains_key(auction));
+        news.retain(|entry, _| !self.opened.contains_key(entry));
         let opened = self.opener.open_views(news.into_values()).await?;
-        self.keep(opened);
+        self.opened.extend(opened);
         Ok(())
-    }
-
-    fn keep(&mut self, opened: Vec<Opened>) {
-        self.opened
-            .extend(opened.into_iter().map(|result| (result.auction, result)));
     }
 
     /// Finishes the shards that lack nothing, and fetches in pages what will not come unasked.
@@ -375,11 +378,11 @@ impl Gathering {
                 self.unsettled.push(state);
                 continue;
             };
-            let is_missing = |entry: &&(AuctionId, u64)| !self.opened.contains_key(&entry.0);
+            let is_missing = |entry: &&(AuctionId, u64)| !self.opened.contains_key(*entry);
             let mut missing = contents.iter().filter(is_missing).copied().peekable();
             if missing.peek().is_none() {
-                for (auction, _) in contents {
-                    self.results.extend(self.opened.remove(auction));
+                for entry in contents {
+                    self.results.extend(self.opened.remove(entry));
                 }
                 continue;
             }
@@ -578,7 +581,7 @@ fn patience_for(contents: &Contents) -> Duration {
 }
 
 /// The next page of any shard that is being downloaded. Cancelling this loses nothing.
-async fn next_page(shards: &mut [ShardState]) -> Result<Vec<Opened>, Error> {
+async fn next_page(shards: &mut [ShardState]) -> Result<OpenedViews, Error> {
     let mut pages = Vec::new();
     for state in shards {
         if let Some(download) = &mut state.download {

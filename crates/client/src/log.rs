@@ -1,4 +1,4 @@
-//! Asking the operators about the log, as an administrator or as a party.
+//! Asking the operators about the log, as an administrator or as an auditor.
 
 use crate::Client;
 use bulkhead_host::Host;

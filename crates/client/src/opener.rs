@@ -6,7 +6,7 @@ use crate::{
 use bulkhead_engine::Participant;
 use bulkhead_host::Task;
 use bulkhead_mpc_core::output_keys::OwnOutputKeys;
-use bulkhead_primitives::{Certificate, OperatorId, SeedEpoch, Shard, Window};
+use bulkhead_primitives::{AuctionId, Certificate, OperatorId, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
     extract::ExtractedResult,
     result_view::ResultView,
@@ -21,6 +21,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// So many results are opened by one heavy task. Fewer are opened on the spot.
 const CHUNK: usize = 128;
+
+/// Each under its auction and the size of its view.
+pub(crate) type OpenedViews = Vec<((AuctionId, u64), Opened)>;
 
 /// What it takes to open one window's results.
 pub(crate) struct Opener {
@@ -90,13 +93,14 @@ impl Opener {
     pub async fn open_views(
         self: &Arc<Self>,
         views: impl IntoIterator<Item = ResultView>,
-    ) -> Result<Vec<Opened>, Error> {
-        let extract = |view: ResultView| view.extract(self.client.party());
-        let results = views.into_iter().map(extract).collect();
-        self.open_all(results).await
+    ) -> Result<OpenedViews, Error> {
+        let party = self.client.party();
+        let split = |view: ResultView| ((view.auction, view.size_bytes()), view.extract(party));
+        let (entries, results): (Vec<_>, _) = views.into_iter().map(split).unzip();
+        Ok(entries.into_iter().zip(self.open_all(results).await?).collect())
     }
 
-    /// The results must have been verified.
+    /// The results must have been verified. They keep their order.
     pub async fn open_all(
         self: &Arc<Self>,
         mut results: Vec<ExtractedResult>,
@@ -128,7 +132,7 @@ impl Opener {
             let chunk = results.split_off(results.len().saturating_sub(CHUNK));
             tasks.push(self.client.0.host.compute(job(chunk)));
         }
-        Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
+        Ok(try_join_all(tasks).await?.into_iter().rev().flatten().collect())
     }
 
     fn open(

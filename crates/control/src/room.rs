@@ -65,6 +65,7 @@ impl Room<'_> {
             | Change::Roster(_)
             | Change::SwitchCircuits { .. }
             | Change::RaiseProtocol { .. }
+            | Change::Auditor { .. }
             | Change::MoveCircuits { .. } => return Ok(()),
         };
         if capacity == Capacity::UNLIMITED {
@@ -163,6 +164,7 @@ impl Room<'_> {
                 | Change::Roster(_)
                 | Change::SwitchCircuits { .. }
                 | Change::RaiseProtocol { .. }
+            | Change::Auditor { .. }
                 | Change::MoveCircuits { .. } => {}
             }
         }

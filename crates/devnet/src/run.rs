@@ -362,6 +362,9 @@ impl Run {
                 outcome.played.retire().await?;
             }
             let record = outcome.played.record().await?;
+            if scene.local.is_none() {
+                outcome.played.dismiss_auditor().await?;
+            }
             Ok((outcome, record, cost))
         };
         tokio::select! {

@@ -36,7 +36,8 @@ pub type KeyBytes = [u8; 32];
 /// An account's secret, under a pad.
 pub type Sealed = [u8; 16];
 
-/// All parties can read it. Its owner wrote it, so it is only ever to be shown as text.
+/// All parties can read the company and the carrier number. The rest is its *contact*, which only its owner,
+/// the registrar and the other side of an award can. Its owner wrote it, so it is only ever to be shown as text.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     /// Only a registrar can change this.
@@ -182,6 +183,15 @@ fn has_signed(key: &KeyBytes, digest: &Digest, signature: &Signature) -> bool {
 }
 
 impl Profile {
+    #[must_use]
+    pub fn without_contact(self) -> Self {
+        Self {
+            company: self.company,
+            carrier_number: self.carrier_number,
+            ..Self::default()
+        }
+    }
+
     /// Each under its name.
     pub fn fields(&self) -> [(&'static str, &str); 5] {
         [

@@ -32,7 +32,7 @@ use crate::{
     voucher::VoucherExcerpt,
 };
 use bulkhead_primitives::{
-    AuctionId, DeploymentId, Digest, OperatorId, Party, SeedEpoch, Shard, Signed, Time, Window,
+    AuctionId, DeploymentId, Digest, Party, SeedEpoch, Shard, Signed, Time, Window,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -76,20 +76,20 @@ pub enum Request {
     },
     /// Answered once the operator has signed the window's head, with every auction in which the
     /// party has a bid in the agreed set, is a parameter, gets an output or is named by the public
-    /// outcome, and with these besides.
+    /// outcome. It has these besides if the rule outputs anything to all, or the party is an auditor.
     Watch {
         window: Window,
         also: Interest,
         packing: Packing,
     },
-    /// A piece of a published shard's [`Record`](crate::record::Record).
+    /// A piece of a published shard's [`Record`](crate::record::Record), for an auditor.
     Record {
         shard: Shard,
         piece: u32,
         /// Which of the piece's bytes. A slow line takes few at a time, so that a lost link loses little.
         span: Range<u32>,
     },
-    /// Some of a published shard's results.
+    /// Some of a published shard's results, all of which a `Watch` could give the party.
     Page(PieceName),
     /// How many links of this party the gateway has, counting this one.
     Links,
@@ -122,7 +122,7 @@ pub enum Request {
     EarlyOutputKeys {
         epoch: SeedEpoch,
     },
-    /// The gateway asks its control node. It keeps only a party's latest question.
+    /// For an auditor. The gateway asks its control node, and keeps only the latest question.
     Log(log::Question),
     /// For a range that `Reserve` has not brought in time. It moves a close only in the shard's rush.
     Appeal(Box<Appeal>),
@@ -160,33 +160,34 @@ pub enum Request {
     },
     /// Whether the shard's record is [lost](Reply::Lost). Otherwise it has no reply.
     IsLost(Shard),
+    /// Whether the link's key is an [auditor's](crate::ledger::Ledger::auditor).
+    IsAuditor,
 }
 
 impl Request {
-    /// Whether an [auditor] may make it.
-    pub fn is_public(&self) -> bool {
-        matches!(
-            self,
+    /// Whose links may make it.
+    pub fn access(&self) -> Access {
+        match self {
+            Self::Record { .. } | Self::Log(_) => Access::Auditors,
             Self::Hello { .. }
-                | Self::Calendar
-                | Self::Program(_)
-                | Self::Clock { .. }
-                | Self::IsLost(_)
-                | Self::Links
-                | Self::Auctions { .. }
-                | Self::Record { .. }
-                | Self::Log(_)
-        )
+            | Self::Calendar
+            | Self::Program(_)
+            | Self::Clock { .. }
+            | Self::IsLost(_)
+            | Self::IsAuditor
+            | Self::Links
+            | Self::Auctions { .. } => Access::Both,
+            _ => Access::Parties,
+        }
     }
 }
 
-/// The party as which a gateway welcomes an operator's key. Its number is beyond any that can be
-/// admitted, and it may only read what is public.
-pub fn auditor(operator: OperatorId) -> Party {
-    Party {
-        number: u32::MAX - u32::from(operator.0),
-        role: u8::MAX,
-    }
+/// A key may be both an admitted party's and an [auditor's](crate::ledger::Ledger::auditor).
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Parties,
+    Auditors,
+    Both,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -393,6 +394,7 @@ pub enum Reply {
         /// The number of the request's variant.
         request: u32,
     },
+    IsAuditor(bool),
 }
 
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.

@@ -165,6 +165,7 @@ pub(crate) fn ciphertext_for(outcome: &Outcome, party: Party) -> Option<&[u8]> {
 mod tests {
     use super::*;
     use crate::result_view::ViewCache;
+    use bulkhead_primitives::golden::sample;
 
     fn party(number: u32) -> Party {
         Party { number, role: 0 }
@@ -184,6 +185,7 @@ mod tests {
             },
             openings_bytes: 500,
             blamed: vec![party(4)],
+            withheld: Some(sample()),
         };
         let aborted = AuctionResult {
             outcome: Outcome::Abort { guilty: party(2) },

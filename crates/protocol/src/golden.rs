@@ -18,11 +18,12 @@ use crate::{
     motion::{Approval, Motion},
     party_seal::PartySeal,
     receipt::Promise,
-    record::{Carry, Record},
+    record::{Carry, Record, RecordSize},
     registry,
     resting::{HandOver, LoadRecord, RestingLoad},
     results::{AuctionResult, Head, ShardResult},
     roster::{KeyChange, RosterReply, RosterRequest, Rotation},
+    salt::ShardSalt,
     seal::{AvailabilityAck, BookPrefix, Seal, agreed_set_digest},
     sheet::{Header, Sheet},
     sighting::Sighting,
@@ -130,7 +131,7 @@ fn golden_vectors_are_unchanged() {
     let held = sample::<bulkhead_mpc_core::HeldPadKeys>();
     vectors.value("hashes of pad keys", &held.hashes(&GENESIS));
     vectors.digest("page of loads", sample::<LoadsPage>().digest());
-    let handed_over = |loads| HandOver::of(&sample::<Carry>(), &loads).digest();
+    let handed_over = |loads| HandOver::of(&sample::<Carry>(), &loads, ShardSalt::default()).digest();
     vectors.digest("carry", handed_over(LoadRecord::default()));
     vectors.digest("carry and loads", handed_over(sample()));
     vectors.encodings::<RestingLoad>("resting terms");
@@ -140,7 +141,13 @@ fn golden_vectors_are_unchanged() {
     vectors.digest("part of a pad", sample::<PadPart>().commitment(sample(), 9));
     vectors.digest("recipient's pads", voucher::leaf(sample(), &[sample()]));
 
+    let salt = ShardSalt::of(&[sample()]);
+    vectors.value("salt of a result", &salt.of_result(1));
+    vectors.value("padded size", &sample::<RecordSize>().padded(salt));
+    vectors.digest("salted digest", salt.cover(Digest::ZERO));
     let mut result = sample::<AuctionResult>();
+    vectors.digest("salted result", result.digest());
+    result.withheld = None;
     vectors.digest("run of a load", result.digest());
     result.load = None;
     result.openings_bytes = 1;

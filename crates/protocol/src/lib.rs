@@ -11,7 +11,7 @@
 //!   set. A [`party_seal`] does the same for one party's sheets, when it is revoked. A sheet with a
 //!   [`series`] replaces others of its party.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
-//! - Anyone may fetch the [`log`] and the [`record`] of it all.
+//! - Each party is shown a [`result_view`] of its own. Auditors may fetch the [`log`] and the [`record`] of it all.
 //!
 //! The [`ledger`] is what the log's entries add up to, and a [`snapshot`] saves replaying them.
 //! [`bidder`], [`admin`] and [`feed`] are the
@@ -59,6 +59,7 @@ pub mod results;
 pub mod resumption;
 pub mod roster;
 pub mod rules;
+pub mod salt;
 pub mod seal;
 pub mod series;
 pub mod shards;

@@ -1,6 +1,6 @@
-//! Questions about the log's past, which is public.
+//! Questions about the log's past.
 //!
-//! An administrator puts them to its control node. A party puts them to a gateway, which passes each
+//! An administrator puts them to its control node. An auditor puts them to a gateway, which passes each
 //! on to its control node on a link of its own: one [`Question`], and one [`Answer`].
 
 use crate::genesis::SignedGenesis;

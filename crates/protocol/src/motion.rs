@@ -185,6 +185,11 @@ pub enum Change {
         /// `None` withdraws the offer.
         program: Option<Box<Program>>,
     },
+    /// Lets a key read the log and every record, or dismisses it for good. It may be a party's.
+    Auditor {
+        key: PublicKey,
+        is_named: bool,
+    },
 }
 
 /// A rule's new version, and what changes with it.
@@ -223,6 +228,7 @@ impl Change {
             | Self::Retire { .. }
             | Self::Roster(_)
             | Self::SwitchCircuits { .. }
+            | Self::Auditor { .. }
             | Self::RaiseProtocol { .. } => false,
         }
     }
@@ -260,7 +266,7 @@ impl Change {
             | Self::Reshard { deployment, .. }
             | Self::SwitchCircuits { deployment, .. }
             | Self::MoveCircuits { deployment, .. } => Some(*deployment),
-            Self::RaiseProtocol { .. } => None,
+            Self::RaiseProtocol { .. } | Self::Auditor { .. } => None,
             Self::Succeed(succession) => Some(succession.deployment),
         }
     }

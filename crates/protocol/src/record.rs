@@ -1,4 +1,4 @@
-//! The public record of one shard of one window: what went in, what came out, and who vouches for
+//! The record of one shard of one window: what went in, what came out, and who vouches for
 //! it.
 //!
 //! The sheets are those of the shard's parties, and the results those of its auctions.
@@ -14,6 +14,7 @@ use crate::{
     load::LoadRow,
     resting::{HandOver, LoadRecord},
     results::{AuctionResult, Publication, results_tree},
+    salt::ShardSalt,
     seal::{BookPrefix, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
     shuffle::Participation,
@@ -75,13 +76,35 @@ pub struct RecordSize {
     pub results_bytes: u64,
 }
 
+/// A [`RecordSize`] under a pad, since it shows how many have bid.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaddedSize([u64; 3]);
+
+impl PaddedSize {
+    pub fn open(self, salt: ShardSalt) -> RecordSize {
+        let pad = salt.pad();
+        let [sheets, sheets_bytes, results_bytes] = std::array::from_fn(|it| self.0[it] ^ pad[it]);
+        RecordSize {
+            sheets,
+            sheets_bytes,
+            results_bytes,
+        }
+    }
+}
+
 impl RecordSize {
+    pub fn padded(self, salt: ShardSalt) -> PaddedSize {
+        let numbers = [self.sheets, self.sheets_bytes, self.results_bytes];
+        let pad = salt.pad();
+        PaddedSize(std::array::from_fn(|it| numbers[it] ^ pad[it]))
+    }
+
     /// A migration can add a few bytes to each sheet, after this was signed.
     pub fn sheets_bytes_max(&self) -> u64 {
         self.sheets_bytes + 4 * self.sheets
     }
 
-    /// A migration can add a byte to each result, and a few to the record, after this was signed.
+    /// A migration can add two bytes to each result, and a few to the record, after this was signed.
     pub fn results_bytes_max(&self) -> u64 {
         self.results_bytes + self.results_bytes / 4 + 8
     }
@@ -107,7 +130,7 @@ pub fn list_bytes_max(encoded_bytes: usize) -> usize {
         assert!(size_of::<(Party, Vec<u8>)>() <= 3 * GROWTH_MAX);
         assert!(size_of::<LoadRow>() <= 3 * GROWTH_MAX);
         // A result with its empty entry of the carry. The sum below covers the few whose numbers are short.
-        assert!(size_of::<AuctionResult>() + size_of::<Bytes>() <= 11 * GROWTH_MAX);
+        assert!(size_of::<AuctionResult>() + size_of::<Bytes>() <= 12 * GROWTH_MAX);
     }
     let grown_bytes = encoded_bytes.saturating_mul(GROWTH_MAX);
     grown_bytes.saturating_add(REPLY_LIST_BYTES_MAX)
@@ -220,11 +243,12 @@ impl Piece {
         {
             return false;
         }
+        let size = cleared.record.open(ShardSalt::of(&seals));
         let bytes_max = OPENING_BYTES_MAX as u64
             + books_bytes_max(&seals)
-            + cleared.record.sheets_bytes_max()
+            + size.sheets_bytes_max()
             + LENGTH_BYTES_MAX
-            + cleared.record.results_bytes_max();
+            + size.results_bytes_max();
         u64::from(self.of) <= bytes_max.div_ceil(PIECE_BYTES as u64)
     }
 }
@@ -255,6 +279,10 @@ impl Record {
 
     pub fn shard(&self) -> Shard {
         self.publication.cleared.shard
+    }
+
+    pub fn salt(&self) -> ShardSalt {
+        ShardSalt::of(&self.seals)
     }
 
     /// Checks every byte against the certified head, and gives the names of the agreed sheets in
@@ -299,10 +327,11 @@ impl Record {
             results_tree(&self.results).root() == cleared.results,
             Flaw::Results,
         )?;
-        let handed_over = HandOver::of(&self.carry, &self.loads);
+        let salt = self.salt();
+        let handed_over = HandOver::of(&self.carry, &self.loads, salt);
         require(handed_over.digest() == cleared.carry, Flaw::Carry)?;
         require(
-            self.participation.digest() == cleared.participation,
+            self.participation.digest(salt) == cleared.participation,
             Flaw::Participation,
         )?;
         // The id of a carried sheet does not cover its intake shard.

@@ -4,15 +4,17 @@
 //! Every request may be repeated. An answer is believed once t + 1 operators give it.
 
 use crate::account::{AccountEntry, AccountRecord, KeyBytes, Mandate, Profile};
-use bulkhead_primitives::{DeploymentId, Digest, Party};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Shard};
 use serde::{Deserialize, Serialize};
 
 /// How many parties one question to the directory may name, and how many accounts a page covers.
 pub const DIRECTORY_PAGE: usize = 512;
+/// What finding and hashing one profile counts for, against a party's allowance.
+pub const PROFILE_BYTES: usize = 2 << 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// By their recovery keys: a batch's worth at most.
+    /// By their recovery keys: a batch's worth at most. Only a registrar is shown another's account.
     Accounts(Vec<KeyBytes>),
     Registrar {
         deployment: String,
@@ -89,6 +91,19 @@ pub enum Lookup {
     /// The accounts that have changed since the directory had this [stamp](DirectoryPage::stamp), oldest change
     /// first. From 0, the pages add up to the whole directory.
     ChangedAfter(u64),
+    /// The other sides of the asker's awards in these auctions of a published shard, with their contacts.
+    Counterparties(Shard, Vec<AuctionId>),
+}
+
+/// Who looks into the directory, and so whose contacts it is shown.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Onlooker {
+    /// Its own.
+    Party(Party),
+    /// Everybody's.
+    Registrar,
+    /// Nobody's.
+    Other,
 }
 
 impl Lookup {
@@ -97,6 +112,7 @@ impl Lookup {
         match self {
             Self::Parties(parties) => parties.len().min(DIRECTORY_PAGE),
             Self::ChangedAfter(_) => DIRECTORY_PAGE,
+            Self::Counterparties(_, auctions) => auctions.len().min(DIRECTORY_PAGE),
         }
     }
 

@@ -13,6 +13,7 @@ use crate::{
     input_schema::InputSchema,
     load::{LoadId, RoundLoads, RunEnd},
     record::Carry,
+    salt::ShardSalt,
     shards::Routing,
     shuffle::Fragment,
     standing::{BidEntry, resolve},
@@ -393,23 +394,26 @@ pub struct HandOver {
     pub resting: Vec<Digest>,
     /// Of its news and its runs' ends. `None` if it records nothing of loads.
     pub ends: Option<Digest>,
+    pub salt: ShardSalt,
 }
 
 impl HandOver {
-    pub fn of(carry: &Carry, loads: &LoadRecord) -> Self {
+    pub fn of(carry: &Carry, loads: &LoadRecord, salt: ShardSalt) -> Self {
         let has_loads = *loads != LoadRecord::default();
         Self {
             carry: carry.page_digests(),
             resting: loads.resting.page_digests(),
             ends: has_loads.then(|| Digest::of("ends of loads", &(&loads.news, &loads.run_ends))),
+            salt,
         }
     }
 
     /// The [`carry`](crate::results::ShardResult::carry) of a shard result.
     pub fn digest(&self) -> Digest {
         if self.resting.is_empty() && self.ends.is_none() {
-            return Digest::of("carry", &self.carry);
+            return self.salt.cover(Digest::of("carry", &self.carry));
         }
-        Digest::of("carry and loads", self)
+        let all = (&self.carry, &self.resting, self.ends);
+        self.salt.cover(Digest::of("carry and loads", &all))
     }
 }

@@ -9,6 +9,7 @@
 
 use crate::{
     load::CarriedTerms,
+    salt::ShardSalt,
     shards::Routing,
     sheet::{Bid, CheckedSheet},
 };
@@ -122,8 +123,9 @@ impl Fragment {
 }
 
 /// For each party, those of one shard's auctions in which the agreed sets have a bid of its, rising.
+/// Those of the round's earlier stages count too, unless the window is from before format 13.
 ///
-/// It says who is sent which results. The sheets that show it are in other shards' records, so it is
+/// It says who may read which results. The sheets that show it are in other shards' records, so it is
 /// certified with the results.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Participation(pub Vec<(Party, Vec<AuctionId>)>);
@@ -134,8 +136,18 @@ impl Participation {
         own.map_or(&[], |own| &self.0[own].1)
     }
 
-    pub fn digest(&self) -> Digest {
-        Digest::of("participation", self)
+    pub fn digest(&self, salt: ShardSalt) -> Digest {
+        salt.cover(Digest::of("participation", self))
+    }
+
+    /// Adds that of the stage before.
+    #[must_use]
+    pub fn after(self, earlier: &Self) -> Self {
+        let mut builder = ParticipationBuilder(self.0.into_iter().collect());
+        for (party, auctions) in &earlier.0 {
+            builder.add(*party, auctions.iter().copied());
+        }
+        builder.finish()
     }
 }
 

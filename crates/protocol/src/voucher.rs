@@ -13,6 +13,7 @@
 use crate::{
     motion::Program,
     results::{AuctionResult, Head, ShardResult},
+    salt::ShardSalt,
 };
 use bulkhead_mpc_core::{Holders, OutputPads, PadPart};
 use bulkhead_primitives::{
@@ -34,7 +35,7 @@ pub struct Voucher {
     pub cleared: ShardResult,
     /// See [`program_digest`].
     pub program: Digest,
-    /// The Merkle root of the pages' roots. The pages have each recipient's [`leaf`], in bidder order.
+    /// The Merkle root of the pages' roots. The pages have each recipient's [`leaf`], in [their order](outputs_by_recipient).
     pub pads: Digest,
 }
 
@@ -153,7 +154,9 @@ pub struct VoucherExcerpt {
 /// The auction and the length of each private output that one party has in one shard, rising.
 pub type Outputs = Vec<(AuctionId, u64)>;
 
-pub fn outputs_by_recipient(results: &[AuctionResult]) -> BTreeMap<Party, Outputs> {
+/// In the order of a voucher's leaves. That follows from the salt, or a leaf's place would show how many
+/// parties with lower numbers have outputs.
+pub fn outputs_by_recipient(results: &[AuctionResult], salt: ShardSalt) -> Vec<(Party, Outputs)> {
     let mut outputs = BTreeMap::<Party, Outputs>::new();
     for result in results {
         let Outcome::Result { private, .. } = &result.outcome else {
@@ -163,6 +166,10 @@ pub fn outputs_by_recipient(results: &[AuctionResult]) -> BTreeMap<Party, Output
             let output = (result.auction, ciphertext.len() as u64);
             outputs.entry(*party).or_default().push(output);
         }
+    }
+    let mut outputs = Vec::from_iter(outputs);
+    if salt.is_salted() {
+        outputs.sort_by_cached_key(|(party, _)| salt.cover(Digest::of("recipient", party)));
     }
     outputs
 }
@@ -184,7 +191,7 @@ pub fn leaf(party: Party, roots: &[Digest]) -> Digest {
     Digest::of("recipient's pads", &(party, roots))
 }
 
-/// For one seed, the root of each recipient's tree, in bidder order.
+/// For one seed, the root of each recipient's tree, in the order of the leaves.
 pub type Column = Vec<Digest>;
 
 /// The whole columns of one operator's own seeds: rule T1.
@@ -204,7 +211,7 @@ impl OwnColumns {
         }
     }
 
-    /// Takes the next recipient in bidder order, with its [`trees`].
+    /// Takes the next recipient, with its [`trees`].
     pub fn add(&mut self, recipient: Party, trees: &[merkle::Tree]) {
         self.recipients.push(recipient);
         for (column, tree) in self.columns.values_mut().zip(trees) {

@@ -1,4 +1,4 @@
-//! Published windows: their results for those who watch, and their records for anyone.
+//! Published windows: their results for those who watch, and their records for auditors and peers.
 //!
 //! Watchers are told early, under our own signature alone, and get the certificate when the window
 //! is published. To everything else in the worker, results that are only announced early do not
@@ -76,8 +76,9 @@ pub struct Announcement {
 
 impl Announcement {
     pub fn of(record: Record, records: &Records) -> Self {
+        let salt = record.salt();
         let results = Results::new(record.results, record.carry, record.participation);
-        let results = Arc::new(results.with_loads(record.loads));
+        let results = Arc::new(results.with_loads_and_salt(record.loads, salt));
         Self {
             result_index: Arc::new(ResultIndex::new(
                 records,
@@ -471,10 +472,15 @@ impl Archive {
         }
     }
 
+    /// `None` unless the window's results are in memory.
+    pub(crate) fn attested(&self, window: Window) -> Option<Attested> {
+        self.state.read(|state| state.attested(window))
+    }
+
     /// Dropped unless we have the window's results and a signed head.
     pub fn send_piece(&self, account: Arc<dyn Account>, name: PieceName) {
         let window = name.shard.window;
-        match self.state.read(|state| state.attested(window)) {
+        match self.attested(window) {
             Some(attested) => attested.send_piece(&*account, name),
             None => self.ask(window, Query::Page(account, name)),
         }

@@ -7,17 +7,21 @@
 //! | job | modules |
 //! | --- | --- |
 //! | what is stored, and where | [`archive`], [`record`], [`voucher_store`], `cold`, `scrub` |
-//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `news`, `page_index` |
+//! | who may read what | `audience`, `counterparties` |
+//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `news`, `page_index`, `long_page` |
 //! | making vouchers | `vouching` |
 //! | fetching what is missing | [`state_sync`], `voucher_transfer`, [`handover`], `losses` |
 
 pub mod archive;
 pub mod askers;
+mod audience;
 mod cold;
 pub mod cold_holdings;
 pub mod cold_layout;
+mod counterparties;
 pub mod handover;
 pub mod holdings;
+mod long_page;
 mod losses;
 mod message;
 mod news;

@@ -1,8 +1,8 @@
 //! Cutting pages of results from a stored record, without reading all of it.
 //!
 //! The `record_reader` keeps one record, and anybody's question about another window drops it. So
-//! a bidder that has had a long record read leaves an index: where each result lies, and their
-//! Merkle tree. Its pages then cost only the pieces that they lie in, whatever else is asked.
+//! a bidder that has had a long record read leaves an index: where each result lies, their
+//! Merkle tree, and which the bidder may read. Its pages then cost only the pieces that they lie in, whatever else is asked.
 //! An index that must make room for others goes to the `shelf`, and not away.
 
 mod shelf;
@@ -10,20 +10,20 @@ mod shelf;
 use crate::{
     Records,
     askers::Account,
+    long_page::{LongPage, Segment},
     piece_reader,
-    results::{self, Results, piece_range},
+    results::{self, Results},
 };
 use bulkhead_host::{DiskError, Host};
-use bulkhead_primitives::{AuctionId, Instant, Outcome, Party, Window, codec, merkle};
+use bulkhead_primitives::{AuctionId, Instant, Party, Window, codec, merkle};
 use bulkhead_protocol::{
     bidder::Reply,
     page::{self, PieceName},
     record::{PIECE_BYTES, Piece, list_bytes_max},
-    result_view::{ResultView, ViewCache},
+    result_view::ViewCache,
     results::{Attestation, AuctionResult, ProvedResults},
 };
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use shelf::Shelf;
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
@@ -136,22 +136,15 @@ pub struct PageIndex {
     /// Where each result starts in the record, and then where the last one ends.
     boundaries: Vec<u64>,
     tree: merkle::Tree,
-    /// By place, those that have been asked for.
-    long_pages: BTreeMap<u32, LongPage>,
+    /// Whether any party may read any result.
+    pub is_public: bool,
+    /// Otherwise, the places of the results that concern each party that has asked. Only the whole record shows those.
+    readers: BTreeMap<Party, Vec<u32>>,
+    /// By place and party, those that have been asked for.
+    long_pages: BTreeMap<(u32, Party), LongPage>,
     record_bytes: u64,
     /// See [`Archive::rewrites`](crate::archive::Archive::rewrites).
     rewrites: u64,
-}
-
-/// A page of several pieces, which is the same for all parties. Nearly all of it is one result's
-/// outputs, which the record has in the same encoding.
-#[derive(Serialize, Deserialize)]
-struct LongPage {
-    pieces: u64,
-    before: Bytes,
-    /// In the record.
-    outputs: Range<u64>,
-    after: Bytes,
 }
 
 impl PageIndex {
@@ -177,23 +170,43 @@ impl PageIndex {
             auctions: results.auctions.iter().map(|it| it.auction).collect(),
             boundaries,
             tree: results.tree().clone(),
+            is_public: false,
+            readers: BTreeMap::new(),
             long_pages: BTreeMap::new(),
             record_bytes,
             rewrites,
         }
     }
 
+    pub fn admit(&mut self, party: Party, own_places: Vec<u32>) {
+        if !self.is_public {
+            self.readers.insert(party, own_places);
+        }
+    }
+
+    /// Whether it can tell what the party may read.
+    pub fn knows(&self, party: Party) -> bool {
+        self.is_public || self.readers.contains_key(&party)
+    }
+
+    /// Whether all of the page concerns the party, or is public.
+    pub fn is_open_to(&self, party: Party, name: &PieceName) -> bool {
+        let own = self.readers.get(&party).map_or(&[][..], Vec::as_slice);
+        let is_own = |place: &u32| own.binary_search(place).is_ok();
+        self.is_public || self.places(name).is_some_and(|it| it.iter().all(is_own))
+    }
+
     /// The most that is in memory at once for this piece.
-    pub fn longest_reading_bytes(&self, name: &PieceName) -> u64 {
+    pub fn longest_reading_bytes(&self, party: Party, name: &PieceName) -> u64 {
         let places = self.places(name).unwrap_or_default();
-        if self.known_long_page(&places, name.number).is_some() {
+        if self.known_long_page(party, &places).is_some() {
             return page::PAGE_BYTES;
         }
         let ranges = places.into_iter().map(|place| self.range_of(place));
         ranges.map(|it| it.end - it.start).max().unwrap_or(0)
     }
 
-    /// Sends the bytes that the whole record would give. The party pays for what is read, or for
+    /// Sends the bytes that the whole record would give, which the party must be allowed to read. It pays for what is read, or for
     /// what is sent if that is more.
     pub async fn send_piece(
         &mut self,
@@ -228,22 +241,20 @@ impl PageIndex {
         name: &PieceName,
     ) -> Option<Bytes> {
         let places = self.places(name)?;
-        if let Some(page) = self.known_long_page(&places, name.number) {
-            return page.piece(record, name.number).await;
+        if let Some(page) = self.known_long_page(party, &places) {
+            return self.read_piece(record, places[0], page, name.number).await;
         }
         let mut views = Vec::new();
         let mut size_bytes = 0;
-        let mut outputs_end = 0;
+        let mut last = None;
         for &place in &places {
-            let range = self.range_of(place);
-            let result = self.read_result(record, range.clone()).await?;
-            outputs_end =
-                range.end - codec::encoded_bytes(&(result.openings_bytes, &result.blamed)) as u64;
+            let result = self.read_result(record, self.range_of(place)).await?;
             size_bytes += result.view_size_bytes(party);
             if !page::is_one_page(places.len(), size_bytes) {
                 return None;
             }
             views.push(result.view(party, &ViewCache::default()));
+            last = (places.len() == 1).then_some(result);
         }
         let excerpt = ProvedResults {
             cleared: self.attestation.cleared.clone(),
@@ -252,13 +263,36 @@ impl PageIndex {
             places: places.to_vec(),
             proof: self.tree.prove(places.iter().copied()),
         };
-        let whole = codec::encode(&excerpt);
         let pieces = page::piece_count(size_bytes);
-        if pieces > 1 {
-            let page = LongPage::new(&excerpt, &whole, pieces, outputs_end);
-            self.long_pages.insert(places[0], page);
+        if pieces == 1 {
+            return (name.number == 0).then(|| codec::encode(&excerpt));
         }
-        Some(whole.slice(piece_range(whole.len(), name.number, pieces)?))
+        let page = LongPage::new(&last?, party, &excerpt, pieces);
+        drop(excerpt);
+        let piece = self.read_piece(record, places[0], &page, name.number).await;
+        self.long_pages.insert((places[0], party), page);
+        piece
+    }
+
+    async fn read_piece(
+        &self,
+        record: &mut impl Stretches,
+        place: u32,
+        page: &LongPage,
+        number: u64,
+    ) -> Option<Bytes> {
+        let result_start = self.range_of(place).start;
+        let mut piece = Vec::new();
+        for segment in page.piece(number)? {
+            match segment {
+                Segment::Own(bytes) => piece.extend_from_slice(&bytes),
+                Segment::Shared(Range { start, end }) => {
+                    let range = result_start + start as u64..result_start + end as u64;
+                    piece.extend(record.read(range).await?);
+                }
+            }
+        }
+        Some(piece.into())
     }
 
     async fn read_result(
@@ -270,10 +304,9 @@ impl PageIndex {
         codec::decode_within(&bytes, list_bytes_max(bytes.len())).ok()
     }
 
-    /// Only the result shows whether a party's first piece is of a long page or a short one.
-    fn known_long_page(&self, places: &[u32], number: u64) -> Option<&LongPage> {
+    fn known_long_page(&self, party: Party, places: &[u32]) -> Option<&LongPage> {
         match places {
-            [place] if number > 0 => self.long_pages.get(place),
+            [place] => self.long_pages.get(&(*place, party)),
             _ => None,
         }
     }
@@ -286,51 +319,6 @@ impl PageIndex {
 
     fn range_of(&self, place: u32) -> Range<u64> {
         self.boundaries[place as usize]..self.boundaries[place as usize + 1]
-    }
-}
-
-impl LongPage {
-    /// `whole` is the excerpt's encoding. Its one view shows all the private outputs.
-    fn new(excerpt: &ProvedResults, whole: &[u8], pieces: u64, outputs_end: u64) -> Self {
-        let ResultView {
-            outcome,
-            blamed,
-            openings,
-            stretch,
-            ..
-        } = &excerpt.results[0];
-        let outputs_bytes = match outcome {
-            Outcome::Result { public, private } => public.len() + codec::encoded_bytes(private),
-            Outcome::Abort { .. } => 0,
-        };
-        let after_bytes =
-            codec::encoded_bytes(&(blamed, openings, stretch, &excerpt.places, &excerpt.proof));
-        let (rest, after) = whole.split_at(whole.len() - after_bytes);
-        Self {
-            pieces,
-            before: Bytes::copy_from_slice(&rest[..rest.len() - outputs_bytes]),
-            outputs: outputs_end - outputs_bytes as u64..outputs_end,
-            after: Bytes::copy_from_slice(after),
-        }
-    }
-
-    async fn piece(&self, record: &mut impl Stretches, number: u64) -> Option<Bytes> {
-        let outputs_start = self.before.len();
-        let after_start = outputs_start + (self.outputs.end - self.outputs.start) as usize;
-        let whole_bytes = after_start + self.after.len();
-        let wanted = piece_range(whole_bytes, number, self.pieces)?;
-        let within = |part: Range<usize>| {
-            let offset = |position: usize| position.clamp(part.start, part.end) - part.start;
-            offset(wanted.start)..offset(wanted.end)
-        };
-        let Range { start, end } = within(outputs_start..after_start);
-        let in_record = self.outputs.start + start as u64..self.outputs.start + end as u64;
-        let parts = [
-            &self.before[within(0..outputs_start)],
-            &record.read(in_record).await?,
-            &self.after[within(after_start..whole_bytes)],
-        ];
-        Some(parts.concat().into())
     }
 }
 
@@ -387,9 +375,10 @@ impl Cursor<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::Digest;
+    use bulkhead_primitives::{Digest, Outcome, golden::sample};
     use bulkhead_protocol::{
         record::{Carry, RecordSize},
+        salt::ShardSalt,
         results::{Head, ShardResult, SignedHead},
         shuffle::Participation,
     };
@@ -426,6 +415,7 @@ mod tests {
             },
             openings_bytes: 200,
             blamed: vec![party(9)],
+            withheld: (auction != 12).then(sample),
         }
     }
 
@@ -453,7 +443,7 @@ mod tests {
                     sheets: 0,
                     sheets_bytes: 0,
                     results_bytes,
-                },
+                }.padded(ShardSalt::default()),
             },
             proof: merkle::Proof::default(),
         }
@@ -474,6 +464,8 @@ mod tests {
             result(6, 10, &[2 << 20, 1, 2, 3, 4, 5]),
             result(8, 600 << 10, &[]),
             result(10, 600 << 10, &[1]),
+            // From before format 13, so each party is shown some other's output.
+            result(12, 1 << 20, &[1, 2, 3, 4 << 10, 5, 6]),
         ];
         let participation = Participation(vec![(party(4), vec![0, 4])]);
         let results = Results::new(auctions, Carry(vec![vec![1; 99].into()]), participation);
@@ -482,8 +474,10 @@ mod tests {
         let record_bytes = record.len() as u64;
         let attestation = attestation(record_bytes);
         let mut index = PageIndex::new(attestation.clone(), &results, record_bytes, 0);
-        let pages: [&[AuctionId]; 9] = [
+        index.is_public = true;
+        let pages: [&[AuctionId]; 10] = [
             &[],
+            &[12],
             &[0, 2, 8],
             &[4],
             &[6],
@@ -498,6 +492,7 @@ mod tests {
                 record: record.clone(),
                 read_bytes: 0,
             };
+            let mut whole = Vec::new();
             for number in 0.. {
                 let name = PieceName {
                     shard: attestation.cleared.shard,
@@ -507,8 +502,16 @@ mod tests {
                 let expected = results.piece(&attestation, party, &name);
                 let piece = index.piece(&mut record, party, &name).now_or_never();
                 assert!(piece.unwrap() == expected, "{name:?} for {party:?}");
-                if expected.is_none() {
+                let Some(piece) = expected else {
                     break;
+                };
+                whole.extend(piece);
+            }
+            if !whole.is_empty() {
+                let views = codec::decode_within::<ProvedResults>(&whole, 64 << 20);
+                for (view, auction) in views.unwrap().results.iter().zip(*auctions) {
+                    let result = &results.auctions[*auction as usize / 2];
+                    assert_eq!(view.digest(party), Some(result.digest()));
                 }
             }
             assert!(record.read_bytes < 7 << 20, "{auctions:?}");
@@ -550,7 +553,9 @@ mod tests {
             let index_of = |round: u32| {
                 let mut attestation = attestation(record_bytes);
                 attestation.cleared.shard.window.round = round.into();
-                PageIndex::new(attestation, &results, record_bytes + u64::from(round), 0)
+                let mut index = PageIndex::new(attestation, &results, record_bytes + u64::from(round), 0);
+                index.admit(party(round), vec![1]);
+                index
             };
             let window = Window::first(0);
             let mut indexes = PageIndexes::default();
@@ -574,6 +579,9 @@ mod tests {
                 let expected = results.piece(&attestation(record_bytes), party(0), &name);
                 assert!(expected.is_some());
                 assert!(index.piece(&mut record, party(0), &name).await == expected);
+                assert!(index.is_open_to(party(0), &name) && !index.is_open_to(party(1), &name));
+                let others = PieceName { auctions: vec![0, 4], ..name };
+                assert!(!index.is_open_to(party(0), &others));
             }
             assert!(record.read_bytes < 2 * record_bytes);
 

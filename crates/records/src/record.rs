@@ -9,6 +9,7 @@ use bulkhead_protocol::{
     page,
     record::{OPENING_BYTES_MAX, PIECE_BYTES, Record, RecordSize, books_bytes_max, list_bytes_max},
     results::Publication,
+    salt::ShardSalt,
     seal::{BookPrefix, Seal},
     sheet::{SHEET_BYTES_MAX, Sheet, SheetId},
 };
@@ -98,7 +99,7 @@ impl EncodedRecord {
     ) -> Result<Record, Unreadable> {
         let mut reader = self.reader();
         let (publication, seals, struck): Opening = reader.next(OPENING_BYTES_MAX)?;
-        let size = publication.cleared.record;
+        let size = publication.cleared.record.open(ShardSalt::of(&seals));
         let results_bytes = size.results_bytes_max() as usize;
         let loads = reader.next(results_bytes)?;
         let (books, sheets): (_, u64) = reader.next(books_bytes_max(&seals) as usize)?;
@@ -318,6 +319,7 @@ mod tests {
             },
             openings_bytes: 0,
             blamed: Vec::new(),
+            withheld: None,
         };
         for (auctions, words, recipients) in
             [(18_001, 2_001, 0), (2_000_000, 0, 0), (80_000, 0, 100)]

@@ -27,6 +27,7 @@ use bulkhead_protocol::{
     page::{PAGE_BYTES, PieceName},
     receipt::{Basis, Receipt},
     record::PIECE_BYTES,
+    registry::DirectoryRequest,
     sheet::{CheckedSheet, Refusal, SheetId},
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -49,6 +50,7 @@ pub enum Query {
     Verdicts(Arc<dyn Account>, Vec<SheetId>, Room),
     MySheets(Arc<dyn Account>, Option<SheetId>),
     Voucher(Arc<dyn Account>, AuctionId),
+    Counterparties(Arc<dyn Account>, DirectoryRequest),
     /// For our own use, or for an operator that reads a carry and pays for it.
     Announcement(Option<CarryReader>, oneshot::Sender<Arc<Announcement>>),
     /// The agreed set: for our own use, or for an operator that lacks a stream and pays for it.
@@ -63,6 +65,7 @@ impl Query {
             | Query::Verdicts(account, ..)
             | Query::MySheets(account, _)
             | Query::Voucher(account, _)
+            | Query::Counterparties(account, _)
             | Query::Page(account, _) => Some(account.allowance()),
             Query::Announcement(reader, _) | Query::Sheets(reader, _) => {
                 reader.as_ref().map(|(_, allowance)| &**allowance)
@@ -76,6 +79,7 @@ impl Queued for Query {
         match self {
             Self::Watch(account, ..)
             | Self::Voucher(account, _)
+            | Self::Counterparties(account, _)
             | Self::Page(account, _)
             | Self::Verdicts(account, ..)
             | Self::MySheets(account, _) => Asker::Bidder(account.party()),
@@ -207,6 +211,10 @@ impl LoadedRecord {
                     });
                 }
             }
+            Query::Counterparties(account, request) => {
+                let results = &self.announcement.result_index.results;
+                records.tell_counterparties_in(results, &*account, &request);
+            }
             Query::Announcement(_, answer) => drop(answer.send(self.announcement.clone())),
             Query::Sheets(_, answer) => drop(answer.send(self.sheets.values().cloned().collect())),
         }
@@ -262,10 +270,17 @@ impl Reader {
             self.cached = None;
             return;
         }
+        let window = loaded.record.shard.window;
+        if let Some(index) = self.indexes.get(window, party, loaded.rewrites, host.now()) {
+            return index.admit(party, loaded.announcement.result_index.own_places(party));
+        }
         let index = move || {
             let attestation = loaded.announcement.publication.clone().into();
-            let results = &loaded.announcement.result_index.results;
-            PageIndex::new(attestation, results, record_bytes, loaded.rewrites)
+            let whole = &loaded.announcement.result_index;
+            let mut index = PageIndex::new(attestation, &whole.results, record_bytes, loaded.rewrites);
+            index.is_public = whole.is_public();
+            index.admit(party, whole.own_places(party));
+            index
         };
         let index = host.compute(index).await;
         self.indexes.insert(host, index, party).await;
@@ -300,14 +315,17 @@ impl Reader {
                 .indexes
                 .get(window, account.party(), rewrites, host.now());
             match (index, &query) {
-                (Some(index), Query::Page(_, name)) if !has_read => {
-                    if index.longest_reading_bytes(name) > SHORT_RECORD_BYTES {
+                (Some(index), Query::Page(_, name)) if !has_read && index.knows(account.party()) => {
+                    if !index.is_open_to(account.party(), name) && !records.is_auditor(account.party()) {
+                        return Ok(());
+                    }
+                    if index.longest_reading_bytes(account.party(), name) > SHORT_RECORD_BYTES {
                         self.cached = None;
                     }
                     return index.send_piece(records, &**account, name.clone()).await;
                 }
-                (Some(_), _) => {}
-                (None, _) => indexless_party = Some(account.party()),
+                (Some(index), _) if index.knows(account.party()) => {}
+                _ => indexless_party = Some(account.party()),
             }
         }
         if !has_read {

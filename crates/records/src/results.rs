@@ -1,26 +1,24 @@
 //! A shard's results, arranged for handing each bidder its own.
 
-use crate::{Records, askers::Account, watchers::Drafting};
-use bulkhead_engine::Engine;
+use crate::{Records, askers::Account, audience::Audience, long_page::{LongPage, Segment}, watchers::Drafting};
 use bulkhead_primitives::{
-    AuctionId, Committee, Digest, OperatorId, Outcome, Party, Shard, Window, codec, merkle,
+    AuctionId, Committee, Digest, OperatorId, Party, Shard, Window, codec, merkle,
 };
 use bulkhead_protocol::{
     bidder::{Interest, Part, Reply},
     extract::{Cutter, Extract},
-    input_schema::InputSchema,
     page::{self, Delivery, PieceName},
     record::Carry,
     resting::{HandOver, LoadRecord},
     result_view::ViewCache,
     results::{Attestation, AuctionResult, ProvedResults},
+    salt::ShardSalt,
     shuffle::Participation,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     sync::Arc,
 };
 
@@ -28,6 +26,8 @@ use std::{
 pub struct ResultIndex {
     pub results: Arc<Results>,
     audience: Audience,
+    /// By the latest ledger.
+    is_auditor: Box<dyn Fn(Party) -> bool + Send + Sync>,
     cutter: Cutter,
     me: OperatorId,
     committee: Committee,
@@ -40,17 +40,17 @@ pub struct ResultIndex {
 
 impl ResultIndex {
     pub fn new(records: &Records, window: Window, results: Arc<Results>) -> Self {
-        let mut audience = Audience::default();
         let rule = records.loaded_rule(window.round);
-        match rule.as_ref().and_then(|it| it.engine.as_ref().ok()) {
-            Some(engine) => audience.add_publicly_named(&results, engine),
-            // We cannot read whom an outcome names, and a party must not miss its own.
-            None => audience.is_everybody = true,
-        }
+        let engine = rule.as_ref().and_then(|it| it.engine.as_ref().ok());
         let view = records.view();
         let program = view.deployment(records.deployment).program_of(window.round);
+        let latest = records.view.clone();
+        let is_auditor = move |party| {
+            latest.read(|it| it.ledger.is_auditor(it.deployment(window.deployment), party))
+        };
         Self {
-            audience: audience.with(&results, &program.form),
+            audience: Audience::new(&results, &program.form, engine),
+            is_auditor: Box::new(is_auditor),
             cutter: Cutter::new(&results.auctions),
             results,
             me: records.me,
@@ -113,33 +113,58 @@ impl ResultIndex {
         Some((extract, cut_bytes))
     }
 
+    /// Dropped unless the party may read all of the page.
     pub fn send_piece(&self, attestation: &Attestation, account: &dyn Account, name: PieceName) {
-        if let Some(bytes) = self.results.piece(attestation, account.party(), &name) {
+        let party = account.party();
+        if self.may_read(party, &name.auctions)
+            && let Some(bytes) = self.results.piece(attestation, party, &name)
+        {
             account.tell(&Reply::Page { name, bytes });
         }
     }
 
-    /// The results that concern a party or that it has asked for, rising.
+    pub fn may_read(&self, party: Party, auctions: &[AuctionId]) -> bool {
+        if self.may_read_all(party) {
+            return true;
+        }
+        let bids = self.results.participation.of(party);
+        auctions.iter().all(|auction| {
+            let is_named = |place| self.audience.names(party, place);
+            bids.binary_search(auction).is_ok()
+                || self.results.place_of(*auction).is_some_and(is_named)
+        })
+    }
+
+    /// The places of the results that concern a party, rising.
+    pub(crate) fn own_places(&self, party: Party) -> Vec<u32> {
+        self.places(party, &Interest::NamingMe)
+    }
+
+    pub(crate) fn is_public(&self) -> bool {
+        self.audience.is_public
+    }
+
+    fn may_read_all(&self, party: Party) -> bool {
+        self.audience.is_public || (self.is_auditor)(party)
+    }
+
+    /// The results that concern a party, and those that it has asked for and may read, rising.
     fn places(&self, party: Party, also: &Interest) -> Vec<u32> {
-        let also = if self.audience.is_everybody {
-            &Interest::All
-        } else {
-            also
-        };
-        let asked: Vec<u32> = match also {
-            Interest::All => return (0..self.results.auctions.len() as u32).collect(),
-            Interest::NamingMe => Vec::new(),
-            Interest::These(these) => these
-                .iter()
-                .filter_map(|auction| self.results.place_of(*auction))
-                .collect(),
-        };
+        let mut places = Vec::new();
+        match also {
+            _ if self.audience.is_everybody => return self.results.all_places(),
+            Interest::All if self.may_read_all(party) => return self.results.all_places(),
+            Interest::These(these) if self.may_read_all(party) => {
+                places.extend(these.iter().filter_map(|it| self.results.place_of(*it)));
+            }
+            Interest::All | Interest::These(_) | Interest::NamingMe => {}
+        }
         let bids = self.results.participation.of(party).iter();
         let bids = bids.filter_map(|auction| self.results.place_of(*auction));
-        let mut indexes: Vec<u32> = bids.chain(self.audience.of(party)).chain(asked).collect();
-        indexes.sort();
-        indexes.dedup();
-        indexes
+        places.extend(bids.chain(self.audience.of(party)));
+        places.sort();
+        places.dedup();
+        places
     }
 }
 
@@ -148,64 +173,18 @@ pub struct Results {
     pub carry: Carry,
     pub participation: Participation,
     pub loads: LoadRecord,
+    pub salt: ShardSalt,
     tree: merkle::Tree,
     /// By place.
     view_caches: Vec<ViewCache>,
-    /// By place, the pages of several pieces, each of which is the same for all parties and is
-    /// encoded only once.
-    long_pages: Mutex<BTreeMap<u32, Bytes>>,
+    /// By place.
+    long_results: Mutex<BTreeMap<u32, LongResult>>,
 }
 
-/// For each party, the auctions in which it is a parameter or gets an output, and
-/// those whose public outcome names it.
-///
-/// Bids choose the recipients, who need not even be admitted. So its size follows the number of
-/// such pairs, which the capacity pays for, and never the number of parties times that of auctions.
-#[derive(Default)]
-struct Audience {
-    /// Each parameter, recipient and publicly named party, with the place of its auction. Sorted.
-    named: Vec<(Party, u32)>,
-    /// Whether any auction may concern any party.
-    is_everybody: bool,
-}
-
-impl Audience {
-    /// A winner or a guilty party need not have a bid: another's bid, a constant or persistent state
-    /// can name it. Only what every party may read is looked at, so being sent a result shows nothing.
-    fn add_publicly_named(&mut self, results: &Results, engine: &Engine) {
-        for (index, result) in (0..).zip(&results.auctions) {
-            let parties = match &result.outcome {
-                Outcome::Result { public, .. } => engine.public_parties(public).unwrap_or_default(),
-                Outcome::Abort { guilty } => [*guilty].into(),
-            };
-            self.named
-                .extend(parties.into_iter().map(|party| (party, index)));
-        }
-    }
-
-    fn with(mut self, results: &Results, form: &InputSchema) -> Self {
-        for (index, result) in (0..).zip(&results.auctions) {
-            for party in form.parties(&result.parameters) {
-                self.named.push((party, index));
-            }
-            if let Outcome::Result { private, .. } = &result.outcome {
-                let recipients = private.iter().map(|(party, _)| (*party, index));
-                self.named.extend(recipients);
-            }
-        }
-        self.named.sort_unstable();
-        self.named.shrink_to_fit();
-        self
-    }
-
-    /// Rising, and some more than once.
-    fn of(&self, party: Party) -> impl Iterator<Item = u32> {
-        let start = self.named.partition_point(|(other, _)| *other < party);
-        self.named[start..]
-            .iter()
-            .take_while(move |(other, _)| *other == party)
-            .map(|(_, index)| *index)
-    }
+/// A result that takes several pieces. It is encoded only once.
+struct LongResult {
+    encoded: Bytes,
+    pages: BTreeMap<Party, LongPage>,
 }
 
 impl Results {
@@ -229,17 +208,18 @@ impl Results {
             loads: LoadRecord::default(),
             tree: merkle::Tree::new(leaves),
             view_caches,
-            long_pages: Mutex::default(),
+            salt: ShardSalt::default(),
+            long_results: Mutex::default(),
         }
     }
 
     #[must_use]
-    pub fn with_loads(self, loads: LoadRecord) -> Self {
-        Self { loads, ..self }
+    pub fn with_loads_and_salt(self, loads: LoadRecord, salt: ShardSalt) -> Self {
+        Self { loads, salt, ..self }
     }
 
     pub fn hand_over(&self) -> HandOver {
-        HandOver::of(&self.carry, &self.loads)
+        HandOver::of(&self.carry, &self.loads, self.salt)
     }
 
     pub fn root(&self) -> Digest {
@@ -274,20 +254,31 @@ impl Results {
         if !page::is_one_page(indexes.len(), size_bytes) || name.number >= pieces {
             return None;
         }
-        let encode = || codec::encode(&self.excerpt(attestation, party, &indexes));
+        let excerpt = || self.excerpt(attestation, party, &indexes);
         if pieces == 1 {
-            return Some(encode());
+            return Some(codec::encode(&excerpt()));
         }
-        let whole = self
-            .long_pages
-            .lock()
-            .entry(indexes[0])
-            .or_insert_with(encode)
-            .clone();
-        Some(whole.slice(piece_range(whole.len(), name.number, pieces)?))
+        let result = &self.auctions[indexes[0] as usize];
+        let mut long_results = self.long_results.lock();
+        let long = long_results.entry(indexes[0]).or_insert_with(|| LongResult {
+            encoded: codec::encode(result),
+            pages: BTreeMap::new(),
+        });
+        let page = long.pages.entry(party);
+        let page = page.or_insert_with(|| LongPage::new(result, party, &excerpt(), pieces));
+        let bytes_of = |segment| match segment {
+            Segment::Own(bytes) => bytes,
+            Segment::Shared(range) => long.encoded.slice(range),
+        };
+        let parts = Vec::from_iter(page.piece(name.number)?.into_iter().map(bytes_of));
+        Some(parts.concat().into())
     }
 
-    fn place_of(&self, auction: AuctionId) -> Option<u32> {
+    fn all_places(&self) -> Vec<u32> {
+        (0..self.auctions.len() as u32).collect()
+    }
+
+    pub(crate) fn place_of(&self, auction: AuctionId) -> Option<u32> {
         let index = self
             .auctions
             .binary_search_by_key(&auction, |result| result.auction)
@@ -320,17 +311,11 @@ pub fn places_in_page(
     name.auctions.iter().copied().map(place_of).collect()
 }
 
-/// Where a piece lies in its encoded page. `None` if there is no such piece.
-pub fn piece_range(page_bytes: usize, number: u64, pieces: u64) -> Option<Range<usize>> {
-    let boundary = |number: u64| (page_bytes as u64 * number / pieces) as usize;
-    (number < pieces).then(|| boundary(number)..boundary(number + 1))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_primitives::Window;
-    use bulkhead_protocol::{extract::ExtractedResult, shuffle::ParticipationBuilder};
+    use bulkhead_primitives::Outcome;
+    use bulkhead_protocol::{extract::ExtractedResult, input_schema::InputSchema, shuffle::ParticipationBuilder};
 
     impl ResultIndex {
         /// Operator 0's, in a deployment of one shard.
@@ -345,6 +330,7 @@ mod tests {
                 },
                 openings_bytes: 0,
                 blamed: Vec::new(),
+ withheld: None,
             };
             Self::of(vec![result], Participation::default())
         }
@@ -354,7 +340,8 @@ mod tests {
             Self {
                 cutter: Cutter::new(&results.auctions),
                 results: Arc::new(results),
-                audience: Audience::default(),
+                audience: Audience { is_public: true, ..Audience::default() },
+                is_auditor: Box::new(|_| false),
                 me: OperatorId(0),
                 committee: Committee::Seven,
                 shards: 1,
@@ -380,6 +367,7 @@ mod tests {
             },
             openings_bytes: 0,
             blamed: Vec::new(),
+ withheld: None,
         };
         let mut bids = ParticipationBuilder::default();
         bids.add(party(0), (0..300_000).map(|bid| bid % AUCTIONS));
@@ -421,6 +409,7 @@ mod tests {
                 },
                 openings_bytes: 0,
                 blamed: Vec::new(),
+ withheld: None,
             }
         };
         let mut auctions: Vec<_> = (0..AUCTIONS).map(|auction| result(auction, 0)).collect();
@@ -436,7 +425,7 @@ mod tests {
             inputs: Vec::new(),
         };
 
-        let index = || drop(Audience::default().with(&results, &schema));
+        let index = || drop(Audience::new(&results, &schema, None));
         let bytes_each = allocation_counter::measure(index).bytes_max / u64::from(RECIPIENTS);
         assert!(bytes_each <= 32, "a recipient takes {bytes_each} bytes");
     }

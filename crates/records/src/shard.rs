@@ -134,6 +134,11 @@ impl Records {
         self.view.read(Arc::clone)
     }
 
+    pub(crate) fn is_auditor(&self, party: Party) -> bool {
+        let view = self.view();
+        view.ledger.is_auditor(view.deployment(self.deployment), party)
+    }
+
     pub(crate) fn spool(&self) -> Spool {
         self.host.spool(&self.spools)
     }

@@ -221,7 +221,7 @@ impl Records {
         self.vouchers.complete().await;
     }
 
-    /// `None` if there is no voucher yet, or no such auction.
+    /// `None` if there is no voucher yet, or no such auction that the party may read.
     pub async fn voucher_excerpt(
         &self,
         announcement: Arc<Announcement>,
@@ -229,16 +229,16 @@ impl Records {
         auction: AuctionId,
     ) -> Result<Option<VoucherExcerpt>, DiskError> {
         let window = announcement.publication.cleared.shard.window;
-        if !self.vouchers.has(window) {
+        if !self.vouchers.has(window) || !announcement.result_index.may_read(party, &[auction]) {
             return Ok(None);
         }
         let head = announcement.publication.head.clone();
         let look_up = move || {
-            let results = &announcement.result_index.results.auctions;
-            let result = results.iter().find(|result| result.auction == auction)?;
-            let mut outputs = voucher::outputs_by_recipient(results);
-            let index = outputs.keys().position(|recipient| *recipient == party);
-            let own = outputs.remove(&party).unwrap_or_default();
+            let results = &announcement.result_index.results;
+            let result = &results.auctions[results.place_of(auction)? as usize];
+            let mut outputs = voucher::outputs_by_recipient(&results.auctions, results.salt);
+            let index = outputs.iter().position(|(recipient, _)| *recipient == party);
+            let own = index.map(|it| outputs.swap_remove(it).1).unwrap_or_default();
             Some((result.view_size_bytes(party), own, index))
         };
         let host = &self.host;

@@ -408,7 +408,8 @@ fn own_columns(
     keys_of: impl Fn(Party) -> HeldOutputKeys,
 ) -> OwnColumns {
     let window = announcement.publication.cleared.shard.window;
-    let outputs = voucher::outputs_by_recipient(&announcement.result_index.results.auctions);
+    let results = &announcement.result_index.results;
+    let outputs = voucher::outputs_by_recipient(&results.auctions, results.salt);
     let mut own = OwnColumns::new(seeds.committee(), seeds.operator());
     for (party, outputs) in &outputs {
         let pads = keys_of(*party).output_pads();

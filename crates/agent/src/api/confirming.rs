@@ -32,8 +32,8 @@ struct OfferedAuction {
     auction: u32,
     #[schema(value_type = HashMap<String, Value>)]
     parameters: Value,
-    /// To whom. If that is another party, this one can stand by.
-    offered: String,
+    /// To whom. Null if the rule tells that only to the two sides. Unless it is this party, it can stand by.
+    offered: Option<String>,
     /// This party's bids in it, but for the answer.
     bids: Vec<Bid>,
     /// Null if there is none yet. Its value is true to confirm or stand by.
@@ -88,12 +88,12 @@ async fn offered(
     let mut all = Vec::new();
     for result in results.auctions {
         let bids = held.remove(&result.auction).unwrap_or_default();
-        if let Some(offered) = result.named_as(OFFERED)
-            && (offered == bidder.description.party || !bids.is_empty())
-        {
+        let offered = result.named_as(OFFERED);
+        let is_ours = offered == Some(&bidder.description.party);
+        if rule.may_be_offered(&result) && (is_ours || !bids.is_empty()) {
             all.push(OfferedAuction {
                 auction: result.auction,
-                offered: offered.into(),
+                offered: offered.map(String::from),
                 parameters: result.parameters,
                 bids,
                 answer: answers.remove(&result.auction),

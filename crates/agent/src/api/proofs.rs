@@ -109,6 +109,7 @@ pub async fn download(
         Err(
             error @ (Error::Unknown
             | Error::NoSuchAuction(_)
+            | Error::NotConcerned(_)
             | Error::NoSavedBid(_)
             | Error::NoSavedLoad(_)
             | Error::NoReceipts(_)

@@ -3,7 +3,7 @@
 //! What it releases is worked out here from its source, by this bidder's own compiler, and is
 //! nobody's claim.
 
-use super::{confirming::Confirming, digits, schemas::documented};
+use super::{confirming::Confirming, digits, schemas::documented, standing::terms::may_count_wins};
 use anyhow::Result;
 use bulkhead_compiler::{Split, explain::ReleaseKind};
 use bulkhead_engine::Engine;
@@ -86,6 +86,8 @@ pub struct Output {
     description: Option<String>,
     stage: u8,
     pub public: bool,
+    /// Whether it is no secret from the operators, so that a standing bid's `won_by` may name it.
+    may_count_wins: bool,
     /// Its JSON Schema.
     pub schema: Value,
 }
@@ -173,6 +175,7 @@ impl Description {
             description: notes.text.clone(),
             stage: output.stage,
             public: output.is_public(),
+            may_count_wins: may_count_wins(interface, output),
             schema: documented(schema(interface, &output.shape), notes),
         };
         let mut assumptions = vec![UNEXPLAINED.into()];

@@ -1,7 +1,7 @@
 //! Which results are awards. The agent knows no rule, so it goes by the outputs' types, and by the name `winner`.
 
 use super::{
-    confirming::{Confirming, WINNER, public_party},
+    confirming::{Confirming, WINNER, known_party},
     program::Description,
     results::AuctionResult,
 };
@@ -15,24 +15,19 @@ use serde_json::Value;
 /// - a private output of the party is something;
 /// - the auction is the party's own, and a public output is something.
 ///
-/// Outputs of a stage before that of a public `winner` do not count. If winners confirm, only `winner` does.
+/// Outputs of a stage before that of a [known](known_party) `winner` do not count. If winners confirm, only `winner` does.
 /// If `winner` is none in the party's own auction, only the first case holds: a serial number is no award.
 pub fn is_award(interface: &Interface, party: &str, result: &AuctionResult) -> bool {
     let is_own = result.is_of(interface, party);
-    let final_stage = public_party(interface, WINNER).map_or(0, |it| it.stage);
+    let final_stage = known_party(interface, WINNER).map_or(0, |it| it.stage);
     let must_confirm = Confirming::of(interface).is_some();
-    let winner = result.public.as_ref().and_then(|all| all.get(WINNER));
+    let winner = known_party(interface, WINNER).and(result.output(WINNER));
     let is_unsold = winner.is_some_and(Value::is_null);
     for output in &interface.outputs {
         if output.stage < final_stage || (must_confirm && output.name != WINNER) {
             continue;
         }
-        let outputs = if output.is_public() {
-            &result.public
-        } else {
-            &result.private
-        };
-        let Some(value) = outputs.as_ref().and_then(|all| all.get(&output.name)) else {
+        let Some(value) = result.output(&output.name) else {
             continue;
         };
         let is_for_party = if is_own {
@@ -70,12 +65,7 @@ pub fn is_award_under(interface: &Interface, rule: &Description, result: &Auctio
     let party = &rule.party;
     let is_of_others = result.load.is_some() && !result.is_of(interface, party);
     match chained_output(interface).filter(|_| is_of_others && is_chained(interface, rule)) {
-        Some(winner) => {
-            let outputs = [&result.public, &result.private].into_iter().flatten();
-            outputs
-                .filter_map(|it| it.get(&winner.name))
-                .any(|it| it == party)
-        }
+        Some(winner) => result.named_as(&winner.name) == Some(party),
         None => is_award(interface, party, result),
     }
 }

@@ -22,7 +22,7 @@ pub struct Results {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub closed_ms: Option<u64>,
     proof: Proof,
-    /// Those in which this party bid, is a parameter, gets an output or is named by a public output or an abort, in this stage or an earlier one; or all, with `--all`.
+    /// Those in which this party bid, is a parameter, gets an output or is named by a public output or an abort, in this stage or an earlier one; or with `--all`, all that the rule lets it read.
     pub auctions: Vec<AuctionResult>,
 }
 
@@ -140,7 +140,7 @@ impl AuctionResult {
     }
 }
 
-/// Who a party is. It wrote this itself, so show it only as text. A field may be empty.
+/// Who a party is. It wrote this itself, so show it only as text. A field may be empty. Contact, phone and email are shown only for this party itself, and for the other side of its award.
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Profile {
     /// The registrar has accepted this.

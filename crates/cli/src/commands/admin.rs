@@ -1,3 +1,4 @@
+mod auditors;
 mod defaults;
 mod earlier_admission;
 mod limits;
@@ -99,6 +100,11 @@ enum Action {
     ///
     /// The quotas are those that `admit` would give if the whole budget came at once.
     Registrar(registrar::Options),
+    /// List the auditors, or name or dismiss one
+    ///
+    /// An auditor reads the log and the records of every deployment: who has bid where, who has won,
+    /// and every account. It reads no bid or private output. Each operator's key is an auditor's anyway.
+    Auditor(auditors::Options),
     /// List the motions that some operators have approved, or show one in full
     Pending {
         /// The motion to show
@@ -344,6 +350,7 @@ impl AdminSession {
                 self.warn_of_overrun(&deployment).await?;
                 Ok(done)
             }
+            Action::Auditor(options) => self.auditor(options).await,
             Action::Registrar(options) => self.registrar(options).await,
             Action::Pending { id: None } => self.list_proposals().await,
             Action::Pending { id: Some(id) } => self.show_proposal(id).await,

@@ -1,18 +1,24 @@
 //! The profiles of the parties that results name.
 //!
-//! The operators see each lookup. So which lookups are made follows from the public record alone: in which
-//! auctions this party is named or has a ciphertext, whom their parameters and public outputs name, and the
-//! types of the private outputs. If those can name anybody, the whole directory is read, whatever they hold.
+//! The operators see each lookup. So which lookups are made follows from what they know anyway: in which
+//! auctions this party is named, which private outputs it gets, and whom the parameters and the outputs in
+//! their plaintext name. If another of its outputs can name anybody, the whole directory is read, whatever
+//! that holds.
+//!
+//! The directory has no contacts. Those of the other side of an award come from the shard that has cleared it.
 
 use crate::{Client, Ending, Error, Opened, Published};
 use bulkhead_language::{interface::Shape, scalar::Scalar};
-use bulkhead_primitives::{AuctionId, Party};
+use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
     account::Profile,
     registry::{DIRECTORY_PAGE, Lookup},
 };
-use serde_json::{Map, Value};
+use futures::{StreamExt, stream};
+use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
+
+const LOOKUPS_AT_ONCE: usize = 16;
 
 /// By party. One that was admitted by a bare key has none.
 pub type Profiles = BTreeMap<Party, Profile>;
@@ -24,8 +30,24 @@ pub(crate) struct DirectoryCopy {
     profiles: Profiles,
 }
 
+/// Whom one result names.
+#[derive(Default)]
+struct Named {
+    /// In its parameters, and in the outputs that the operators have in plaintext.
+    known: BTreeSet<Party>,
+    /// In this party's other outputs. `None` if none of those could name anybody.
+    secret: Option<BTreeSet<Party>>,
+    has_output: bool,
+}
+
+impl Named {
+    fn all(&self) -> impl Iterator<Item = &Party> {
+        self.known.iter().chain(self.secret.iter().flatten())
+    }
+}
+
 impl Client {
-    /// The operators see these parties, so the choice must not depend on any secret.
+    /// Only this party's own has a contact. The operators see these parties, so the choice must not depend on any secret.
     pub async fn profiles(&self, parties: &BTreeSet<Party>) -> Profiles {
         let mut profiles = Profiles::new();
         for some in Vec::from_iter(parties.iter().copied()).chunks(DIRECTORY_PAGE) {
@@ -35,68 +57,94 @@ impl Client {
     }
 
     /// For each auction that names this party in public or gives it a private output, the profiles of all whom it
-    /// names. The operators learn nothing from that.
+    /// names. Only its own, and those of the other sides of its awards, have contacts. The operators learn nothing.
     pub async fn counterparties(
         &self,
         published: &Published,
     ) -> Result<BTreeMap<AuctionId, Profiles>, Error> {
-        let client = self.under(published.head.statement.window.round).await?;
+        let window = published.head.statement.window;
+        let client = self.under(window.round).await?;
+        let interface = client.engine().interface();
+        let is_known = |index| client.engine().is_known_to_operators(index);
+        let are_known = Vec::from_iter((0..interface.outputs.len()).map(is_known));
+        let award = interface.award_output().map(|it| &interface.outputs[it]);
+        let tells_winners = award.is_some_and(|it| it.is_party() && it.stage == window.stage);
         let mut named = BTreeMap::new();
-        let mut in_public = BTreeSet::new();
-        let mut has_private = false;
         for result in &published.results {
-            let (public, private) = client.parties_in(result)?;
-            if private.is_none() && !public.contains(&self.party()) {
-                continue;
-            }
-            has_private |= private.is_some();
-            in_public.extend(&public);
-            named.insert(result.auction, &public | &private.unwrap_or_default());
+            named.extend(client.parties_in(result, &are_known)?.map(|it| (result.auction, it)));
         }
-        let mut outputs = client.engine().interface().outputs.iter();
-        let may_name_in_secret = outputs.any(|it| it.is_private() && can_name_a_party(&it.shape));
-        let select = |known: &Profiles| {
-            let find = |party: &Party| Some((*party, known.get(party)?.clone()));
-            let auctions = named.iter();
-            let found =
-                auctions.map(|(auction, all)| (*auction, all.iter().filter_map(find).collect()));
-            found.collect()
-        };
-        // To ask for a party that only a private output names would tell the operators that output.
-        if has_private && may_name_in_secret {
-            let mut copy = self.0.directory_copy.lock().await;
-            loop {
-                let page = self.directory(Lookup::ChangedAfter(copy.stamp)).await;
-                copy.profiles.extend(page.profiles);
-                copy.stamp = page.stamp;
-                if !page.is_full {
-                    return Ok(select(&copy.profiles));
-                }
-            }
+        let mut awards = Vec::new();
+        for (auction, it) in named.iter().filter(|_| tells_winners) {
+            awards.extend((it.has_output || it.known.len() > 1).then_some(*auction));
         }
-        Ok(select(&self.profiles(&in_public).await))
+        let (mut profiles, contacts) =
+            futures::join!(self.profiles_of(&named), self.contacts(window, &awards));
+        profiles.extend(contacts);
+        let find = |party: &Party| Some((*party, profiles.get(party)?.clone()));
+        let select = |it: &Named| it.all().filter_map(find).collect();
+        Ok(named.iter().map(|(auction, it)| (*auction, select(it))).collect())
     }
 
-    /// Those whom a result names in public, and those in our private outputs if we have any.
-    fn parties_in(
-        &self,
-        result: &Opened,
-    ) -> Result<(BTreeSet<Party>, Option<BTreeSet<Party>>), Error> {
+    async fn profiles_of(&self, named: &BTreeMap<AuctionId, Named>) -> Profiles {
+        // To ask for a party that only a secret output names would tell the operators that output.
+        if named.values().all(|it| it.secret.is_none()) {
+            let known = named.values().flat_map(|it| &it.known);
+            return self.profiles(&known.copied().collect()).await;
+        }
+        let mut copy = self.0.directory_copy.lock().await;
+        loop {
+            let page = self.directory(Lookup::ChangedAfter(copy.stamp)).await;
+            copy.profiles.extend(page.profiles);
+            copy.stamp = page.stamp;
+            if !page.is_full {
+                let find = |party: &Party| Some((*party, copy.profiles.get(party)?.clone()));
+                return named.values().flat_map(Named::all).filter_map(find).collect();
+            }
+        }
+    }
+
+    /// The other sides of those of these auctions that are this party's awards.
+    async fn contacts(&self, window: Window, auctions: &[AuctionId]) -> Profiles {
+        let sharding = self.sharding(window.round).await;
+        let mut lookups = Vec::new();
+        for shard in sharding.shards_of(window) {
+            let mut own = auctions.to_vec();
+            // With groups we cannot tell which shard has cleared an auction, so all are asked.
+            own.retain(|it| sharding.clearing_shard(*it).is_none_or(|it| it.index() == shard.index));
+            lookups.extend(own.chunks(DIRECTORY_PAGE).map(|it| Lookup::Counterparties(shard, it.into())));
+        }
+        let pages = stream::iter(lookups).map(|lookup| self.directory(lookup));
+        let pages: Vec<_> = pages.buffered(LOOKUPS_AT_ONCE).collect().await;
+        pages.into_iter().flat_map(|page| page.profiles).collect()
+    }
+
+    /// `None` if the result neither names this party in public nor gives it an output. `are_known` says of each
+    /// output whether the operators have its value.
+    fn parties_in(&self, result: &Opened, are_known: &[bool]) -> Result<Option<Named>, Error> {
         let interface = self.engine().interface();
-        let in_outputs = |values: &Map<String, Value>| {
-            let outputs = interface.outputs.iter();
-            let given = outputs.filter_map(|it| Some((&it.shape, values.get(&it.name)?)));
-            let names = given.flat_map(|(shape, value)| parties_named(shape, value));
-            BTreeSet::from_iter(names.filter_map(|name| interface.party_named(name)))
+        let mut named = Named {
+            known: self.parties_in_parameters(&result.parameters),
+            ..Named::default()
         };
-        let in_parameters = self.parties_in_parameters(&result.parameters);
-        let Ending::Result { public, private } = &result.ending else {
-            return Ok((in_parameters, None));
-        };
-        let public = self.engine().public(public);
-        let public = public.map_err(|error| Error::Program(error.to_string()))?;
-        let in_public = &in_parameters | &in_outputs(&public);
-        Ok((in_public, private.as_ref().map(in_outputs)))
+        if let Ending::Result { public, private } = &result.ending {
+            let values = self.engine().public(public);
+            let mut values = values.map_err(|error| Error::Program(error.to_string()))?;
+            values.extend(private.clone().unwrap_or_default());
+            named.has_output = private.is_some();
+            for (output, is_known) in interface.outputs.iter().zip(are_known) {
+                let value = values.get(&output.name);
+                let Some(value) = value.filter(|_| can_name_a_party(&output.shape)) else {
+                    continue;
+                };
+                let names = parties_named(&output.shape, value).into_iter();
+                let parties = match is_known {
+                    true => &mut named.known,
+                    false => named.secret.get_or_insert_default(),
+                };
+                parties.extend(names.filter_map(|name| interface.party_named(name)));
+            }
+        }
+        Ok((named.has_output || named.known.contains(&self.party())).then_some(named))
     }
 
     /// Those whom an auction's parameters name.

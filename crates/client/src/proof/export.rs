@@ -1,7 +1,7 @@
 //! Gathering what goes into a [`Proof`], from the party's own disk and from any one operator.
 
 use super::{Claim, Proof, VouchedResult, saved_by};
-use crate::{Client, Error, Fate, Focus, bidding::JournalRecord};
+use crate::{Client, Ending, Error, Fate, Focus, bidding::JournalRecord};
 use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_mpc_core::output_keys::OwnOutputKeys;
 use bulkhead_primitives::{AuctionId, OperatorId, Shard, Window, codec};
@@ -37,18 +37,23 @@ impl Client {
         if auction >= published.head.statement.auctions {
             return Err(Error::NoSuchAuction(auction));
         }
+        let own = published.results.iter().find(|it| it.auction == auction);
+        if own.is_none() && !self.is_public(window.round).await? {
+            return Err(Error::NotConcerned(auction));
+        }
+        let has_output = own.is_some_and(|it| matches!(it.ending, Ending::Result { private: Some(_), .. }));
         let (epoch, _) = self.listing(window.round, &[]).await;
         let keys = self.keys_to_outputs(window, epoch).await;
         let keys = keys.ok_or(Error::Expired(window))?;
         let (result, disclosure) = self
-            .download_result(window, auction, || Purpose::Award(keys.clone()))
+            .download_result(window, auction, || Purpose::Award { keys: keys.clone(), has_output })
             .await;
         let claim = Claim::Award { result, disclosure };
         Ok(self.proof_of(window.round, claim).await)
     }
 
     /// Proves that this party's bids in one auction were saved. The receipts are on its own disk.
-    /// If the round's first stage is over, it waits a little for the result, which shows what was
+    /// If the party may read a result of the auction by now, it waits a little for the result, which shows what was
     /// auctioned.
     pub async fn prove_bids(&self, round: u64, auction: AuctionId) -> Result<Proof, Error> {
         let records = self.0.journal.reread(round).await.ok_or(Error::Stopped)?;
@@ -78,12 +83,13 @@ impl Client {
             return Err(Error::NoSavedBid(auction));
         }
 
-        let first_stage = Window {
-            deployment: self.welcome().deployment,
-            round,
-            stage: 0,
-        };
+        let own = sheets.iter().map(|(sheet, _)| sheet).chain(&carried);
+        let first_own = own.map(|sheet| sheet.header.shard.window).min();
         let fetch = async {
+            let mut first_stage = first_own?;
+            if self.is_public(round).await.ok()? {
+                first_stage.stage = 0;
+            }
             if first_stage >= self.calendar().await.open {
                 return None;
             }
@@ -115,6 +121,11 @@ impl Client {
             result,
         };
         Ok(self.proof_of(round, claim).await)
+    }
+
+    /// Whether any party may read any of the round's results.
+    async fn is_public(&self, round: u64) -> Result<bool, Error> {
+        Ok(self.under(round).await?.engine().interface().outputs_to_all())
     }
 
     /// With groups we cannot tell which shard has cleared the auction, so all are asked.
@@ -216,7 +227,11 @@ impl Client {
 
 #[derive(Clone)]
 enum Purpose {
-    Award(Arc<OwnOutputKeys>),
+    Award {
+        keys: Arc<OwnOutputKeys>,
+        /// Whether the party's results have a private output in this auction.
+        has_output: bool,
+    },
     Parameters,
 }
 
@@ -293,9 +308,13 @@ impl Fetch for ResultDownload<'_> {
             if view.auction != auction || result.proved.cleared.shard != shard {
                 return None;
             }
-            let Purpose::Award(keys) = purpose else {
+            let Purpose::Award { keys, has_output } = purpose else {
                 return Some((result, None));
             };
+            // A view that lacks the party's output verifies too.
+            if has_output && view.may_omit_own_output() {
+                return None;
+            }
             let keys = Arc::unwrap_or_clone(keys).in_branch(result.head.statement.branch);
             let disclosure = Disclosure::new(&keys.output_pads(), &excerpt, auction);
             let private = result.disclose(&subject, disclosure.as_ref()).ok()?;

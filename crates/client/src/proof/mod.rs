@@ -32,6 +32,9 @@ pub const FILE_FORMAT: &str = "bulkhead proof 2";
 const LIMITS_OF_BIDS: &str = "It does not show the values, or that no later version replaced \
     or withdrew them, or that they counted in a result. The keys of three operators could forge it.";
 
+/// A party could otherwise pass off an award as none.
+const LIMITS_WITHOUT_OUTPUT: &str = "It does not show whether the party had a private output.";
+
 /// Evidence about one party in one auction, or one of its loads. Nothing in it is believed until it is verified.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proof {
@@ -50,7 +53,7 @@ pub enum Claim {
     Award {
         /// The result, in which private outputs are ciphertexts.
         result: Box<VouchedResult>,
-        /// `None` if the party has no private output in it.
+        /// `None` if it shows no private output.
         disclosure: Option<Disclosure>,
     },
     /// Bids in one auction were saved. Their values stay encrypted.
@@ -74,7 +77,7 @@ pub enum Claim {
 /// One auction's result, under the two certificates that cover it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct VouchedResult {
-    /// Gives the result its place in the public record.
+    /// Gives the result its place in the record.
     pub head: Certificate<Head>,
     /// Ties it to a rule, and its private outputs to their pads.
     pub voucher: Certificate<Voucher>,
@@ -237,7 +240,11 @@ impl Proof {
                 proves["public"] = engine.public(public).map_err(unreadable)?.into();
             }
         }
-        proves["private"] = Json::Null;
+        if view.may_omit_own_output() {
+            proves["limits"] = LIMITS_WITHOUT_OUTPUT.into();
+        } else {
+            proves["private"] = Json::Null;
+        }
         if let Some(bytes) = private {
             let participant = Participant {
                 window,

@@ -57,8 +57,7 @@ fn sentences(interface: &Interface, posting: &Posting) -> Vec<String> {
             "A load runs until `{}` names somebody, or it is cancelled or expires.",
             output.name
         ),
-        Some(_) => "A load runs until it is `awarded`, is cancelled or expires. No party is sent that output. \
-                    Operators see it, and any one could leak it unnoticed."
+        Some(_) => "A load runs until it is `awarded`, is cancelled or expires. No party is sent that output."
             .to_owned(),
         None => "No output says whether a load is awarded, so each load runs once. \
                  To let unsold loads run again, output `awarded` to `operators`."

@@ -52,8 +52,9 @@ fn principal(
     half: Half,
 ) -> Option<Formula> {
     Some(match (who, half) {
-        (Principal::All, Half::Read) | (Principal::Nobody, Half::Trust) => Formula::anyone(),
-        (Principal::Nobody, Half::Read) | (Principal::All, Half::Trust) => Formula::no_one(),
+        // One cheating operator can tell everyone, so what it reads is no secret.
+        (Principal::All | Principal::EachOperator, Half::Read) | (Principal::Nobody, Half::Trust) => Formula::anyone(),
+        (Principal::Nobody, Half::Read) | (Principal::All | Principal::EachOperator, Half::Trust) => Formula::no_one(),
         (Principal::Operators(count), Half::Read) => Formula::operators(*count),
         // It takes a member of every group of so many to deceive them all.
         (Principal::Operators(count), Half::Trust) => {

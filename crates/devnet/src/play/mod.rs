@@ -25,8 +25,8 @@ use bulkhead_client::{Admin, Event, Published};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, DeploymentId, Party, Time, Window};
-use bulkhead_protocol::{
+use bulkhead_primitives::{PublicKey, AuctionId, DeploymentId, Party, Time, Window};
+use bulkhead_protocol::{motion::Change, 
     admin::Request,
     circuits::Cost,
     genesis::Cluster,
@@ -134,6 +134,7 @@ pub struct Played {
     pub deployment: DeploymentId,
     /// The sheets that were saved in other processes, of which the listener has not heard.
     pub saved_elsewhere: Vec<SheetId>,
+    first_key: PublicKey,
     crowd: Arc<Crowd>,
     play: Arc<Play>,
 }
@@ -158,6 +159,11 @@ pub async fn play(
         .await?;
     play.step("admitting the bidders", play.admit(deployment, &keys))
         .await?;
+    let first_key = keys[0].1.public().clone();
+    // An auction may concern nobody, and the first party must hear of each.
+    if !play.interface().outputs_to_all() {
+        play.name_auditor(&first_key).await?;
+    }
     let mut players = Players::default();
     if let Some(hiring) = &play.players {
         players = hiring.hire(&play, &*script, deployment, keys.split_off(1))?;
@@ -200,6 +206,7 @@ pub async fn play(
     Ok(Played {
         deployment,
         saved_elsewhere: players.finish().await?,
+        first_key,
         crowd,
         play,
     })
@@ -257,6 +264,13 @@ impl Played {
             .await
     }
 
+    /// For a cluster that goes on running, once the [record](Self::record) is fetched.
+    pub async fn dismiss_auditor(&self) -> Result<()> {
+        let key = self.first_key.clone();
+        let dismissal = async { Ok(self.play.admin.change(Change::Auditor { key, is_named: false }).await?) };
+        self.play.step("dismissing the auditor", dismissal).await
+    }
+
     /// What all the rounds took to compute, by the operators' own word. For each shard it is that
     /// of the worker that has computed most, since one that restarted or adopted a record has seen
     /// less.
@@ -281,7 +295,9 @@ impl Played {
         total
     }
 
+    /// The first party fetches it, as an auditor.
     pub async fn record(&self) -> Result<bulkhead_audit::PublicRecord> {
+        self.play.name_auditor(&self.first_key).await?;
         let fetching = bulkhead_audit::fetch(&self.play.host, &self.play.admin, self.crowd.first());
         self.play.step("fetching the public record", fetching).await
     }

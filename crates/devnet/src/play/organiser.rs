@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use bulkhead_client::Client;
 use bulkhead_deployment::{first_circuits, this_release};
 use bulkhead_language::interface::SLOTS_MAX;
-use bulkhead_primitives::{DeploymentId, Party, SecretKey, Window};
+use bulkhead_primitives::{DeploymentId, Party, PublicKey, SecretKey, Window};
 use bulkhead_protocol::{
     admin::{BIDDERS_IN_A_MOTION, Status, WorkerStatus},
     limits::{Capacity, Quota},
@@ -86,6 +86,11 @@ impl Play {
                 .await?;
         }
         Ok(())
+    }
+
+    pub(super) async fn name_auditor(&self, key: &PublicKey) -> Result<()> {
+        let naming = async { Ok(self.admin.name_auditor(key).await?) };
+        self.step("naming an auditor", naming).await
     }
 
     /// Lists every round before the first opens, so that none can close unlisted while the log is

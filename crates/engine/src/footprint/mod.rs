@@ -23,7 +23,7 @@ const WIRE_BYTES: u64 = 400;
 /// So many wires fit beside the waiting gates, in what a worker sets aside for any batch.
 const UNCOUNTED_WIRES_MAX: u64 = 1 << 15;
 /// What each recipient of a private output takes beyond its bytes: its entry in the result (32), a
-/// node of the result's Merkle tree (32), its entry in a worker's index (12), and some padding.
+/// node of the result's Merkle tree and its place there (36), and its entry in a worker's index (12).
 pub const RECIPIENT_BYTES: u64 = 80;
 /// Rows are numbered in 32 bits.
 pub const BIDS_MAX: u64 = 1 << 31;

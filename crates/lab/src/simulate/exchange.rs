@@ -273,6 +273,10 @@ impl Exchange {
         });
         let changes = listings.chain([admission]);
         futures::future::try_join_all(changes.map(|change| admin.change(change))).await?;
+        // The checks read every result and the record with the first party's key.
+        if let Some(key) = self.keys.values().next() {
+            admin.name_auditor(key.public()).await?;
+        }
         Ok(())
     }
 

@@ -44,6 +44,8 @@ pub enum Principal {
     Either(Vec<Principal>),
     /// `a & b`: only all of them together.
     Together(Vec<Principal>),
+    /// `operators`: each operator on its own. Any one could tell everyone, so it is checked as `all` is.
+    EachOperator,
 }
 
 impl Label {
@@ -53,10 +55,28 @@ impl Label {
 }
 
 impl Principal {
+    /// Whether it is `all`, however that is written.
+    pub fn is_everyone(&self) -> bool {
+        self.admits(&|it| *it == Self::All)
+    }
+
+    /// Whether it counts as `all` only since it has `operators`.
+    pub fn is_public_through_operators(&self) -> bool {
+        !self.is_everyone() && self.admits(&|it| matches!(it, Self::All | Self::EachOperator))
+    }
+
+    fn admits(&self, is_met: &impl Fn(&Self) -> bool) -> bool {
+        match self {
+            Self::Either(parts) => parts.iter().any(|it| it.admits(is_met)),
+            Self::Together(parts) => parts.iter().all(|it| it.admits(is_met)),
+            one => is_met(one),
+        }
+    }
+
     /// The variables that it names.
     pub fn variables_mut(&mut self) -> Vec<&mut Var> {
         match self {
-            Self::All | Self::Nobody | Self::Operators(_) | Self::Role(_) => Vec::new(),
+            Self::All | Self::EachOperator | Self::Nobody | Self::Operators(_) | Self::Role(_) => Vec::new(),
             Self::Party { party, when } => [party].into_iter().chain(when).collect(),
             Self::Either(parts) | Self::Together(parts) => {
                 parts.iter_mut().flat_map(Self::variables_mut).collect()

@@ -194,8 +194,7 @@ impl<'a> Lowerer<'a> {
                 .collect::<Lowered<_>>()
         };
         self.step(principal.span, |this| match &principal.node {
-            // One cheating operator can tell everyone, so what it reads is no secret.
-            _ if this.names_operators(principal) => Ok(Principal::All),
+            _ if this.names_operators(principal) => Ok(Principal::EachOperator),
             PrincipalKind::Path(name, fields) => this.named_principal(name, fields, owners),
             PrincipalKind::Operators(count) => this.operators(*count).map(Principal::Operators),
             PrincipalKind::Either(parts) => each(this, parts).map(Principal::Either),

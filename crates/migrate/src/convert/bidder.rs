@@ -11,7 +11,7 @@ use bulkhead_client::{
     proof::{Claim, Proof, VouchedResult},
 };
 use bulkhead_protocol::{
-    bidder::Welcome, release::FIRST_PROTOCOL, result_view::ResultView, results::ProvedResults,
+    bidder::Welcome, release::FIRST_PROTOCOL, result_view::{Rest, ResultView}, results::ProvedResults,
     rules::RulePlan,
 };
 use std::sync::Arc;
@@ -94,7 +94,9 @@ fn result_view(old: twelve::protocol::result_view::ResultView) -> ResultView {
         parameters: old.parameters,
         outcome: old.outcome,
         blamed: old.blamed,
-        openings: old.openings,
-        stretch: same(&old.stretch),
+        rest: Rest::Unsalted {
+            openings: old.openings,
+            stretch: same(&old.stretch),
+        },
     }
 }

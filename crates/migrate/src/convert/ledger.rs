@@ -45,6 +45,7 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         ..(*rosters).clone()
     };
     let no_inboxes = NONE;
+    let no_auditors = NONE;
     let no_resumptions = (NONE, NONE, NONE, NONE);
     Image::new(codec::encode(&(
         (FIRST_PROTOCOL, releases.logged),
@@ -61,7 +62,7 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         blamed,
         rosters,
         (accounts, no_inboxes, no_resumptions),
-        additions.later_key_seals,
+        (additions.later_key_seals, no_auditors),
     )))
 }
 

@@ -124,6 +124,7 @@ pub fn auction_result(old: old::results::AuctionResult) -> AuctionResult {
         outcome: old.outcome,
         openings_bytes: old.openings_bytes,
         blamed: old.blamed,
+        withheld: None,
     }
 }
 

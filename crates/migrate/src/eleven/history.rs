@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     record::{Carry, Record, RecordSize},
     resting::{HandOver, LoadRecord},
     results::{AuctionResult, Publication, ShardResult, results_tree},
+    salt::ShardSalt,
     seal::{BookPrefix, Seal, agreed_set_digest},
     shards::IntakeShard,
     sheet::{Sheet, SheetId},
@@ -47,7 +48,7 @@ impl Draft {
             let results = Vec::from_iter(old.results.into_iter().map(convert::auction_result));
             let carry = convert::carry(old.carry);
             if results_tree(&results).root() != old.results_root
-                || HandOver::of(&carry, &LoadRecord::default()).digest() != old.carry_digest
+                || HandOver::of(&carry, &LoadRecord::default(), ShardSalt::default()).digest() != old.carry_digest
             {
                 return None;
             }
@@ -96,8 +97,8 @@ impl Draft {
             shard: self.shard,
             agreed_set: agreed_set_digest(&self.seals(), BookPrefix::of(&[])),
             results: results_tree(&self.results).root(),
-            carry: HandOver::of(&self.carry, &LoadRecord::default()).digest(),
-            participation: self.participation.digest(),
+            carry: HandOver::of(&self.carry, &LoadRecord::default(), ShardSalt::default()).digest(),
+            participation: self.participation.digest(ShardSalt::default()),
             record: RecordSize {
                 sheets: self.sheets.len() as u64,
                 sheets_bytes: self
@@ -110,7 +111,7 @@ impl Draft {
                     &self.carry,
                     &self.participation,
                 )) as u64,
-            },
+            }.padded(ShardSalt::default()),
         }
     }
 

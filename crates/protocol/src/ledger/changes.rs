@@ -108,6 +108,7 @@ impl Ledger {
                 circuits,
             } => self.allows_switch(*deployment, circuits),
             Change::RaiseProtocol { version } => self.allows_protocol(*version),
+            Change::Auditor { key, is_named } => self.allows_auditor(key, *is_named),
             Change::Registrar {
                 deployment,
                 appointment,
@@ -172,7 +173,7 @@ pub(super) fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, e
             deployment,
             circuits,
         } => deployments[*deployment as usize].switch_circuits(*circuits),
-        Change::RaiseProtocol { .. } => {}
+        Change::RaiseProtocol { .. } | Change::Auditor { .. } => {}
         Change::Registrar {
             deployment,
             appointment,

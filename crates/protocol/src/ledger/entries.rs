@@ -261,6 +261,9 @@ impl Ledger {
                 if let Change::Roster(change) = &motion.change {
                     self.change_roster(change);
                 }
+                if let Change::Auditor { key, is_named } = &motion.change {
+                    self.set_auditor(key, *is_named);
+                }
                 if let Change::RaiseProtocol { version } = motion.change {
                     self.state.releases.raise_protocol(version);
                 }

@@ -222,7 +222,7 @@ fn a_shards_result_covers_all_that_it_records_of_loads() {
     records[4].resting.0.push(vec![2].into());
     let digests = records
         .iter()
-        .map(|it| HandOver::of(&Carry::default(), it).digest());
-    let as_state = HandOver::of(&entry(), &records[0]).digest();
+        .map(|it| HandOver::of(&Carry::default(), it, ShardSalt::default()).digest());
+    let as_state = HandOver::of(&entry(), &records[0], ShardSalt::default()).digest();
     assert_eq!(BTreeSet::from_iter(digests.chain([as_state])).len(), 6);
 }

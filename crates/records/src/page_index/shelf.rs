@@ -1,11 +1,11 @@
 //! The indexes for which memory has no room, in a scratch file.
 //!
 //! Each is written once, however often it comes and goes. So the file takes some 44 bytes for each
-//! auction of a stored record, and the ends of its long pages.
+//! auction of a stored record, what each reader may read, and the ends of its long pages.
 
 use super::{PageIndex, USE_TIME};
 use bulkhead_host::{DiskError, Host, Spool, SpoolBudget, Spooled};
-use bulkhead_primitives::{Instant, Window, codec, merkle};
+use bulkhead_primitives::{Instant, Party, Window, codec, merkle};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 
@@ -19,7 +19,8 @@ pub struct Shelf {
 pub struct ShelvedIndex {
     tables: Spooled,
     /// Apart from the tables, since an index gains them as it is used.
-    long_pages: BTreeMap<u32, Spooled>,
+    long_pages: BTreeMap<(u32, Party), Spooled>,
+    readers: BTreeMap<Party, Spooled>,
     record_bytes: u64,
     rewrites: u64,
 }
@@ -63,10 +64,12 @@ impl ShelvedIndex {
             &index.auctions,
             &index.boundaries,
             leaves,
+            index.is_public,
         );
         let mut shelved = earlier.unwrap_or_else(|| Self {
             tables: spool.keep(codec::encode(&tables)),
             long_pages: BTreeMap::new(),
+            readers: BTreeMap::new(),
             record_bytes: index.record_bytes,
             rewrites: index.rewrites,
         });
@@ -74,22 +77,32 @@ impl ShelvedIndex {
             let entry = shelved.long_pages.entry(*place);
             entry.or_insert_with(|| spool.keep(codec::encode(page)));
         }
+        for (party, readable) in &index.readers {
+            let entry = shelved.readers.entry(*party);
+            entry.or_insert_with(|| spool.keep(codec::encode(readable)));
+        }
         shelved
     }
 
     pub fn size_bytes(&self) -> usize {
-        let parts = self.long_pages.values().chain([&self.tables]);
+        let parts = self.long_pages.values().chain(self.readers.values()).chain([&self.tables]);
         parts.map(Spooled::size_bytes).sum()
     }
 
     /// It blocks for as long as the disk takes.
     pub fn read(&self) -> Result<PageIndex, DiskError> {
-        let (attestation, auctions, boundaries, leaves) = decode(&self.tables)?;
+        let (attestation, auctions, boundaries, leaves, is_public) = decode(&self.tables)?;
         let mut long_pages = BTreeMap::new();
         for (place, page) in &self.long_pages {
             long_pages.insert(*place, decode(page)?);
         }
+        let mut readers = BTreeMap::new();
+        for (party, readable) in &self.readers {
+            readers.insert(*party, decode(readable)?);
+        }
         Ok(PageIndex {
+            is_public,
+            readers,
             attestation,
             auctions,
             boundaries,

@@ -139,6 +139,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
             let deployments = view.ledger.deployments().iter();
             let admissions = deployments.filter_map(|it| it.party_with_key(&key)).count();
             let is_admitted = is_audit
+                || view.ledger.auditor(&key).is_some()
                 || (is_about_accounts && view.ledger.is_in_registry(&key))
                 || admissions > 0;
             if is_admitted {

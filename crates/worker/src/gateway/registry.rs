@@ -6,12 +6,12 @@
 use super::{GREETING_BYTES, Gateway};
 use crate::worker::Worker;
 use bulkhead_host::{Incoming, Limits, LinkKind};
-use bulkhead_primitives::codec;
+use bulkhead_primitives::{PublicKey, codec};
 use bulkhead_protocol::{
     account::{APPLICATIONS_IN_A_BATCH, AccountEntry, ENTRY_BYTES_MAX},
     feed::Report,
     ledger::{Entry, Ledger, Rejection},
-    registry::{RegistrarView, Reply, Request},
+    registry::{Onlooker, RegistrarView, Reply, Request},
 };
 use std::{sync::Arc, time::Duration};
 
@@ -57,7 +57,8 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
         let name = request.name();
         let (reply, pause) = if turn.is_some() {
             let worker = worker.clone();
-            let answering = host.compute(move || answer(&worker, request));
+            let asker = link.peer.clone();
+            let answering = host.compute(move || answer(&worker, &asker, request));
             (answering.await, PAUSE_AFTER_A_TURN)
         } else {
             (None, PAUSE_OF_A_STRANGER)
@@ -68,13 +69,13 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
     }
 }
 
-fn answer(worker: &Worker, request: Request) -> Option<Reply> {
+fn answer(worker: &Worker, asker: &PublicKey, request: Request) -> Option<Reply> {
     let view = worker.view();
     let ledger = &view.ledger;
     Some(match request {
         Request::Accounts(keys) => {
             let keys = keys.iter().take(APPLICATIONS_IN_A_BATCH);
-            Reply::Accounts(keys.map(|key| ledger.account(key)).collect())
+            Reply::Accounts(keys.map(|key| ledger.account_for(asker, key)).collect())
         }
         Request::Registrar { deployment } => {
             let deployment = ledger.deployment_named(&deployment)?;
@@ -88,7 +89,12 @@ fn answer(worker: &Worker, request: Request) -> Option<Reply> {
             Reply::Submitted(submit(worker, ledger, entry).map_err(|it| it.to_string()))
         }
         Request::Directory(deployment, request) => {
-            let page = ledger.directory(ledger.deployment(deployment)?, &request.lookup);
+            let deployment = ledger.deployment(deployment)?;
+            let onlooker = match deployment.has_registrar(asker) {
+                true => Onlooker::Registrar,
+                false => Onlooker::Other,
+            };
+            let page = ledger.directory(deployment, &request.lookup, onlooker);
             Reply::Directory(request.reply(page))
         }
         Request::Revocations(key) => Reply::Revocations(ledger.revocations_of(&key)),

@@ -69,7 +69,7 @@ pub fn choose(
             bids.entry(bid.auction).or_default().push(bid);
         }
     }
-    let mut offers = Vec::from_iter(offers.iter().filter(|it| it.named_as(OFFERED).is_some()));
+    let mut offers = Vec::from_iter(offers.iter().filter(|it| rule.may_be_offered(it)));
     // Answers that are given take their room first, and then come the auctions that are ours to have.
     offers.sort_by_key(|it| {
         let is_answered = answers.contains_key(&it.auction);

@@ -20,12 +20,16 @@ impl StandingBid {
         interface: &Interface,
         party: &str,
     ) {
+        let is_private = |name: &String| interface.outputs.iter().any(|it| it.name == *name && it.is_private());
         let is_won = |result: &AuctionResult| {
             let Some(winner) = &self.terms.won_by else {
                 return is_award(interface, party, result);
             };
-            let output = result.public.as_ref().and_then(|it| it.get(winner));
-            output.is_some_and(|output| output == party || output == true)
+            match result.output(winner) {
+                Some(output) => output == party || output == true,
+                // A private `winner` need not go to the winner, and no win may go uncounted.
+                None => is_private(winner) && is_award(interface, party, result),
+            }
         };
         let counts_losses = self.terms.counts_losses(interface);
         let mut won = BTreeSet::new();

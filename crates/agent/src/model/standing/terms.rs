@@ -1,10 +1,10 @@
 //! What a standing bid says: where it bids, how much, and what counts as a win. All of it is in the
 //! program's own types.
 
-use crate::model::confirming::{CONFIRM, Confirming, WINNER};
+use crate::model::confirming::{CONFIRM, Confirming, WINNER, known_party};
 use bulkhead_language::{
     date,
-    interface::{Field, Interface, Shape},
+    interface::{Field, Interface, Output, Shape},
     scalar::Scalar,
 };
 use serde::{Deserialize, Serialize};
@@ -251,12 +251,16 @@ fn is_searched(shape: &Shape) -> bool {
     }
 }
 
+/// The operators see how many bids follow a win, so those must not depend on a secret from them.
+pub fn may_count_wins(interface: &Interface, output: &Output) -> bool {
+    output.is_public() || known_party(interface, WINNER) == Some(output)
+}
+
 fn winning_output(interface: &Interface, named: Option<String>) -> Result<Option<String>, String> {
     let is_party = |shape: &Shape| matches!(shape, Shape::Member(_) | Shape::Scalar(Scalar::Party));
     let mut parties = Vec::new();
     let mut flags = Vec::new();
-    // Anyone sees how many bids follow a win, so they must not depend on a private output.
-    for output in interface.outputs.iter().filter(|output| output.is_public()) {
+    for output in interface.outputs.iter().filter(|it| may_count_wins(interface, it)) {
         let shape = match &output.shape {
             Shape::Optional(value) => value,
             shape => shape,

@@ -193,6 +193,10 @@ fn summary(ledger: &Ledger, change: &Change) -> String {
             it.program.name, it.program.hash, it.kept_state
         ),
         Change::Registrar { appointment, .. } => super::registrar::summary(appointment),
+        Change::Auditor { key, is_named } => match is_named {
+            true => format!("let the key {key} read the log and every record, as an auditor"),
+            false => format!("dismiss the auditor {key}"),
+        },
         other => format!("{other:?}"),
     };
     let mut line = String::from_iter(what.chars().take(CHARACTERS_MAX));

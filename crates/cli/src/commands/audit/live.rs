@@ -18,8 +18,8 @@ use std::{
 #[derive(Debug, clap::Args)]
 #[group(id = "live_arguments")]
 pub struct Arguments {
-    /// Audit the running cluster, as the party whose folder this is. An operator names its
-    /// identity.key instead, with --cluster and --deployment
+    /// Audit the running cluster. Name an operator's identity.key or another auditor's key, with
+    /// --cluster and --deployment, or the folder of a party that `bulkhead admin auditor` has named
     #[arg(long, value_name = "HOME|KEY")]
     live: Option<PathBuf>,
     /// The name under which the rule is deployed
@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Leave out the rounds before this one, such as those that an earlier audit has checked
     #[arg(long, value_name = "N", requires = "live", conflicts_with = "out")]
     from_round: Option<u64>,
-    /// Also write the record to this new folder, for anyone to audit offline
+    /// Also write the record to this new folder, to audit offline. It shows who has bid where
     #[arg(long, value_name = "DIR", requires = "live")]
     out: Option<PathBuf>,
     /// How long to wait for the log, or for one shard's record. With --follow a late record is only
@@ -117,7 +117,11 @@ impl Arguments {
         loop {
             host.sleep(self.timeout).await;
             match Client::start(host.clone(), config.clone()).await {
-                Ok(_) => {}
+                Ok(client) => {
+                    if host.timeout(self.timeout, client.is_auditor()).await == Some(false) {
+                        return anyhow::anyhow!("the audit cannot go on, since this key is no longer an auditor's");
+                    }
+                }
                 Err(error @ Error::Unanswered) => warn(error),
                 Err(error) => {
                     let advice = "the audit cannot go on; if the key has been rotated, start it again with the new one";

@@ -406,9 +406,9 @@ impl Exchange {
             return (public("sold")? == true).then_some(Ending::Awarded(None));
         }
         if declares("winner") {
-            return Some(Ending::Awarded(Some(
-                interface.party_named(public("winner")?.as_str()?)?,
-            )));
+            let mut private = result.private().into_iter().flat_map(|it| it.values());
+            let winner = public("winner").or_else(|| private.find_map(|it| it.get("winner")));
+            return Some(Ending::Awarded(Some(interface.party_named(winner?.as_str()?)?)));
         }
         Some(Ending::Ran)
     }

@@ -23,12 +23,13 @@ pub fn no_load_is_awarded_twice(exchange: &Exchange, facts: &Facts) -> Result<()
             .iter()
             .filter(|_| window.deployment == exchange.id)
         {
-            let (Some(load), Outcome::Result { public, .. }) = (opened.load, &opened.ending) else {
+            let (Some(load), Outcome::Result { public, private }) = (opened.load, &opened.ending) else {
                 continue;
             };
-            let public = exchange.engine.public(public)?;
-            let is_sold = public.get("sold").is_some_and(|it| it == true);
-            if is_sold || public.get("winner").is_some_and(|it| !it.is_null()) {
+            let mut outputs = exchange.engine.public(public)?;
+            outputs.extend(private.clone().unwrap_or_default());
+            let is_sold = outputs.get("sold").is_some_and(|it| it == true);
+            if is_sold || outputs.get("winner").is_some_and(|it| !it.is_null()) {
                 let run = Run {
                     round: window.round,
                     auction: opened.auction,

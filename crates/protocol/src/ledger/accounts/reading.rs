@@ -2,9 +2,9 @@
 
 use super::store::KeyUse;
 use crate::{
-    account::KeyBytes,
+    account::{KeyBytes, Profile},
     ledger::{Deployment, Ledger},
-    registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership},
+    registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership, Onlooker},
 };
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 
@@ -12,13 +12,24 @@ impl Ledger {
     /// Whether it is an account's recovery key or device, or a registrar.
     pub fn is_in_registry(&self, key: &PublicKey) -> bool {
         let is_used_as = |used_as| self.state.accounts.with_key(&key.to_bytes(), used_as);
-        let mut mandates = self
-            .deployments()
-            .iter()
-            .flat_map(|it| &it.registrar.mandate);
         is_used_as(KeyUse::Recovery).is_some()
             || is_used_as(KeyUse::Device).is_some()
-            || mandates.any(|it| it.key == *key)
+            || self.is_registrar(key)
+    }
+
+    fn is_registrar(&self, key: &PublicKey) -> bool {
+        self.deployments().iter().any(|it| it.has_registrar(key))
+    }
+
+    /// The account, if `asker` is its recovery key or one of its devices, or a registrar.
+    pub fn account_for(&self, asker: &PublicKey, recovery_key: &KeyBytes) -> Option<AccountView> {
+        let view = self.account(recovery_key)?;
+        let record = &view.record;
+        let key = asker.to_bytes();
+        // A recovery key that has been replaced may be a thief's.
+        let is_own = key == record.new_recovery_key.unwrap_or(record.recovery_key)
+            || record.devices.iter().any(|it| it.key == key);
+        (is_own || self.is_registrar(asker)).then_some(view)
     }
 
     /// That is for good.
@@ -86,17 +97,29 @@ impl Ledger {
         self.deployments().iter().filter_map(revoked).collect()
     }
 
-    pub fn directory(&self, deployment: &Deployment, lookup: &Lookup) -> DirectoryPage {
+    /// With its contact. A party that was admitted by a bare key has none.
+    pub fn profile(&self, deployment: &Deployment, party: Party) -> Option<Profile> {
+        let key = deployment.admission(party)?.key.to_bytes();
+        let (_, record) = self.account_with(&key, KeyUse::Working)?;
+        Some(record.profile)
+    }
+
+    pub fn directory(
+        &self,
+        deployment: &Deployment,
+        lookup: &Lookup,
+        onlooker: Onlooker,
+    ) -> DirectoryPage {
         let mut page = DirectoryPage::default();
         match lookup {
             Lookup::Parties(parties) => {
                 for &party in parties.iter().take(DIRECTORY_PAGE) {
-                    let key = deployment.admission(party).map(|it| it.key.to_bytes());
-                    let account = key.and_then(|key| self.account_with(&key, KeyUse::Working));
-                    let profile = account.map(|(_, record)| (party, record.profile));
-                    page.profiles.extend(profile);
+                    let profile = self.profile(deployment, party);
+                    page.profiles.extend(profile.map(|it| (party, it)));
                 }
             }
+            // Only the shard's results say who those are.
+            Lookup::Counterparties(..) => {}
             Lookup::ChangedAfter(stamp) => {
                 page.stamp = *stamp;
                 let changed = self.state.accounts.changed_after(*stamp);
@@ -114,6 +137,18 @@ impl Ledger {
                 }
             }
         }
+        for (party, profile) in &mut page.profiles {
+            if onlooker != Onlooker::Registrar && onlooker != Onlooker::Party(*party) {
+                *profile = std::mem::take(profile).without_contact();
+            }
+        }
         page
+    }
+}
+
+impl Deployment {
+    pub fn has_registrar(&self, key: &PublicKey) -> bool {
+        let mandate = self.registrar.mandate.as_ref();
+        mandate.is_some_and(|it| it.key == *key)
     }
 }

@@ -361,7 +361,7 @@ fn an_account_changes_only_so_often_and_the_directory_shows_each_change_once() {
     owner.join(&mut ledger).unwrap();
 
     let companies = |lookup| {
-        let page = ledger.directory(&ledger.deployments()[0], &lookup);
+        let page = ledger.directory(&ledger.deployments()[0], &lookup, crate::registry::Onlooker::Other);
         Vec::from_iter(page.profiles.into_iter().map(|(_, it)| it.company))
     };
     assert_eq!(companies(Lookup::ChangedAfter(0)), ["Other", "Renamed"]);

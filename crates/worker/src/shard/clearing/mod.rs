@@ -48,6 +48,7 @@ use bulkhead_protocol::{
     motion::Program,
     record::Carry,
     results::ShardResult,
+    salt::ShardSalt,
     seal::agreed_set_digest,
     stock::Continuation,
 };
@@ -437,6 +438,10 @@ async fn evaluate(
     let (carry_pads, dormant) = persistent::inherit(server, engine, live.window, &mut auctions)
         .await?
         .unzip();
+    let stage_before = match server.previous(live.window) {
+        Some(previous) if live.window.stage > 0 => Some(server.archive.announcement(previous).await),
+        _ => None,
+    };
     // One view serves for both, so that it cannot forget the window in between.
     let view = server.worker.view();
     let agreement = view
@@ -501,11 +506,13 @@ async fn evaluate(
         terms: host.compute(amend),
         serial: circuits.serial,
     });
+    let salt = ShardSalt::of(&agreed.seals);
     let last = streams.len() - 1;
     let start = |(index, (stream, lots))| {
         host.spawn_heavy(run_stream(
             engine.clone(),
             live.window,
+            salt,
             listed.clone(),
             stream,
             lots,
@@ -517,8 +524,11 @@ async fn evaluate(
     let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
     let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
     let participation = host.compute(move || {
-        let participation = counted.participation()?;
-        let digest = participation.digest();
+        let mut participation = counted.participation()?;
+        if let Some(earlier) = stage_before.filter(|_| salt.is_salted()) {
+            participation = participation.after(&earlier.result_index.results.participation);
+        }
+        let digest = participation.digest(salt);
         Ok::<_, DiskError>((participation, digest))
     });
     let mut whole = Part::default();
@@ -540,14 +550,14 @@ async fn evaluate(
     loads.end_runs(&listed, run_ends);
     let (participation, participation_digest) = participation.await?;
     let results = Results::with_leaves(results, leaves, Carry(carry), participation);
-    let results = Arc::new(results.with_loads(loads));
+    let results = Arc::new(results.with_loads_and_salt(loads, salt));
     let cleared = ShardResult {
         shard,
         agreed_set: agreed_set_digest(&agreed.seals, agreed.struck_name()),
         results: results.root(),
         carry: results.hand_over().digest(),
         participation: participation_digest,
-        record: record::size_of(&agreed, &results),
+        record: record::size_of(&agreed, &results).padded(salt),
     };
     tracing::debug!(%shard, bids, and_gates = cost.and_gates, exchanges = cost.exchanges, "computed");
     let made_late = computation.made_ands() - made_ahead;

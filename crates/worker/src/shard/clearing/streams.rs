@@ -15,7 +15,9 @@ use bulkhead_protocol::{
     circuits::Cost,
     load::{RoundLoads, RunEnd},
     resting::LoadRecord,
-    results::AuctionResult,
+    result_view,
+    results::{AuctionResult, Withheld},
+    salt::ShardSalt,
 };
 use bytes::Bytes;
 use std::sync::Arc;
@@ -58,12 +60,14 @@ impl Part {
 pub async fn run_stream(
     engine: Engine,
     window: Window,
+    salt: ShardSalt,
     listed: Arc<RoundLoads>,
     mut stream: Stream,
     lots: Vec<UnresolvedBatch>,
     left_over: Option<LeftOver>,
 ) -> Result<Part, CannotCompute> {
     let tells_awards = engine.interface().award_output().is_some();
+    let levels = result_view::levels_for(engine.recipients_max());
     let mut part = Part::default();
     for lot in lots {
         let batch = lot.into_batch(window)?;
@@ -85,7 +89,13 @@ pub async fn run_stream(
             if let Some(end) = load.and(loads::run_end(tells_awards, cleared.award)) {
                 part.run_ends.push((auction.number, end));
             }
+            let withheld = salt.of_result(auction.number).map(|salt| Withheld {
+                salt,
+                levels,
+                winner: cleared.award.and_then(|it| it.winner),
+            });
             let result = AuctionResult {
+                withheld,
                 auction: auction.number,
                 load,
                 parameters: auction.parameters,
