@@ -22,7 +22,7 @@ fn ledger_with(registrar: &SecretKey) -> Ledger {
     program.name = "large".into();
     program.capacity = Capacity::UNLIMITED;
     program.max_auction_bids = None;
-    let schedule = ledger.deployments()[0].schedule;
+    let schedule = ledger.deployments()[0].schedule();
     let mandate = Mandate {
         key: registrar.public().clone(),
         first_number: 0,

@@ -288,7 +288,7 @@ impl Driver {
             let first = tokio::select! {
                 biased;
                 calendar = &mut next_calendar => {
-                    rpc.set_resend_max(timing::resend_max(calendar.schedule.least_time()));
+                    rpc.set_resend_max(timing::resend_max(calendar.schedule().least_time()));
                     next_calendar.set(calendar_after(&subscription, Some(calendar.clone())));
                     Some(Command::Input(Input::Calendar(calendar)))
                 }

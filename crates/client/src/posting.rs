@@ -310,7 +310,8 @@ impl Client {
                 "it expires before round {first_round}, its first, is due to close"
             ));
         }
-        let round_length = calendar.schedule.period * self.program().form.stages.into();
+        let round_length =
+            calendar.schedules.of(first_round).period * self.program().form.stages.into();
         let by_default = match round_length.as_micros() {
             0 => 1,
             micros => DEFAULT_INTERVAL.as_micros().div_ceil(micros) as u32,

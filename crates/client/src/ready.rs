@@ -72,11 +72,11 @@ impl Client {
     /// How long to wait before preparing for the next window. One has just closed, so the operators
     /// are computing its results, and all bidders have heard of it at once.
     fn delay(&self, calendar: &Calendar) -> Duration {
-        let is_by_hand = calendar.schedule.close == Time::NEVER;
+        let is_by_hand = calendar.schedule().is_by_hand();
         let longest = if is_by_hand {
             DELAY_BY_HAND
         } else {
-            DELAY_MAX.min(calendar.schedule.period / 3)
+            DELAY_MAX.min(calendar.schedule().period / 3)
         };
         self.0.host.rng().random_range(longest / 3..=longest)
     }

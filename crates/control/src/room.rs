@@ -422,6 +422,7 @@ mod tests {
             Change::Limit {
                 deployment: 2,
                 capacity: None,
+                roles: Vec::new(),
                 quotas: vec![(party(0), quota)],
             }
         };
@@ -431,6 +432,7 @@ mod tests {
         let lowering = Change::Limit {
             deployment: 1,
             capacity: None,
+            roles: Vec::new(),
             quotas: Vec::from_iter((0..4).map(|number| (party(number), LEAST))),
         };
         let mut newcomers = admit(1, 6);
@@ -462,6 +464,7 @@ mod tests {
                 let lowering = Change::Limit {
                     deployment: 1,
                     capacity: Some(capacity),
+                    roles: Vec::new(),
                     quotas: Vec::from_iter((0..4).map(|number| (party(number), LEAST))),
                 };
                 enact(&mut ledger, lowering);

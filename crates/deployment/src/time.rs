@@ -66,6 +66,12 @@ fn engine_for(deployment: &Deployment, circuits: &Circuits) -> Result<Engine> {
     Ok(crate::tuned(&engine, circuits))
 }
 
+/// Quotas hold until they are changed, so they must fit every schedule that is to come.
+fn shortest_period(deployment: &Deployment) -> Duration {
+    let open = deployment.first_open().round;
+    deployment.schedules.shortest_period_from(open)
+}
+
 fn most_bids_in(engine: &Engine, time: Duration) -> u64 {
     engine.most_bids_within(Budget {
         memory_bytes: u64::MAX,
@@ -77,7 +83,7 @@ impl<'a> Windows<'a> {
     pub fn of(deployment: &'a Deployment) -> Result<Self> {
         Self::under(
             deployment,
-            deployment.schedule.period,
+            shortest_period(deployment),
             &deployment.circuits(),
         )
     }
@@ -475,7 +481,7 @@ pub fn move_to(deployment: &Deployment, circuits: Circuits) -> Result<Change> {
             !deployment.runs_former_version(deployment.first_open().round),
             "a round of the rule's former version is open; try again when it has closed"
         );
-        let after = Windows::under(deployment, deployment.schedule.period, &circuits)?;
+        let after = Windows::under(deployment, shortest_period(deployment), &circuits)?;
         // Without a budget for an auction there is none to keep.
         if deployment.program.max_auction_bids.is_some() {
             let engine = engine_for(deployment, &circuits)?;

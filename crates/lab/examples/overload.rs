@@ -51,7 +51,7 @@ impl Meddler for Stopwatch {
         {
             // By the schedule, since a flood must not move a close either.
             let close = deployment
-                .schedule
+                .schedules
                 .close_of(self.window, deployment.program.form.stages);
             let wait = insider.host.wall_clock().since(close);
             assert!(

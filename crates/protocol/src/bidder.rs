@@ -26,6 +26,7 @@ use crate::{
     results::SignedHead,
     roster::RosterHistory,
     rules::RulePlan,
+    schedules::Schedules,
     shards::ShardPlan,
     sheet::{Refusal, Sheet, SheetId},
     versions::{Reservation, Reserved, VersionRange},
@@ -452,7 +453,7 @@ pub struct Welcome {
 pub struct Calendar {
     /// The earliest window that is not agreed.
     pub open: Window,
-    pub schedule: Schedule,
+    pub schedules: Schedules,
     pub moves: Moves,
     /// Set once the deployment is retired. After this round, `open` is a window that will never
     /// open.
@@ -471,7 +472,7 @@ impl Calendar {
     pub fn of(deployment: &Deployment) -> Self {
         Self {
             open: deployment.first_open(),
-            schedule: deployment.schedule,
+            schedules: deployment.schedules.clone(),
             moves: deployment.moves().clone(),
             last_round: deployment.last_round(),
             offer: deployment.offer_digest(),
@@ -479,6 +480,11 @@ impl Calendar {
             shards: deployment.shard_plan().clone(),
             first_since_disaster: deployment.first_since_disaster(),
         }
+    }
+
+    /// That of the earliest open round.
+    pub fn schedule(&self) -> Schedule {
+        self.schedules.of(self.open.round)
     }
 
     pub fn digest(&self) -> Digest {
@@ -492,13 +498,13 @@ impl Calendar {
 
     /// When a window that is not agreed closes: by the schedule, or later after an outage.
     pub fn close_of(&self, window: Window) -> Time {
-        self.moves.close_of(&self.schedule, window, &self.rules)
+        self.moves.close_of(&self.schedules, window, &self.rules)
     }
 
     /// How much later than by the schedule that is.
     pub fn delay_of(&self, window: Window) -> Duration {
         self.close_of(window)
-            .since(self.schedule.close_of(window, &self.rules))
+            .since(self.schedules.close_of(window, &self.rules))
     }
 
     /// The open windows that close later than the schedule says, and when.
@@ -510,7 +516,7 @@ impl Calendar {
             && self.retired_before(window.round).is_none()
         {
             let close = self.close_of(window);
-            if close > self.schedule.close_of(window, stages) {
+            if close > self.schedules.close_of(window, stages) {
                 moved.push((window, close));
             }
             window = window.next(stages);

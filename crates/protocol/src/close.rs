@@ -23,10 +23,10 @@
 //!   is agreed;
 //! - a seal names how many moves its signer had seen, and the log refuses one that a move has
 //!   overtaken;
-//! - a new schedule counts as a move of every window that has no seal, and cannot put off the close
-//!   of one that has.
+//! - a new schedule counts as a move of each of its windows that has no seal, and cannot put off the
+//!   close of one that has.
 
-use crate::{ledger::OPEN_ROUNDS, motion::Schedule, timing};
+use crate::{ledger::OPEN_ROUNDS, motion::Schedule, schedules::Schedules, timing};
 use bulkhead_primitives::{Committee, Shard, Signed, Stages, Statement, Time, Window};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -34,8 +34,12 @@ use std::{collections::BTreeMap, time::Duration};
 impl Schedule {
     /// How long a shard takes bids at least. It is under a period, so that late windows catch up.
     pub fn least_time(&self) -> Duration {
-        timing::LEAST_TIME_MAX.min(self.period / 2)
+        least_time(self.period)
     }
+}
+
+fn least_time(period: Duration) -> Duration {
+    timing::LEAST_TIME_MAX.min(period / 2)
 }
 
 /// What broke a rush.
@@ -140,11 +144,42 @@ impl Moved {
     /// The earliest close that this move of one window leaves to a later one.
     fn earliest_close(
         &self,
-        schedule: &Schedule,
+        schedules: &Schedules,
         own: Window,
         later: Window,
         stages: impl Stages,
     ) -> Time {
+        let between = |period, from, to| {
+            let owed = |window| self.time_owed(period, own, window, stages);
+            owed(to).saturating_sub(owed(from))
+        };
+        let mut close = self.close;
+        let mut from = own;
+        let mut period = schedules.of(own.round).period;
+        let coming = schedules.from_round(own.round).skip(1);
+        for next in coming.take_while(|it| it.round <= later.round) {
+            let first = Window {
+                round: next.round,
+                stage: 0,
+                ..own
+            };
+            let last = first.previous(stages).unwrap_or(own);
+            close = close + between(period, from, last);
+            from = last;
+            // A longer one would add to the delay, and take that back once the move is spent.
+            period = period.min(next.period);
+        }
+        close + between(period, from, later)
+    }
+
+    /// How long after the moved window a later one closes at least, if all windows had this period.
+    fn time_owed(
+        &self,
+        period: Duration,
+        own: Window,
+        later: Window,
+        stages: impl Stages,
+    ) -> Duration {
         let mut rushes = later.position(stages).saturating_sub(own.position(stages));
         if !self.had_outage {
             // A round's first stage waits for no results. Were it put off too, a program that is
@@ -154,24 +189,24 @@ impl Moved {
         }
         let times =
             |span: Duration, count: u128| span.saturating_mul(count.try_into().unwrap_or(u32::MAX));
-        let mut close = self.close + times(schedule.least_time(), rushes);
+        let mut owed = times(least_time(period), rushes);
         if self.had_outage {
             // A round that opens only after the move has had no time for bids before its rush. With
             // half a period for each of its windows, the closes still catch up with the schedule.
             let still_open = stages.windows_before(own.round.saturating_add(OPEN_ROUNDS));
             let unopened = (later.position(stages) + 1).saturating_sub(still_open);
-            close = close + times(schedule.period / 2 - schedule.least_time(), unopened);
+            owed = owed.saturating_add(times(period / 2 - least_time(period), unopened));
         }
-        close
+        owed
     }
 }
 
 impl Moves {
     /// When a window that is not agreed closes.
-    pub fn close_of(&self, schedule: &Schedule, window: Window, stages: impl Stages) -> Time {
-        let mut close = schedule.close_of(window, stages);
+    pub fn close_of(&self, schedules: &Schedules, window: Window, stages: impl Stages) -> Time {
+        let mut close = schedules.close_of(window, stages);
         for (earlier, moved) in self.recent.range(..=window) {
-            close = close.max(moved.earliest_close(schedule, *earlier, window, stages));
+            close = close.max(moved.earliest_close(schedules, *earlier, window, stages));
         }
         close
     }
@@ -204,10 +239,14 @@ impl Moves {
         moved
     }
 
-    /// Puts every close back on the schedule. The counts stay, or a seal that was void would be
-    /// good again.
-    pub(crate) fn cancel(&mut self) {
-        for moved in self.recent.values_mut() {
+    pub(crate) fn first_window(&self) -> Option<Window> {
+        self.recent.keys().next().copied()
+    }
+
+    /// Takes back the moves of this window and of later ones. The counts stay, or a seal that was void
+    /// would be good again.
+    pub(crate) fn cancel_from(&mut self, window: Window) {
+        for (_, moved) in self.recent.range_mut(window..) {
             moved.close = Time::default();
             moved.had_outage = false;
         }
@@ -222,14 +261,14 @@ impl Moves {
     /// Drops the moves of agreed windows with which the schedule has caught up.
     pub(crate) fn drop_spent(
         &mut self,
-        schedule: &Schedule,
+        schedules: &Schedules,
         first_open: Window,
         stages: impl Stages,
     ) {
-        let scheduled = schedule.close_of(first_open, stages);
+        let scheduled = schedules.close_of(first_open, stages);
         self.recent.retain(|window, moved| {
             let is_in_force = *window >= first_open
-                || moved.earliest_close(schedule, *window, first_open, stages) > scheduled;
+                || moved.earliest_close(schedules, *window, first_open, stages) > scheduled;
             if !is_in_force {
                 self.spent += moved.times;
             }
@@ -267,7 +306,7 @@ mod tests {
     /// The closes of the four windows from the second stage of round 0 on.
     fn closes(moves: &Moves) -> [Time; 4] {
         [window(0, 1), window(0, 2), window(1, 0), window(1, 1)]
-            .map(|window| moves.close_of(&SCHEDULE, window, STAGES))
+            .map(|window| moves.close_of(&SCHEDULE.into(), window, STAGES))
     }
 
     #[test]
@@ -294,7 +333,8 @@ mod tests {
         };
         let mut moves = Moves::default();
         moves.add(window(0, 0), at(200), Cause::Outage);
-        let closes = [0, 1, 2, 3, 4].map(|round| moves.close_of(&schedule, window(round, 0), 1));
+        let closes =
+            [0, 1, 2, 3, 4].map(|round| moves.close_of(&schedule.into(), window(round, 0), 1));
         assert_eq!(closes, [200, 215, 265, 315, 400].map(at));
     }
 

@@ -59,6 +59,7 @@ pub mod results;
 pub mod resumption;
 pub mod roster;
 pub mod rules;
+pub mod schedules;
 pub mod seal;
 pub mod series;
 pub mod shards;

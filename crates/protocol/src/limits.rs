@@ -43,9 +43,43 @@ pub struct Quota {
     pub postings: u64,
     /// Whether it may go beyond these while the [`Pool`] lasts.
     pub borrows: bool,
-    /// Whether the administrators left all its numbers to their command. A later command, or a new
-    /// version of the rule, may then cut it anew.
+    /// Whether the administrators have chosen none of its numbers for this party alone. A later command, or a new
+    /// version of the rule, may then cut anew those that they have not chosen for its role.
     pub is_default: bool,
+}
+
+/// Some of a quota's numbers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaChoice {
+    pub bids: Option<u64>,
+    pub sheets: Option<u64>,
+    pub slots: Option<u16>,
+    pub postings: Option<u64>,
+    pub borrows: Option<bool>,
+}
+
+impl QuotaChoice {
+    /// These numbers, and the rest from `other`.
+    pub fn over(self, other: Quota) -> Quota {
+        Quota {
+            bids: self.bids.unwrap_or(other.bids),
+            sheets: self.sheets.unwrap_or(other.sheets),
+            slots: self.slots.unwrap_or(other.slots),
+            postings: self.postings.unwrap_or(other.postings),
+            borrows: self.borrows.unwrap_or(other.borrows),
+            is_default: other.is_default,
+        }
+    }
+
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            bids: self.bids.or(other.bids),
+            sheets: self.sheets.or(other.sheets),
+            slots: self.slots.or(other.slots),
+            postings: self.postings.or(other.postings),
+            borrows: self.borrows.or(other.borrows),
+        }
+    }
 }
 
 impl Quota {

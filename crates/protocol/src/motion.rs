@@ -8,7 +8,7 @@ use crate::{
     circuits::Circuits,
     incarnation::Incarnation,
     input_schema::InputSchema,
-    limits::{Capacity, Quota},
+    limits::{Capacity, Quota, QuotaChoice},
     release::ProtocolVersion,
     roster::RosterChange,
 };
@@ -121,6 +121,8 @@ pub enum Change {
         deployment: DeploymentId,
         /// `None` leaves it as it is.
         capacity: Option<Capacity>,
+        /// For all of each role, with those who are admitted later.
+        roles: Vec<(u8, QuotaChoice)>,
         quotas: Vec<(Party, Quota)>,
     },
     /// Its new sheets get no sightings, and so do not count. Those that were taken before still do,
@@ -136,6 +138,7 @@ pub enum Change {
         first: AuctionId,
         parameters: Vec<Vec<u64>>,
     },
+    /// From the schedule's round on. Earlier rounds keep their closes.
     Reschedule {
         deployment: DeploymentId,
         schedule: Schedule,
@@ -329,6 +332,10 @@ impl Schedule {
         close: Time::NEVER,
         period: Duration::ZERO,
     };
+
+    pub fn is_by_hand(&self) -> bool {
+        self.close == Time::NEVER
+    }
 
     pub fn close_of(&self, window: Window, stages: impl Stages) -> Time {
         let this = window.position(stages);

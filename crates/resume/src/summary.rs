@@ -1,7 +1,6 @@
 //! A plan in words, for the administrators who are to sign it.
 
 use crate::{Plan, stocktaking::Stocktaking};
-use bulkhead_primitives::Time;
 use bulkhead_protocol::ledger::Deployment;
 use std::fmt;
 
@@ -41,11 +40,11 @@ fn describe(to: &mut fmt::Formatter, deployment: &Deployment, stock: &Stocktakin
         to,
         "  open, with all that was saved: round {round} from stage {stage} on"
     )?;
-    if deployment.schedule.close != Time::NEVER {
+    if !deployment.schedule().is_by_hand() {
         writeln!(
             to,
             "  PAUSED: it closed a window every {} s. Nothing closes until `bulkhead admin schedule {name}`",
-            deployment.schedule.period.as_secs_f64()
+            deployment.schedule().period.as_secs_f64()
         )?;
     }
     Ok(())

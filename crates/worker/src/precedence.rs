@@ -74,7 +74,7 @@ impl Worker {
     /// for as long as that is worth.
     pub async fn after_delivery(&self, window: Window) {
         let bidders = self.precedence.claims_on(window) as u32;
-        let period = self.view().deployment(window.deployment).schedule.period;
+        let period = self.view().deployment(window.deployment).schedule().period;
         let longest = timing::DELIVERY_TIME_MAX.min(period / PERIOD_PARTS);
         let longest = longest.min(WAIT_A_BIDDER * bidders);
         if !longest.is_zero() {

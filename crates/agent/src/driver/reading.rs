@@ -319,7 +319,7 @@ impl Bidder {
 
     /// The close by the schedule, for want of the head's.
     pub fn time_of(&self, window: Window) -> Time {
-        let schedule = self.calendar().schedule;
+        let schedule = self.calendar().schedules.of(window.round);
         let now = self.client.exchange_time();
         // An earlier round closed by some earlier schedule.
         if window.round < schedule.round {

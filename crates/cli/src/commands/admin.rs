@@ -8,6 +8,7 @@ mod proposals;
 mod registrar;
 mod release;
 mod roster;
+mod schedule;
 mod shards;
 mod side_by_side;
 mod successor;
@@ -29,12 +30,13 @@ use bulkhead_deployment::{
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{DeploymentId, Digest, Party, Time};
+use bulkhead_primitives::{DeploymentId, Digest, Party};
 use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
-    motion::{APPROVAL_ROUNDS, Change, Motion, Program, Schedule},
+    motion::{APPROVAL_ROUNDS, Change, Motion, Program},
     timing,
 };
+use schedule::Clock;
 use std::{
     path::{Path, PathBuf},
     time::Duration,
@@ -115,7 +117,7 @@ enum Action {
     Limit {
         /// The name under which the program is deployed
         deployment: String,
-        /// Whose quotas to change: a party, as in carrier-3, or all of a role, as in carrier
+        /// Whose quotas to change: a party, as in carrier-3, or a role, as in carrier, with all who join it later
         #[arg(value_name = "PARTY|ROLE")]
         parties: Vec<String>,
         #[command(flatten)]
@@ -150,7 +152,7 @@ enum Action {
         deployment: String,
         #[command(flatten)]
         clock: Clock,
-        /// The round that --first-close is for [default: the earliest that is open]
+        /// The round that --first-close is for. Earlier rounds keep their closes [default: the earliest that is open]
         #[arg(long)]
         round: Option<u64>,
     },
@@ -208,17 +210,6 @@ enum Action {
         /// The name under which the program is deployed
         deployment: String,
     },
-}
-
-#[derive(Debug, clap::Args)]
-struct Clock {
-    /// How long each window takes bids. Without it, windows are closed by `admin close`
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-    period: Option<Duration>,
-    /// When the first window closes, in Unix time. Separate administrators must give it
-    /// [default: one period from now]
-    #[arg(long, value_name = "SECONDS", requires = "period")]
-    first_close: Option<u64>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -420,7 +411,7 @@ impl AdminSession {
             deployment.last_round().is_none(),
             "`{name}` was deployed before, and is retired for good; give the new deployment another --name"
         );
-        if deployment.schedule != schedule {
+        if deployment.schedules != schedule.into() {
             done += "; its schedule has been changed since, and stays as it is";
         }
         Ok(done)
@@ -436,48 +427,6 @@ impl AdminSession {
         self.enact(&deployment, revocation).await?;
         self.until_party_is_sealed(deployment.id, party).await?;
         Ok(format!("revoked {name}"))
-    }
-
-    async fn reschedule(&self, name: &str, clock: &Clock, round: Option<u64>) -> Result<String> {
-        let (before, _) = self.find(name).await?;
-        let open = before.first_open().round;
-        let mut schedule = self.schedule(clock, round.unwrap_or(open))?;
-        let is_same_clock =
-            schedule.close == before.schedule.close && schedule.period == before.schedule.period;
-        if round.is_none() && is_same_clock {
-            // Rounds may have closed on time since the others gave the same command. In any other
-            // case, the time may as well be meant for the round that is open now.
-            let anchor = before.schedule.round;
-            let has_passed = anchor < open && schedule.close <= self.host.wall_clock();
-            ensure!(
-                anchor == open || has_passed || clock.period.is_none(),
-                "`{name}` has this time as the close of round {anchor}, and the earliest open round \
-                 is {open}. Give --round, to say which you mean"
-            );
-            schedule = before.schedule;
-        }
-        // An administrator who comes after the others have set it must not start another motion.
-        if schedule == before.schedule && !before.has_moved_close() {
-            self.until_in_force(before.id).await?;
-            return Ok(format!("`{name}` has this schedule already"));
-        }
-        Windows::of(&before)?.check_period(schedule.period)?;
-        let change = Change::Reschedule {
-            deployment: before.id,
-            schedule,
-        };
-        let after = self.enact(&before, change).await?;
-        ensure!(
-            after.schedule == schedule,
-            "the schedule was set, and another has replaced it since"
-        );
-        self.until_in_force(before.id).await?;
-        self.warn_of_overrun(name).await?;
-        if after.first_open() != before.first_open() {
-            let round = after.first_open().round;
-            eprintln!("A window has closed meanwhile. The earliest open round is now {round}.");
-        }
-        Ok("rescheduled".into())
     }
 
     /// Without a round, it closes the earliest window that is open.
@@ -625,22 +574,6 @@ impl AdminSession {
         }
     }
 
-    /// For a schedule, which stops bids in a round that is open. A revocation has party seals for that.
-    async fn until_in_force(&self, deployment: DeploymentId) -> Result<()> {
-        let motions = self.ledger().await?.motions_enacted();
-        let in_force = || self.admin.until_in_force(deployment, motions);
-        let soon = self.host.timeout(timing::SUSPECT_AFTER, in_force());
-        if soon.await.is_none() {
-            eprintln!(
-                "The log has the change. It is in force once it has reached all the workers of {} \
-                 operators; `bulkhead status` shows which are down.",
-                self.admin.committee().quorum()
-            );
-            in_force().await;
-        }
-        Ok(())
-    }
-
     /// Until then, two cheaters and one worker that lags could make a later sheet count.
     async fn until_party_is_sealed(&self, deployment: DeploymentId, party: Party) -> Result<()> {
         let mut pause = timing::BACKOFF_MIN;
@@ -675,25 +608,6 @@ impl AdminSession {
             )
         })?;
         Ok((deployment.clone(), interface_of(deployment)?))
-    }
-
-    fn schedule(&self, clock: &Clock, round: u64) -> Result<Schedule> {
-        let Some(period) = clock.period else {
-            return Ok(Schedule::BY_HAND);
-        };
-        ensure!(
-            self.is_alone || clock.first_close.is_some(),
-            "give --first-close, the same as the others do"
-        );
-        let close = match clock.first_close {
-            Some(seconds) => Time::default() + Duration::from_secs(seconds),
-            None => self.host.wall_clock() + period,
-        };
-        Ok(Schedule {
-            round,
-            close,
-            period,
-        })
     }
 }
 

@@ -298,7 +298,7 @@ impl Bidding {
         self.calendar = Some(calendar.clone());
         self.fates
             .resends
-            .set_pause_max(timing::resend_max(calendar.schedule.least_time()));
+            .set_pause_max(timing::resend_max(calendar.schedule().least_time()));
         if Some(calendar.open) > self.open {
             self.open = Some(calendar.open);
             if let Some(agreed) = calendar.open.previous(&calendar.rules) {

@@ -189,7 +189,7 @@ impl Backlog {
             let pause = FIRST_PAUSE * (1 << paced);
             return self.last.is_none_or(|(_, at)| at + pause <= context.now);
         }
-        close.since(context.wall_clock) <= calendar.schedule.period / (2 << paced)
+        close.since(context.wall_clock) <= calendar.schedules.of(window.round).period / (2 << paced)
     }
 }
 

@@ -33,6 +33,7 @@ async fn open_pool(exchange: &Exchange, sheets: u64) {
         postings: 1_000,
     };
     let change = Change::Limit {
+        roles: Vec::new(),
         deployment: 0,
         capacity: Some(Capacity {
             pool,

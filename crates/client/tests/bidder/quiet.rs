@@ -89,7 +89,7 @@ fn a_new_schedule_and_a_retirement_come_unasked() {
         exchange.world.sleep(Duration::from_millis(500)).await;
         let calendar = carrier.known_calendar().unwrap();
         assert_eq!(
-            (calendar.schedule.close, calendar.last_round),
+            (calendar.schedule().close, calendar.last_round),
             (close, Some(1))
         );
     });

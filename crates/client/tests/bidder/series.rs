@@ -166,6 +166,7 @@ fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
         let limit = Change::Limit {
             deployment: 0,
             capacity,
+            roles: Vec::new(),
             quotas: Vec::new(),
         };
         exchange.admin.change(limit).await.unwrap();

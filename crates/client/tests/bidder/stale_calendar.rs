@@ -46,7 +46,7 @@ fn assert_the_new_close_stays_known(cheaters: &'static [u8]) {
             // The agent's page does this, and so has the operators probed in turn.
             carrier.is_in_touch();
             exchange.world.sleep(Duration::from_secs(1)).await;
-            let is_new = carrier.known_calendar().unwrap().schedule == new;
+            let is_new = carrier.known_calendar().unwrap().schedule() == new;
             assert!(
                 is_new || !has_heard,
                 "the old close is back after {second} s"
@@ -83,7 +83,7 @@ fn nor_does_a_new_process_believe_those_three() {
             (_, reply) => Some(reply),
         });
         let carrier = exchange.client_hearing(CARRIER, lie).await;
-        let told = carrier.calendar().await.schedule;
+        let told = carrier.calendar().await.schedule();
         assert!(told == new, "a new process is told the old close");
     });
 }

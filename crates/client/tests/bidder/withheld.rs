@@ -54,7 +54,7 @@ async fn reschedule(exchange: &Exchange, seconds: u64) -> Schedule {
 async fn told_schedule(exchange: &Exchange, client: &Client) -> Option<Schedule> {
     let host = exchange.world.host();
     let calendar = host.timeout(PATIENCE, client.calendar()).await;
-    calendar.map(|it| it.schedule)
+    calendar.map(|it| it.schedule())
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_new_process_learns_the_calendar_and_follows_it() {
 
         let new = reschedule(&exchange, 300).await;
         exchange.world.sleep(A_WHILE).await;
-        assert_eq!(carrier.known_calendar().unwrap().schedule, new);
+        assert_eq!(carrier.known_calendar().unwrap().schedule(), new);
         assert_eq!(told_schedule(&exchange, &carrier).await, Some(new));
     });
 }

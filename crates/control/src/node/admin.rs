@@ -158,7 +158,7 @@ impl ControlNode {
 
     fn describe(&self, deployment: &Deployment) -> DeploymentStatus {
         let open = deployment.first_open();
-        let scheduled = deployment.schedule.close_of(open, deployment.rules());
+        let scheduled = deployment.schedules.close_of(open, deployment.rules());
         let close = deployment.close_of(open);
         let closes = if close == Time::NEVER {
             None
@@ -174,7 +174,7 @@ impl ControlNode {
             circuits_since: deployment.circuits_since(),
             open,
             closes,
-            period_ms: deployment.schedule.period.as_millis() as u64,
+            period_ms: deployment.schedule().period.as_millis() as u64,
             close_moved_ms: close.since(scheduled).as_millis() as u64,
             last_round: deployment.last_round(),
             auctions: deployment.auctions(open.round).len() as u64,

@@ -17,6 +17,7 @@ async fn assert_in_force_only_after_the_open_rounds(cluster: &Cluster) {
     let change = Change::Limit {
         deployment: 0,
         capacity: None,
+        roles: Vec::new(),
         quotas: Vec::new(),
     };
     cluster.enact(&ALL, Motion { serial: 0, change }).await;

@@ -24,7 +24,7 @@ const RETIRE: Motion = Motion {
 
 fn schedule(cluster: &Cluster) -> Schedule {
     cluster.told(6, 0, |told| {
-        told.ledger.as_ref().unwrap().deployments()[0].schedule
+        told.ledger.as_ref().unwrap().deployments()[0].schedule()
     })
 }
 

@@ -125,6 +125,7 @@ fn a_round_takes_its_room_until_it_is_published() {
         let change = Change::Limit {
             deployment: 0,
             capacity: None,
+            roles: Vec::new(),
             quotas: Vec::from_iter((0..6).map(|number| (party(number), least))),
         };
         cluster.enact(&ALL, Motion { serial: 0, change }).await;
@@ -149,6 +150,7 @@ fn a_round_takes_its_room_until_it_is_published() {
         let change = Change::Limit {
             deployment: 0,
             capacity: Some(capacity(GIB)),
+            roles: Vec::new(),
             quotas: Vec::new(),
         };
         cluster.enact(&ALL, Motion { serial: 1, change }).await;

@@ -431,6 +431,7 @@ async fn resize(cluster: &Cluster, disk_bytes: u64) {
     let change = Change::Limit {
         deployment: 0,
         capacity: Some(for_disk(disk_bytes)),
+        roles: Vec::new(),
         quotas: Vec::new(),
     };
     cluster.enact(&LARGE, Motion { serial: 0, change }).await;

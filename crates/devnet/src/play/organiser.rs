@@ -212,10 +212,10 @@ impl Play {
 
     pub(super) async fn await_schedule(&self, client: &Client) -> Schedule {
         let mut calendar = client.calendar().await;
-        while calendar.schedule == Schedule::BY_HAND {
+        while calendar.schedule().is_by_hand() {
             calendar = client.calendar_after(&calendar).await;
         }
-        calendar.schedule
+        calendar.schedule()
     }
 
     /// Keeps start-up out of the first bids' waits. Nothing else depends on it.

@@ -364,7 +364,7 @@ fn an_early_appeal_gets_a_range_only_if_five_grant() {
         rush.bench.nodes[0].is_up = false;
         let schedule = Schedule {
             close: CLOSE + Duration::from_secs(600),
-            ..rush.bench.ledger.deployments()[0].schedule
+            ..rush.bench.ledger.deployments()[0].schedule()
         };
         let change = Change::Reschedule {
             deployment: 0,

@@ -44,6 +44,7 @@ fn bench_with_pool() -> Bench {
         Change::Limit {
             deployment: 0,
             capacity,
+            roles: Vec::new(),
             quotas: Vec::new(),
         },
         Change::Admit {

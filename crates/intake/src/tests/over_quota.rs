@@ -321,6 +321,7 @@ fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
         Change::Limit {
             deployment: 0,
             capacity: None,
+            roles: Vec::new(),
             quotas,
         },
     );

@@ -52,6 +52,7 @@ impl Trading {
             Change::Limit {
                 deployment: 0,
                 capacity,
+                roles: Vec::new(),
                 quotas: Vec::new(),
             },
             Change::Admit {

@@ -204,7 +204,7 @@ impl CloseChecker {
         };
         if self.are_clocks_right {
             let open_for = now.since(*opened);
-            let least_time = LEAST_TIME_MAX.min(deployment.schedule.period / 2);
+            let least_time = LEAST_TIME_MAX.min(deployment.schedules.of(window.round).period / 2);
             ensure!(
                 open_for >= least_time,
                 "sealed {window} only {open_for:?} after it had opened"

@@ -43,6 +43,7 @@ fn a_motion_is_not_in_force_while_three_displaced_workers_lack_it() {
         let change = Change::Limit {
             deployment: 0,
             capacity: None,
+            roles: Vec::new(),
             quotas: Vec::new(),
         };
         cluster.admin.change(change).await.unwrap();

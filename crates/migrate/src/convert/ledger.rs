@@ -109,14 +109,21 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
         registrar.mandate.map(mandate),
         registrar.next_number,
     );
+    let no_role_limits = NONE;
     let first_since_disaster = Window::first(id);
     let last_round = retired.then(|| first_future_round - 1);
     let seals = seals.into_iter();
     let seals = BTreeMap::from_iter(seals.map(|(shard, it)| (shard, each(it, signed_seal))));
     (
-        (id, program, versions, schedule, serials, circuits),
+        (id, program, versions, (schedule, NONE), serials, circuits),
         (auction_bids_max, moves, shard_plan),
-        (capacity, former_capacities, admissions, registrar),
+        (
+            capacity,
+            former_capacities,
+            admissions,
+            registrar,
+            no_role_limits,
+        ),
         (listings, groups, loads, state_keys),
         (seals, party_seals, continuations, vouched, epochs),
         (first_remembered, first_open, first_future_round),

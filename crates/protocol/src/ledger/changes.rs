@@ -77,8 +77,11 @@ impl Ledger {
             Change::Limit {
                 deployment,
                 capacity,
+                roles,
                 quotas,
-            } => self.known(*deployment)?.allows_limits(*capacity, quotas),
+            } => self
+                .known(*deployment)?
+                .allows_limits(*capacity, roles, quotas),
             Change::Revoke { deployment, party } => require_now(
                 self.known(*deployment)?.admission(*party).is_some(),
                 "the party is not admitted",
@@ -141,9 +144,10 @@ pub(super) fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, e
         Change::Limit {
             deployment,
             capacity,
+            roles,
             quotas,
         } => {
-            deployments[*deployment as usize].set_limits(*capacity, quotas);
+            deployments[*deployment as usize].set_limits(*capacity, roles, quotas);
         }
         Change::Revoke { deployment, party } => deployments[*deployment as usize].revoke(*party),
         Change::Offer {

@@ -3,6 +3,7 @@
 mod circuits;
 mod cut_rounds;
 mod refounding;
+mod rescheduling;
 mod resuming;
 mod retirement;
 mod versions;
@@ -16,9 +17,10 @@ use super::{
 use crate::{
     circuits::{Circuits, CircuitsSerial},
     close::{MoveClose, Moves},
-    limits::Capacity,
+    limits::{Capacity, QuotaChoice},
     motion::{Program, Schedule, Serials},
     party_seal::PartySeals,
+    schedules::Schedules,
     seal::{Seal, median_clock},
     shards::ShardPlan,
     stock::{Continuation, Continuations},
@@ -55,7 +57,7 @@ pub struct Deployment {
     /// The latest version of the rule. A round runs [its own](Self::program_of).
     pub program: Program,
     versions: Versions,
-    pub schedule: Schedule,
+    pub schedules: Schedules,
     pub(super) serials: Serials,
     circuits: CircuitsByRound,
     auction_bids_max: u64,
@@ -67,6 +69,7 @@ pub struct Deployment {
     pub(super) former_capacities: BTreeMap<u64, Capacity>,
     pub(super) admissions: Members,
     pub(super) registrar: Registrar,
+    pub(super) role_limits: BTreeMap<u8, QuotaChoice>,
     pub(super) listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     /// For each round, the first auction of each group, by the group's key.
     groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
@@ -119,8 +122,9 @@ impl Deployment {
             admissions: Members::new(program.shards),
             versions: Versions::new(&program),
             program,
-            schedule,
+            schedules: schedule.into(),
             registrar: Registrar::default(),
+            role_limits: BTreeMap::new(),
             serials: Serials::default(),
             moves: Moves::default(),
             listings: BTreeMap::new(),
@@ -232,14 +236,19 @@ impl Deployment {
 
     /// When a window that is not agreed closes: by the schedule, or later after an outage.
     pub fn close_of(&self, window: Window) -> Time {
-        self.moves.close_of(&self.schedule, window, self.rules())
+        self.moves.close_of(&self.schedules, window, self.rules())
     }
 
     /// Whether an outage has put off the close of some window that is not agreed.
     pub fn has_moved_close(&self) -> bool {
         let stages = self.rules();
         let mut open = self.windows().filter(|window| *window >= self.first_open);
-        open.any(|window| self.close_of(window) != self.schedule.close_of(window, stages))
+        open.any(|window| self.close_of(window) != self.schedules.close_of(window, stages))
+    }
+
+    /// That of the earliest open round.
+    pub fn schedule(&self) -> Schedule {
+        self.schedules.of(self.first_open.round)
     }
 
     pub fn serials(&self) -> Serials {
@@ -487,32 +496,6 @@ impl Deployment {
         }
     }
 
-    /// A shard with a seal in the log takes no more bids, so the calendar must not give its window
-    /// more time.
-    pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
-        for (shard, _) in self.seals.range(self.first_open.shard(0)..) {
-            let new_close = schedule.close_of(shard.window, self.rules());
-            require_now(
-                new_close <= self.close_of(shard.window),
-                "that would put off the close of a window that is being sealed; try again when it is agreed",
-            )?;
-        }
-        Ok(())
-    }
-
-    /// The administrators' word overrides any move. It voids the seals of the windows that have
-    /// none in the log yet.
-    pub(super) fn reschedule(&mut self, schedule: Schedule) {
-        self.schedule = schedule;
-        self.serials.schedule += 1;
-        self.moves.cancel();
-        let mut first_unsealed = self.first_open;
-        while self.has_seal(first_unsealed) {
-            first_unsealed = self.after(first_unsealed);
-        }
-        self.moves.void_seals(first_unsealed);
-    }
-
     pub(super) fn allows_move(
         &self,
         wanted: &MoveClose,
@@ -596,7 +579,7 @@ impl Deployment {
             self.forget_keys_of_dropped_state();
         }
         self.moves
-            .drop_spent(&self.schedule, self.first_open, &self.versions.plan);
+            .drop_spent(&self.schedules, self.first_open, &self.versions.plan);
         let horizon = self.horizon();
         if horizon > self.first_future_round {
             // New seeds apply only to rounds that open now. Bidders have used the open rounds'

@@ -199,6 +199,7 @@ fn a_party_that_has_filled_the_largest_default_quota_is_sealed_in_one_of_four_sh
     let change = Change::Limit {
         deployment: 0,
         capacity: Some(capacity),
+        roles: Vec::new(),
         quotas: Vec::new(),
     };
     enact(&mut ledger, change).unwrap();

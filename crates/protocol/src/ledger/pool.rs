@@ -100,6 +100,7 @@ mod tests {
         let change = Change::Limit {
             deployment: 0,
             capacity: Some(Capacity { pool, ..CAPACITY }),
+            roles: Vec::new(),
             quotas: Vec::new(),
         };
         ledger.apply(&motion(ledger, change)).is_ok()

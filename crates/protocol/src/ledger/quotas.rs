@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     account::RoleBudget,
-    limits::{Capacity, Pool, QUOTAS_MAX, Quota},
+    limits::{Capacity, Pool, QUOTAS_MAX, Quota, QuotaChoice},
     motion::Bidder,
 };
 use bulkhead_primitives::{Party, PublicKey, Window};
@@ -386,12 +386,17 @@ impl Deployment {
         Ok(())
     }
 
+    fn first_quotas(&self, bidders: &[Bidder]) -> Vec<(Party, Quota)> {
+        let quota_of = |it: &Bidder| (it.party, self.in_role(it.party.role, it.quota));
+        bidders.iter().map(quota_of).collect()
+    }
+
     pub(super) fn allows_admitting(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
         self.are_newcomers(bidders)?;
         self.fits(
             self.capacity,
             self.first_future_round(),
-            &quotas_of(bidders),
+            &self.first_quotas(bidders),
         )
     }
 
@@ -399,7 +404,7 @@ impl Deployment {
     pub(super) fn admit(&mut self, bidders: &[Bidder], registered_to: Option<u32>) {
         // The open rounds may have been promised to others in full, whose quotas are lowered only
         // after them.
-        let newcomers = quotas_of(bidders);
+        let newcomers = self.first_quotas(bidders);
         let mut open_rounds = self.first_open().round..self.first_future_round();
         // Their quotas were cut, and their time was forecast, for the latest version alone.
         let last_full = open_rounds.rfind(|round| {
@@ -412,7 +417,7 @@ impl Deployment {
             let admission = Admission {
                 key,
                 former_keys: Vec::new(),
-                quotas: vec![(first_round, quota)],
+                quotas: vec![(first_round, self.in_role(party.role, quota))],
                 since,
                 until_round: None,
                 registered_at: registered_to.map(|last| last.max(party.number)),
@@ -424,10 +429,11 @@ impl Deployment {
     pub(super) fn allows_limits(
         &self,
         capacity: Option<Capacity>,
+        roles: &[(u8, QuotaChoice)],
         quotas: &[(Party, Quota)],
     ) -> Result<(), Rejection> {
         require(
-            self.last_round().is_none(),
+            self.has_rounds_to_open(),
             "the deployment is retired, and its last rounds are open",
         )?;
         for (party, _) in quotas {
@@ -449,7 +455,8 @@ impl Deployment {
             auctions <= capacity.auctions || capacity.auctions >= self.capacity.auctions,
             "more auctions are listed or may be posted than that capacity has room for",
         )?;
-        self.fits(capacity, self.first_future_round(), quotas)
+        let quotas = self.limited_quotas(roles, quotas);
+        self.fits(capacity, self.first_future_round(), &quotas)
     }
 
     fn set_capacity(&mut self, capacity: Capacity) {
@@ -469,29 +476,28 @@ impl Deployment {
         self.capacity = capacity;
     }
 
-    pub(super) fn set_limits(&mut self, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) {
+    pub(super) fn set_limits(
+        &mut self,
+        capacity: Option<Capacity>,
+        roles: &[(u8, QuotaChoice)],
+        quotas: &[(Party, Quota)],
+    ) {
         self.serials.limits += 1;
         if let Some(capacity) = capacity {
             self.set_capacity(capacity);
         }
         let round = self.first_future_round();
-        for (party, quota) in quotas {
-            self.admissions.amend(*party, |admission| {
+        for (party, quota) in self.limited_quotas(roles, quotas) {
+            self.admissions.amend(party, |admission| {
                 admission.quotas.retain(|(from, _)| *from < round);
-                admission.quotas.push((round, *quota));
+                admission.quotas.push((round, quota));
             });
         }
+        self.note_role_limits(roles);
     }
 }
 
 /// A sum that wrapped round could pass for one that fits the capacity.
 fn add(sum: &mut u64, each: u64, count: u64) {
     *sum = sum.saturating_add(each.saturating_mul(count));
-}
-
-fn quotas_of(bidders: &[Bidder]) -> Vec<(Party, Quota)> {
-    bidders
-        .iter()
-        .map(|bidder| (bidder.party, bidder.quota))
-        .collect()
 }

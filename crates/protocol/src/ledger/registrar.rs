@@ -27,6 +27,10 @@ impl Registrar {
         self.mandate.as_ref().map_or(&[], |it| &it.budget)
     }
 
+    pub(super) fn budget_mut(&mut self) -> &mut [RoleBudget] {
+        self.mandate.as_mut().map_or(&mut [], |it| &mut it.budget)
+    }
+
     /// Pays for a party for each of one account's keys that has a role in the mandate, and no party in the
     /// deployment. `number` is the account's, if it has one.
     pub(super) fn spend(
@@ -93,7 +97,11 @@ impl Deployment {
 
     pub(super) fn appoint(&mut self, appointment: &Appointment) {
         self.registrar.appointments += 1;
-        self.registrar.mandate = appointment.mandate.clone();
+        let mut mandate = appointment.mandate.clone();
+        for budget in mandate.iter_mut().flat_map(|it| &mut it.budget) {
+            budget.quota = self.in_role(budget.role, budget.quota);
+        }
+        self.registrar.mandate = mandate;
         if let Some(mandate) = &appointment.mandate {
             let lowest = self.registrar.next_number.max(mandate.first_number);
             self.registrar.next_number = self.admissions.first_unused_number(lowest);

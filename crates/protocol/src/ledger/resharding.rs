@@ -85,7 +85,7 @@ impl Deployment {
             "the number of shards has been changed too often; deploy the rule under another name",
         )?;
         let changed = self.resharded(shards, capacity);
-        changed.allows_limits(None, &[])?;
+        changed.allows_limits(None, &[], &[])?;
         require_now(
             changed.bounds(self.first_future_round(), &[]).auctions <= capacity.auctions,
             "more auctions are listed or may be posted than so many shards have room for",
@@ -99,7 +99,7 @@ impl Deployment {
         let unfinished = self.first_in_backlog().round..=first_round;
         let counts = BTreeSet::from_iter(unfinished.map(|round| self.sharding(round).count()));
         self.admissions.sort_for(counts);
-        self.set_limits(Some(capacity), &[]);
+        self.set_limits(Some(capacity), &[], &[]);
     }
 
     /// A worker closes no round until it has stored the one [`BACKLOG_ROUNDS`] before, and so the log

@@ -249,7 +249,7 @@ fn a_receipt_from_an_incarnation_that_has_ended_does_not_count() {
 fn a_round_lists_each_key_of_persistent_state_once() {
     let mut ledger = ledger(1);
     let mut program = Box::new(ledger.deployments()[0].program.clone());
-    let schedule = ledger.deployments()[0].schedule;
+    let schedule = ledger.deployments()[0].schedule();
     program.name = "keyed".into();
     program.form.parameters = 2;
     program.form.state_key = Some(vec![crate::input_schema::KeyWord { index: 1, max: 255 }]);
@@ -359,12 +359,7 @@ fn a_move_that_the_administrators_have_cancelled_cannot_be_played_again() {
     let mut ledger = ledger_by_the_clock();
     let by_a_day = move_close(&ledger, FIRST.shard(0), &[86_400; 3]);
     ledger.apply(&by_a_day).unwrap();
-    let schedule = ledger.deployments()[0].schedule;
-    let schedule = Schedule {
-        round: 1,
-        close: CLOSE + schedule.period,
-        ..schedule
-    };
+    let schedule = ledger.deployments()[0].schedule();
     ledger
         .apply(&motion(
             &ledger,
@@ -394,12 +389,7 @@ fn a_move_voids_earlier_seals_for_good_in_its_window_and_the_next() {
         .unwrap();
 
     // The move is cancelled, but the signer has given receipts in between.
-    let schedule = ledger.deployments()[0].schedule;
-    let schedule = Schedule {
-        round: 1,
-        close: CLOSE + schedule.period,
-        ..schedule
-    };
+    let schedule = ledger.deployments()[0].schedule();
     ledger
         .apply(&motion(
             &ledger,
@@ -419,7 +409,7 @@ fn reschedule(ledger: &Ledger, round: u64, close: Time) -> Entry {
     let schedule = Schedule {
         round,
         close,
-        ..ledger.deployments()[0].schedule
+        ..ledger.deployments()[0].schedule()
     };
     motion(
         ledger,
@@ -644,6 +634,7 @@ fn the_capacity_bounds_what_is_listed_ahead_and_an_open_round_can_always_be_list
     }
     assert!(is_refused(&ledger, full(1_000)), "there is no horizon");
     let smaller = Change::Limit {
+        roles: Vec::new(),
         deployment: 0,
         capacity: Some(crate::limits::Capacity {
             auctions: CAPACITY.auctions - 1,

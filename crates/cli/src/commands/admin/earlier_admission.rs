@@ -67,7 +67,8 @@ fn under_other_defaults(
     let all = Defaults::of(deployment, &parties)?.into_shares();
     Ok(all.filter_map(move |shares| {
         let with_share = |bidder: &Bidder| {
-            let quota = options.or(*shares.get(&bidder.party.role)?);
+            let role = bidder.party.role;
+            let quota = options.or(deployment.in_role(role, *shares.get(&role)?));
             Some(Bidder {
                 quota,
                 ..bidder.clone()

@@ -1,5 +1,7 @@
 //! `admin admit` and `admin limit`: who may bid, and how much.
 
+mod changing;
+
 use super::{AdminSession, defaults::exceeds, party, pool};
 use crate::{
     access,
@@ -14,10 +16,11 @@ use bulkhead_primitives::{OperatorId, Party, PublicKey};
 use bulkhead_protocol::{
     admin::{BIDDERS_IN_A_MOTION, Request, Status},
     ledger::Deployment,
-    limits::{Capacity, Pool, Quota},
+    limits::{Capacity, Pool, Quota, QuotaChoice},
     motion::{Bidder, Change, Motion},
     operator::Policy,
 };
+use changing::Limits;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
@@ -82,14 +85,20 @@ impl RoomOptions {
 }
 
 impl QuotaOptions {
+    fn choice(self) -> QuotaChoice {
+        QuotaChoice {
+            bids: self.bids,
+            sheets: self.sheets,
+            slots: self.slots,
+            postings: self.postings,
+            borrows: self.borrow,
+        }
+    }
+
     pub(super) fn or(self, other: Quota) -> Quota {
         Quota {
-            bids: self.bids.unwrap_or(other.bids),
-            sheets: self.sheets.unwrap_or(other.sheets),
-            slots: self.slots.unwrap_or(other.slots),
-            postings: self.postings.unwrap_or(other.postings),
-            borrows: self.borrow.unwrap_or(other.borrows),
             is_default: other.is_default && self == Self::default(),
+            ..self.choice().over(other)
         }
     }
 }
@@ -126,6 +135,7 @@ impl RoomToMake {
         (self != Self::default()).then_some(Change::Limit {
             deployment: deployment.id,
             capacity: self.capacity,
+            roles: Vec::new(),
             quotas: self.lowered,
         })
     }
@@ -218,7 +228,15 @@ impl AdminSession {
         if let Some(admission) = deployment.admission(parties[0]) {
             (first_round, _) = admission.first_quota();
         }
-        if first_round > deployment.first_open().round {
+        if deployment
+            .last_round()
+            .is_some_and(|last| last < first_round)
+        {
+            let count = parties.len();
+            lines.push(format!(
+                "admitted {count}, who cannot bid: the rule is retired, and its last round is full"
+            ));
+        } else if first_round > deployment.first_open().round {
             lines.push(format!(
                 "admitted {} from round {first_round}; the rounds before it are full",
                 parties.len()
@@ -271,33 +289,14 @@ impl AdminSession {
         if !changes_quotas && room == RoomOptions::default() {
             return Ok(show(&deployment, &interface));
         }
-        let mut quotas = Vec::new();
-        for (party, quota) in chosen(&deployment, &interface, names)? {
-            quotas.push((party, options.or(quota)));
-        }
-        let capacity = room.capacity(&deployment, &quotas)?;
-        check_fit(
-            &deployment,
-            capacity.unwrap_or(deployment.capacity()),
-            &quotas,
-        )?;
-        let is_in_force = |deployment: &Deployment| {
-            let now = deployment.quotas(deployment.first_future_round());
-            let has_quota = |(party, quota): &(Party, Quota)| now.get(party) == Some(quota);
-            quotas.iter().all(has_quota) && capacity.is_none_or(|it| it == deployment.capacity())
-        };
+        let limits = Limits::of(&deployment, &interface, names, options, room)?;
         // An administrator who comes after the others have set them must not start another motion.
-        if is_in_force(&deployment) {
+        if limits.are_in_force(&deployment) {
             return Ok(show(&deployment, &interface));
         }
-        let change = Change::Limit {
-            deployment: deployment.id,
-            capacity,
-            quotas: quotas.clone(),
-        };
-        let deployment = self.enact(&deployment, change).await?;
+        let deployment = self.enact(&deployment, limits.change(&deployment)).await?;
         ensure!(
-            is_in_force(&deployment),
+            limits.are_in_force(&deployment),
             "the limits were set, and have been changed again since"
         );
         Ok(show(&deployment, &interface))
@@ -401,7 +400,14 @@ pub(super) fn plan(
     let mut newcomers = Vec::new();
     for &party in parties {
         let default = share_of(party).unwrap_or(crowd::basic_quota(deployment, party));
-        newcomers.push((party, options.or(default)));
+        newcomers.push((party, options.or(deployment.in_role(party.role, default))));
+    }
+
+    // The rounds that are open keep their quotas.
+    if !deployment.has_rounds_to_open() {
+        check_fit(deployment, capacity, &newcomers)?;
+        let room = RoomToMake::default();
+        return Ok(Plan { room, newcomers });
     }
 
     // A quota that the administrators chose is theirs to change. A default follows the size of its
@@ -410,10 +416,11 @@ pub(super) fn plan(
     let mut larger = Vec::new();
     for (party, quota) in members {
         let default = share_of(party).unwrap_or(crowd::founders_quota(quota));
+        let default = deployment.in_role(party.role, default);
         if !quota.is_default || capacity.pool != Pool::NONE || quota == default {
             continue;
         }
-        if quota == old_defaults[&party.role] {
+        if quota == deployment.in_role(party.role, old_defaults[&party.role]) {
             lowered.push((party, default));
         } else if exceeds(quota, 1, default) {
             larger.push((party, default));
@@ -493,28 +500,6 @@ pub(super) fn check_fit(
     )
 }
 
-/// The parties that these names stand for, with their latest quotas.
-fn chosen(
-    deployment: &Deployment,
-    interface: &Interface,
-    names: &[String],
-) -> Result<BTreeMap<Party, Quota>> {
-    let members = deployment.quotas(deployment.first_future_round());
-    let mut chosen = BTreeMap::new();
-    for name in names {
-        if let Some(role) = interface.role_named(name) {
-            chosen.extend(members.iter().filter(|(party, _)| party.role == role));
-        } else {
-            let party = party(interface, name)?;
-            let quota = members
-                .get(&party)
-                .with_context(|| format!("{name} is not admitted, or is revoked"))?;
-            chosen.insert(party, *quota);
-        }
-    }
-    Ok(chosen)
-}
-
 fn show(deployment: &Deployment, interface: &Interface) -> String {
     let round = deployment.first_future_round();
     let capacity = deployment.capacity();
@@ -551,7 +536,33 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
         interface,
         &Vec::from_iter(deployment.quotas(round)),
     ));
+    for (role, choice) in deployment.role_limits() {
+        let member = interface.party_name(Party {
+            number: 0,
+            role: *role,
+        });
+        let words = describe_choice(&member, *choice);
+        lines.push(format!("newcomers get what was chosen for {words}"));
+    }
     lines.join("\n")
+}
+
+/// `member` is the name of the role's first.
+pub(super) fn describe_choice(member: &str, choice: QuotaChoice) -> String {
+    let numbers = [
+        (choice.bids, "bids"),
+        (choice.sheets, "sheets"),
+        (choice.slots.map(u64::from), "slots"),
+        (choice.postings, "postings"),
+    ];
+    let given = |(number, kind): (Option<u64>, _)| Some(format!("{} {kind}", number?));
+    let mut parts = Vec::from_iter(numbers.into_iter().filter_map(given));
+    parts.extend(choice.borrows.map(|borrows| {
+        let amount = if borrows { "more" } else { "nothing" };
+        format!("{amount} from the pool")
+    }));
+    let name = member.trim_end_matches("-0");
+    format!("the role {name}: {}", parts.join(", "))
 }
 
 /// One line for each quota that some members of a role have.

@@ -2,13 +2,13 @@
 //!
 //! Any one of them can make any motion, so what is shown comes from the motion itself, which its id covers.
 
-use super::AdminSession;
+use super::{AdminSession, limits::describe_choice};
 use anyhow::{Context, Result, bail};
 use bulkhead_deployment::side_by_side;
 use bulkhead_primitives::{Digest, OperatorId, Party};
 use bulkhead_protocol::{
     ledger::Ledger,
-    motion::{Change, Motion, Schedule},
+    motion::{Change, Motion},
 };
 use futures::{StreamExt, stream};
 use std::{cmp::Reverse, time::Duration};
@@ -165,18 +165,29 @@ fn summary(ledger: &Ledger, change: &Change) -> String {
             many => format!("admit {} parties", many.len()),
         },
         Change::Limit {
-            capacity, quotas, ..
+            capacity,
+            roles,
+            quotas,
+            ..
         } => {
-            let more = capacity.map_or("", |_| ", and the capacity");
-            format!("change the quotas of {} parties{more}", quotas.len())
+            let mut words = format!("change the quotas of {} parties", quotas.len());
+            for (role, choice) in roles {
+                let member = party_name(Party {
+                    number: 0,
+                    role: *role,
+                });
+                words += &format!(", and those of {}", describe_choice(&member, *choice));
+            }
+            words + capacity.map_or("", |_| ", and the capacity")
         }
         Change::Revoke { party, .. } => format!("revoke {}", party_name(*party)),
         Change::List {
             round, parameters, ..
         } => format!("list {} auctions in round {round}", parameters.len()),
-        Change::Reschedule { schedule, .. } if *schedule == Schedule::BY_HAND => {
-            "close windows by hand".into()
-        }
+        Change::Reschedule { schedule, .. } if schedule.is_by_hand() => match schedule.round {
+            0 => "close windows by hand".into(),
+            round => format!("close windows by hand from round {round} on"),
+        },
         Change::Reschedule { schedule, .. } => format!(
             "close round {} at Unix time {}, and then a window every {} s",
             schedule.round,

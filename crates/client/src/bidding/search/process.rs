@@ -69,7 +69,7 @@ impl Process {
             first_since_disaster: bulkhead_primitives::Window::first(0),
             shards: Default::default(),
             open: WINDOW,
-            schedule: Schedule::BY_HAND,
+            schedules: Schedule::BY_HAND.into(),
             moves: Default::default(),
             last_round: None,
             offer: None,

@@ -487,6 +487,7 @@ fn a_thief_that_has_used_up_the_loan_keeps_the_owner_from_no_withdrawal() {
             postings: 1_000,
         };
         let limit = Change::Limit {
+            roles: Vec::new(),
             deployment: 0,
             capacity: Some(Capacity {
                 pool,

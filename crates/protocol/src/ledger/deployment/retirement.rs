@@ -11,6 +11,12 @@ impl Deployment {
         self.last_round
     }
 
+    /// False once its last round is open.
+    pub fn has_rounds_to_open(&self) -> bool {
+        self.last_round
+            .is_none_or(|last| last >= self.first_future_round)
+    }
+
     /// Whether it is retired, all its windows are agreed, and all its loads have ended.
     pub fn has_ended(&self) -> bool {
         self.last_round

@@ -189,7 +189,13 @@ impl Deployment {
             "auctions are listed for rounds that are not open, and the new version has other parameters; try again when those rounds have opened",
         )?;
         let changed = self.succeeded(succession);
-        changed.allows_limits(None, &[])?;
+        require_now(
+            changed
+                .schedules
+                .are_in_order_after(self.first_open, changed.rules()),
+            "with the new version's stages, earlier rounds would close after the schedule that is set for a later one; give that a later first close",
+        )?;
+        changed.allows_limits(None, &[], &[])?;
         let first_round = self.first_future_round;
         require_now(
             changed.bounds(first_round, &[]).auctions <= changed.capacity.auctions,
@@ -209,7 +215,11 @@ impl Deployment {
     pub(in crate::ledger) fn succeed(&mut self, succession: &Succession) {
         // The open rounds may have saved sheets, which their parties signed for the old program.
         let first_round = self.first_future_round;
-        self.anchor_schedule_by(first_round);
+        let first_window = Window {
+            round: first_round,
+            ..Window::first(self.id)
+        };
+        self.schedules.anchor_by(first_window, &self.versions.plan);
         let quotas = self.quotas_under(succession);
         self.await_loads_from(first_round);
 
@@ -223,7 +233,7 @@ impl Deployment {
         self.versions.plan.add(RuleVersion::new(first_round, new));
         self.versions.offer = None;
         self.auction_bids_max = new.max_auction_bids.unwrap_or(u64::MAX);
-        self.set_limits(Some(new.capacity), &quotas);
+        self.set_limits(Some(new.capacity), &[], &quotas);
 
         // The new version may have other groups, and other keys of state.
         self.groups.split_off(&first_round);
@@ -232,31 +242,21 @@ impl Deployment {
         }
     }
 
-    /// A schedule counts windows back from its round. With other stages in between, the open rounds'
-    /// closes would move.
-    fn anchor_schedule_by(&mut self, round: u64) {
-        if self.schedule.round > round {
-            let window = Window {
-                round,
-                ..Window::first(self.id)
-            };
-            self.schedule.close = self.schedule.close_of(window, self.rules());
-            self.schedule.round = round;
-        }
-    }
-
     /// The quotas that change with a version. Those in the registrar's budget change here.
     fn quotas_under(&mut self, succession: &Succession) -> Vec<(Party, Quota)> {
         let old_form = &self.program.form;
-        let renewed = |party: Party, quota: Quota| match succession.defaults.get(&party.role) {
+        let defaults = succession.defaults.iter();
+        let defaults =
+            BTreeMap::from_iter(defaults.map(|(&role, &it)| (role, self.in_role(role, it))));
+        let renewed = |party: Party, quota: Quota| match defaults.get(&party.role) {
             Some(default) => quota.under(*default, old_form.may_post(party)),
             None => quota,
         };
-        let mandate = self.registrar.mandate.iter_mut();
-        for budget in mandate.flat_map(|it| &mut it.budget) {
+        let number = self.registrar.next_number;
+        for budget in self.registrar.budget_mut() {
             let newcomer = Party {
                 role: budget.role,
-                number: self.registrar.next_number,
+                number,
             };
             budget.quota = renewed(newcomer, budget.quota);
         }

@@ -51,7 +51,7 @@ fn postable_with(
         words_max,
     });
     adjust(&mut program);
-    let schedule = first.schedule;
+    let schedule = first.schedule();
     enact(&mut ledger, Change::Deploy { program, schedule }).unwrap();
     for party in (0..BIDDERS).map(party).chain([OUTSIDER]) {
         enact(&mut ledger, admit(party, quota)).unwrap();

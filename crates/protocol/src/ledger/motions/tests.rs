@@ -56,6 +56,7 @@ fn limit(bids: u64) -> Change {
     Change::Limit {
         deployment: 0,
         capacity: None,
+        roles: Vec::new(),
         quotas: vec![(party(0), Quota { bids, ..QUOTA })],
     }
 }
@@ -149,6 +150,7 @@ fn what_a_later_entry_can_allow_is_not_called_invalid() {
         Change::Limit {
             deployment: 0,
             capacity: None,
+            roles: Vec::new(),
             quotas: vec![(stranger, QUOTA)],
         },
         Change::Revoke {

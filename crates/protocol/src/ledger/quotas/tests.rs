@@ -37,6 +37,7 @@ fn limit(number: u32, quota: Quota, capacity: Option<Capacity>) -> Change {
     Change::Limit {
         deployment: 0,
         capacity,
+        roles: Vec::new(),
         quotas: vec![(party(number), quota)],
     }
 }
@@ -236,6 +237,7 @@ fn resize(deployment: u32, capacity: Capacity) -> Change {
     Change::Limit {
         deployment,
         capacity: Some(capacity),
+        roles: Vec::new(),
         quotas: Vec::new(),
     }
 }

@@ -38,7 +38,7 @@ fn an_agreed_window_keeps_its_seals_and_an_open_one_takes_bids_again() {
     assert_eq!(seals, [5, 0]);
     assert_eq!(ledger.apply(&Entry::Seal(last)), Err(Rejection::Superseded));
     let deployment = &ledger.deployments()[0];
-    assert_eq!(deployment.schedule, Schedule::BY_HAND);
+    assert_eq!(deployment.schedule(), Schedule::BY_HAND);
     assert!(deployment.circuits_of(0).serial.0 > serial.0 + 1_000);
 }
 

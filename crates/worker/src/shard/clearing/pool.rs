@@ -437,7 +437,8 @@ fn is_rush(live: &WindowTask) -> bool {
     let worker = &live.server.worker;
     let view = worker.view();
     let deployment = view.deployment(live.server.deployment);
-    worker.host.wall_clock() + deployment.schedule.least_time() >= deployment.close_of(live.window)
+    let least_time = deployment.schedules.of(live.window.round).least_time();
+    worker.host.wall_clock() + least_time >= deployment.close_of(live.window)
 }
 
 /// Memory that has been touched, and goes back to the allocator at the close for the computation to

@@ -39,7 +39,13 @@ pub async fn until_settled(live: &WindowTask, computation: &Computation) {
     }
     // If the log has this window go on in the old stock, whatever we have made of a new one is in
     // vain.
-    let period = worker.view().deployment(server.deployment).schedule.period;
+    let round = live.window.round;
+    let period = worker
+        .view()
+        .deployment(server.deployment)
+        .schedules
+        .of(round)
+        .period;
     worker
         .host
         .sleep(RETRY.max(period / CONTINUATION_WAIT_PARTS))

@@ -1,6 +1,7 @@
 mod crowds;
 mod defaults;
 mod listings;
+mod roles;
 mod side_by_side;
 mod steered;
 
@@ -301,7 +302,7 @@ fn overrun(ledger: &Ledger) -> Option<String> {
 /// A second opinion, which shares no search with the code that sets the quotas. It is stricter than
 /// [`overrun`], since it adds the forecast's margin to the bound on one auction too.
 fn overrun_with_full_margin(engine: &Engine, deployment: &Deployment) -> Option<String> {
-    let period = deployment.schedule.period;
+    let period = deployment.schedule().period;
     let bounds = deployment.bounds(deployment.first_future_round(), &[]);
     // Windows that are closed by hand have no length.
     if period == Duration::ZERO || bounds.largest_auction == 0 {
@@ -501,6 +502,7 @@ fn move_to_a_slower_network(period_s: u64) {
     let limit = |slots| Change::Limit {
         deployment: 1,
         capacity: None,
+        roles: Vec::new(),
         quotas: vec![(carriers[0], Quota { slots, ..full })],
     };
     let is_enacted =
@@ -565,6 +567,7 @@ fn quotas_that_could_fill_the_disk_are_refused_until_it_is_raised() {
     let change = Change::Limit {
         deployment: 1,
         capacity: Some(larger),
+        roles: Vec::new(),
         quotas: Vec::new(),
     };
     enact(&mut ledger, change);
@@ -619,6 +622,7 @@ fn the_open_rounds_stay_within_their_time_after_a_move_to_a_slower_network() {
     let change = Change::Limit {
         deployment: 1,
         capacity: None,
+        roles: Vec::new(),
         quotas: vec![(carriers[0], Quota { slots: 1, ..full })],
     };
     enact(&mut ledger, change);

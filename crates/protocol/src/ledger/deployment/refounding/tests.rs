@@ -100,5 +100,5 @@ fn a_void_round_opens_again_without_its_seals_and_its_close() {
     );
     assert_eq!(new.seals(window(0).shard(0)), old.seals(window(0).shard(0)));
     assert!(new.seals(window(1).shard(0)).is_empty());
-    assert_eq!(deployment.schedule, Schedule::BY_HAND);
+    assert_eq!(deployment.schedule(), Schedule::BY_HAND);
 }

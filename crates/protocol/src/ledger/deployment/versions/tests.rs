@@ -147,14 +147,8 @@ fn other_stages_move_no_close_of_an_open_round() {
         close: Time::default() + 1000 * period,
         period,
     };
-    enact(
-        &mut ledger,
-        Change::Reschedule {
-            deployment: 0,
-            schedule,
-        },
-    )
-    .unwrap();
+    // It counts back only in a ledger that was migrated, or deployed so.
+    ledger.state.deployments[0].schedules = schedule.into();
     let closes = |ledger: &Ledger| [0, 1, 2].map(|round| market(ledger).close_of(window(round, 0)));
     let before = closes(&ledger);
     succeed(&mut ledger, |it| it.form.stages = 3).unwrap();
@@ -163,6 +157,29 @@ fn other_stages_move_no_close_of_an_open_round() {
         market(&ledger).close_of(window(3, 0)),
         before[2] + 3 * period
     );
+}
+
+#[test]
+fn more_stages_cannot_run_into_a_later_schedule() {
+    let mut ledger = ledger(1);
+    let period = Duration::from_secs(60);
+    let set = |ledger: &mut Ledger, round, minutes| {
+        let close = Time::default() + minutes * period;
+        let change = Change::Reschedule {
+            deployment: 0,
+            schedule: Schedule {
+                round,
+                close,
+                period,
+            },
+        };
+        enact(ledger, change).unwrap();
+    };
+    set(&mut ledger, 0, 100);
+    set(&mut ledger, 4, 104);
+    assert!(succeed(&mut ledger, |it| it.form.stages = 3).is_err());
+    set(&mut ledger, 4, 108);
+    succeed(&mut ledger, |it| it.form.stages = 3).unwrap();
 }
 
 fn posted_by_carriers(program: &mut Program) {
@@ -268,6 +285,7 @@ fn default_quotas_follow_the_new_version_and_chosen_ones_must_fit_it() {
         Change::Limit {
             deployment: 0,
             capacity: None,
+            roles: Vec::new(),
             quotas,
         },
     )

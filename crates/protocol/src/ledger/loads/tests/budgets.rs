@@ -32,6 +32,7 @@ fn limit(
         Change::Limit {
             deployment: 1,
             capacity,
+            roles: Vec::new(),
             quotas,
         },
     )

@@ -286,6 +286,7 @@ fn a_party_without_a_quota_of_postings_can_cancel_and_its_loads_expire() {
     market.enact(Change::Limit {
         deployment: 1,
         capacity: None,
+        roles: Vec::new(),
         quotas,
     });
     market.idle(3);

@@ -21,6 +21,7 @@ fn add_memory(ledger: &mut Ledger) {
         Change::Limit {
             deployment: 1,
             capacity,
+            roles: Vec::new(),
             quotas: Vec::new(),
         },
     );
@@ -102,6 +103,7 @@ fn an_earlier_default_is_cut_anew_and_a_chosen_quota_is_not() {
             Change::Limit {
                 deployment: 1,
                 capacity: None,
+                roles: Vec::new(),
                 quotas: vec![(party, quota)],
             },
         );
@@ -155,6 +157,7 @@ fn a_quota_that_was_chosen_to_equal_the_default_stays() {
         Change::Limit {
             deployment: 1,
             capacity: None,
+            roles: Vec::new(),
             quotas,
         },
     );

@@ -27,7 +27,7 @@ fn two_changes_at(mbit: &str) -> (Ledger, [Change; 1], [Change; 1]) {
 fn period(ledger: &Ledger, seconds: u64) -> Change {
     let schedule = Schedule {
         period: Duration::from_secs(seconds),
-        ..ledger.deployments()[1].schedule
+        ..ledger.deployments()[1].schedule()
     };
     Change::Reschedule {
         deployment: 1,
@@ -139,6 +139,7 @@ fn with_lowered_quotas() -> (Ledger, [Change; 1]) {
         Change::Limit {
             deployment: 1,
             capacity: None,
+            roles: Vec::new(),
             quotas,
         },
     );
@@ -177,6 +178,7 @@ fn assert_open_rounds_fit(ledger: &Ledger) {
         let limit = Change::Limit {
             deployment: 1,
             capacity: None,
+            roles: Vec::new(),
             quotas: Vec::from_iter(deployment.quotas(round)),
         };
         enact(&mut trial, limit);

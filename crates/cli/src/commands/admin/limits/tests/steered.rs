@@ -35,6 +35,7 @@ fn no_value_of_a_plaintext_bid_makes_a_round_overrun() {
     let limit = Change::Limit {
         deployment: 1,
         capacity: None,
+        roles: Vec::new(),
         quotas: Vec::from_iter(rarely_true.deployments()[1].quotas(0)),
     };
     enact(&mut always_true, limit);
