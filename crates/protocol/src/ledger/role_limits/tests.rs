@@ -70,7 +70,17 @@ fn numbers(ledger: &Ledger, party: Party, round: u64) -> (u64, u64) {
 fn a_roles_limit_reaches_members_of_whom_the_motion_did_not_know() {
     let mut ledger = ledger(1);
     let made_before = limit(None, Some(7));
-    enact(&mut ledger, admit(party(8), Quota { bids: 3, is_default: false, ..DEFAULT }));
+    enact(
+        &mut ledger,
+        admit(
+            party(8),
+            Quota {
+                bids: 3,
+                is_default: false,
+                ..DEFAULT
+            },
+        ),
+    );
     enact(&mut ledger, made_before);
     assert_eq!(numbers(&ledger, party(8), 1), (3, QUOTA.sheets));
     assert_eq!(numbers(&ledger, party(8), 2), (3, 7));
@@ -85,7 +95,17 @@ fn a_roles_limit_reaches_members_of_whom_the_motion_did_not_know() {
         numbers(&ledger, of_another_role, 2),
         (QUOTA.bids, QUOTA.sheets)
     );
-    enact(&mut ledger, admit(party(10), Quota { bids: 2, is_default: false, ..DEFAULT }));
+    enact(
+        &mut ledger,
+        admit(
+            party(10),
+            Quota {
+                bids: 2,
+                is_default: false,
+                ..DEFAULT
+            },
+        ),
+    );
     assert_eq!(numbers(&ledger, party(10), 2), (2, QUOTA.sheets));
 }
 
