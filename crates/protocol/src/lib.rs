@@ -60,6 +60,7 @@ pub mod resumption;
 pub mod roster;
 pub mod rules;
 pub mod salt;
+pub mod schedules;
 pub mod seal;
 pub mod series;
 pub mod shards;
