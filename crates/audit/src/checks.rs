@@ -300,7 +300,11 @@ impl LoadsSoFar {
     }
 
     /// `bidders` has, by shard, who has bid where in this very window.
-    fn check_participations(&mut self, records: &[Record], bidders: Vec<Participation>) -> Result<()> {
+    fn check_participations(
+        &mut self,
+        records: &[Record],
+        bidders: Vec<Participation>,
+    ) -> Result<()> {
         for (index, (record, mut expected)) in records.iter().zip(bidders).enumerate() {
             let shard = record.shard();
             if shard.window.stage > 0 && record.salt().is_salted() {

@@ -8,7 +8,7 @@ use crate::{
     log::{self, Replay},
     snapshot,
 };
-use anyhow::{ensure, Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bulkhead_client::{Client, LogSource};
 use bulkhead_consensus::Verifier;
 use bulkhead_primitives::{Shard, Window};

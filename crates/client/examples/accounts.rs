@@ -120,7 +120,11 @@ fn main() {
     let parties = codec::encode(ledger.deployments()[1].admissions());
     println!("of which the parties: {} MB", parties.len() / 1_000_000);
     let page = time("a page of the directory", || {
-        ledger.directory(&ledger.deployments()[1], &Lookup::ChangedAfter(0), bulkhead_protocol::registry::Onlooker::Other)
+        ledger.directory(
+            &ledger.deployments()[1],
+            &Lookup::ChangedAfter(0),
+            bulkhead_protocol::registry::Onlooker::Other,
+        )
     });
     println!("that page: {} bytes", codec::encode(&page).len());
 }

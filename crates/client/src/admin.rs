@@ -266,7 +266,11 @@ impl Admin {
     /// Lets a key read the log and every record. It may have been named before.
     pub async fn name_auditor(&self, key: &PublicKey) -> Result<(), NotEnacted> {
         let key = key.clone();
-        self.change(Change::Auditor { key, is_named: true }).await
+        self.change(Change::Auditor {
+            key,
+            is_named: true,
+        })
+        .await
     }
 
     /// The ids of the motions that some operators approve and the log has not enacted, each with those

@@ -11,7 +11,9 @@ impl Client {
         let is_answer = |reply: &Reply| matches!(reply, Reply::IsAuditor(_));
         let inquiry = self.0.rpc.ask_all(&Request::IsAuditor, is_answer);
         let judge = |answers: &Answers<Reply>| {
-            let agreeing = answers.values().filter(|it| ***it == Reply::IsAuditor(true));
+            let agreeing = answers
+                .values()
+                .filter(|it| ***it == Reply::IsAuditor(true));
             let agreeing = agreeing.count();
             if agreeing >= committee.one_honest() {
                 return Some(true);

@@ -12,7 +12,10 @@
 //! This shares out many pages over all operators at once, and so is not a
 //! [`Fetcher`](bulkhead_host::Fetcher), which gets one thing from as few as it can.
 
-use crate::{Error, opener::{OpenedViews, Opener}};
+use crate::{
+    Error,
+    opener::{OpenedViews, Opener},
+};
 use bulkhead_host::{Rng, Task};
 use bulkhead_primitives::{AuctionId, Committee, Instant, OperatorId, Shard, codec};
 use bulkhead_protocol::{

@@ -303,16 +303,13 @@ impl Gathering {
         }
         // Under any other rule, honest operators leave out what we may not read.
         let is_public = self.opener.client.engine().interface().outputs_to_all();
-        let owed = if is_public { &self.also } else { &Interest::NamingMe };
+        let owed = if is_public {
+            &self.also
+        } else {
+            &Interest::NamingMe
+        };
         let unsettled = &mut self.unsettled;
-        if add_claims(
-            unsettled,
-            self.sharding,
-            owed,
-            operator,
-            answer,
-            room_bytes,
-        ) {
+        if add_claims(unsettled, self.sharding, owed, operator, answer, room_bytes) {
             self.watch.hurry();
         }
         Ok(())

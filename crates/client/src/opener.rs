@@ -97,7 +97,10 @@ impl Opener {
         let party = self.client.party();
         let split = |view: ResultView| ((view.auction, view.size_bytes()), view.extract(party));
         let (entries, results): (Vec<_>, _) = views.into_iter().map(split).unzip();
-        Ok(entries.into_iter().zip(self.open_all(results).await?).collect())
+        Ok(entries
+            .into_iter()
+            .zip(self.open_all(results).await?)
+            .collect())
     }
 
     /// The results must have been verified. They keep their order.
@@ -132,7 +135,12 @@ impl Opener {
             let chunk = results.split_off(results.len().saturating_sub(CHUNK));
             tasks.push(self.client.0.host.compute(job(chunk)));
         }
-        Ok(try_join_all(tasks).await?.into_iter().rev().flatten().collect())
+        Ok(try_join_all(tasks)
+            .await?
+            .into_iter()
+            .rev()
+            .flatten()
+            .collect())
     }
 
     fn open(

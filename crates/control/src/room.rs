@@ -164,7 +164,7 @@ impl Room<'_> {
                 | Change::Roster(_)
                 | Change::SwitchCircuits { .. }
                 | Change::RaiseProtocol { .. }
-            | Change::Auditor { .. }
+                | Change::Auditor { .. }
                 | Change::MoveCircuits { .. } => {}
             }
         }

@@ -131,7 +131,8 @@ fn golden_vectors_are_unchanged() {
     let held = sample::<bulkhead_mpc_core::HeldPadKeys>();
     vectors.value("hashes of pad keys", &held.hashes(&GENESIS));
     vectors.digest("page of loads", sample::<LoadsPage>().digest());
-    let handed_over = |loads| HandOver::of(&sample::<Carry>(), &loads, ShardSalt::default()).digest();
+    let handed_over =
+        |loads| HandOver::of(&sample::<Carry>(), &loads, ShardSalt::default()).digest();
     vectors.digest("carry", handed_over(LoadRecord::default()));
     vectors.digest("carry and loads", handed_over(sample()));
     vectors.encodings::<RestingLoad>("resting terms");

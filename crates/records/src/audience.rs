@@ -34,7 +34,11 @@ impl Audience {
             match (&result.outcome, engine) {
                 (Outcome::Abort { guilty }, _) => add(*guilty),
                 (Outcome::Result { public, .. }, Some(engine)) => {
-                    engine.public_parties(public).into_iter().flatten().for_each(add);
+                    engine
+                        .public_parties(public)
+                        .into_iter()
+                        .flatten()
+                        .for_each(add);
                 }
                 (Outcome::Result { .. }, None) => {}
             }

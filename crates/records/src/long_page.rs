@@ -3,7 +3,10 @@
 //! Each party's is different. So only the few bytes around the outputs are kept for it, and the outputs are
 //! taken from the encoded result.
 
-use bulkhead_primitives::{Outcome, Party, codec::{self, encoded_bytes}};
+use bulkhead_primitives::{
+    Outcome, Party,
+    codec::{self, encoded_bytes},
+};
 use bulkhead_protocol::results::{AuctionResult, ProvedResults};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -378,8 +378,8 @@ mod tests {
     use bulkhead_primitives::{Digest, Outcome, golden::sample};
     use bulkhead_protocol::{
         record::{Carry, RecordSize},
-        salt::ShardSalt,
         results::{Head, ShardResult, SignedHead},
+        salt::ShardSalt,
         shuffle::Participation,
     };
     use bulkhead_simulator::Simulation;
@@ -443,7 +443,8 @@ mod tests {
                     sheets: 0,
                     sheets_bytes: 0,
                     results_bytes,
-                }.padded(ShardSalt::default()),
+                }
+                .padded(ShardSalt::default()),
             },
             proof: merkle::Proof::default(),
         }
@@ -553,7 +554,8 @@ mod tests {
             let index_of = |round: u32| {
                 let mut attestation = attestation(record_bytes);
                 attestation.cleared.shard.window.round = round.into();
-                let mut index = PageIndex::new(attestation, &results, record_bytes + u64::from(round), 0);
+                let mut index =
+                    PageIndex::new(attestation, &results, record_bytes + u64::from(round), 0);
                 index.admit(party(round), vec![1]);
                 index
             };
@@ -580,7 +582,10 @@ mod tests {
                 assert!(expected.is_some());
                 assert!(index.piece(&mut record, party(0), &name).await == expected);
                 assert!(index.is_open_to(party(0), &name) && !index.is_open_to(party(1), &name));
-                let others = PieceName { auctions: vec![0, 4], ..name };
+                let others = PieceName {
+                    auctions: vec![0, 4],
+                    ..name
+                };
                 assert!(!index.is_open_to(party(0), &others));
             }
             assert!(record.read_bytes < 2 * record_bytes);

@@ -277,7 +277,8 @@ impl Reader {
         let index = move || {
             let attestation = loaded.announcement.publication.clone().into();
             let whole = &loaded.announcement.result_index;
-            let mut index = PageIndex::new(attestation, &whole.results, record_bytes, loaded.rewrites);
+            let mut index =
+                PageIndex::new(attestation, &whole.results, record_bytes, loaded.rewrites);
             index.is_public = whole.is_public();
             index.admit(party, whole.own_places(party));
             index
@@ -315,8 +316,12 @@ impl Reader {
                 .indexes
                 .get(window, account.party(), rewrites, host.now());
             match (index, &query) {
-                (Some(index), Query::Page(_, name)) if !has_read && index.knows(account.party()) => {
-                    if !index.is_open_to(account.party(), name) && !records.is_auditor(account.party()) {
+                (Some(index), Query::Page(_, name))
+                    if !has_read && index.knows(account.party()) =>
+                {
+                    if !index.is_open_to(account.party(), name)
+                        && !records.is_auditor(account.party())
+                    {
                         return Ok(());
                     }
                     if index.longest_reading_bytes(account.party(), name) > SHORT_RECORD_BYTES {

@@ -1,6 +1,12 @@
 //! A shard's results, arranged for handing each bidder its own.
 
-use crate::{Records, askers::Account, audience::Audience, long_page::{LongPage, Segment}, watchers::Drafting};
+use crate::{
+    Records,
+    askers::Account,
+    audience::Audience,
+    long_page::{LongPage, Segment},
+    watchers::Drafting,
+};
 use bulkhead_primitives::{
     AuctionId, Committee, Digest, OperatorId, Party, Shard, Window, codec, merkle,
 };
@@ -46,7 +52,10 @@ impl ResultIndex {
         let program = view.deployment(records.deployment).program_of(window.round);
         let latest = records.view.clone();
         let is_auditor = move |party| {
-            latest.read(|it| it.ledger.is_auditor(it.deployment(window.deployment), party))
+            latest.read(|it| {
+                it.ledger
+                    .is_auditor(it.deployment(window.deployment), party)
+            })
         };
         Self {
             audience: Audience::new(&results, &program.form, engine),
@@ -215,7 +224,11 @@ impl Results {
 
     #[must_use]
     pub fn with_loads_and_salt(self, loads: LoadRecord, salt: ShardSalt) -> Self {
-        Self { loads, salt, ..self }
+        Self {
+            loads,
+            salt,
+            ..self
+        }
     }
 
     pub fn hand_over(&self) -> HandOver {
@@ -260,10 +273,12 @@ impl Results {
         }
         let result = &self.auctions[indexes[0] as usize];
         let mut long_results = self.long_results.lock();
-        let long = long_results.entry(indexes[0]).or_insert_with(|| LongResult {
-            encoded: codec::encode(result),
-            pages: BTreeMap::new(),
-        });
+        let long = long_results
+            .entry(indexes[0])
+            .or_insert_with(|| LongResult {
+                encoded: codec::encode(result),
+                pages: BTreeMap::new(),
+            });
         let page = long.pages.entry(party);
         let page = page.or_insert_with(|| LongPage::new(result, party, &excerpt(), pieces));
         let bytes_of = |segment| match segment {
@@ -315,7 +330,9 @@ pub fn places_in_page(
 mod tests {
     use super::*;
     use bulkhead_primitives::Outcome;
-    use bulkhead_protocol::{extract::ExtractedResult, input_schema::InputSchema, shuffle::ParticipationBuilder};
+    use bulkhead_protocol::{
+        extract::ExtractedResult, input_schema::InputSchema, shuffle::ParticipationBuilder,
+    };
 
     impl ResultIndex {
         /// Operator 0's, in a deployment of one shard.
@@ -330,7 +347,7 @@ mod tests {
                 },
                 openings_bytes: 0,
                 blamed: Vec::new(),
- withheld: None,
+                withheld: None,
             };
             Self::of(vec![result], Participation::default())
         }
@@ -340,7 +357,10 @@ mod tests {
             Self {
                 cutter: Cutter::new(&results.auctions),
                 results: Arc::new(results),
-                audience: Audience { is_public: true, ..Audience::default() },
+                audience: Audience {
+                    is_public: true,
+                    ..Audience::default()
+                },
                 is_auditor: Box::new(|_| false),
                 me: OperatorId(0),
                 committee: Committee::Seven,
@@ -367,7 +387,7 @@ mod tests {
             },
             openings_bytes: 0,
             blamed: Vec::new(),
- withheld: None,
+            withheld: None,
         };
         let mut bids = ParticipationBuilder::default();
         bids.add(party(0), (0..300_000).map(|bid| bid % AUCTIONS));
@@ -409,7 +429,7 @@ mod tests {
                 },
                 openings_bytes: 0,
                 blamed: Vec::new(),
- withheld: None,
+                withheld: None,
             }
         };
         let mut auctions: Vec<_> = (0..AUCTIONS).map(|auction| result(auction, 0)).collect();

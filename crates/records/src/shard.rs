@@ -136,7 +136,8 @@ impl Records {
 
     pub(crate) fn is_auditor(&self, party: Party) -> bool {
         let view = self.view();
-        view.ledger.is_auditor(view.deployment(self.deployment), party)
+        view.ledger
+            .is_auditor(view.deployment(self.deployment), party)
     }
 
     pub(crate) fn spool(&self) -> Spool {

@@ -237,8 +237,12 @@ impl Records {
             let results = &announcement.result_index.results;
             let result = &results.auctions[results.place_of(auction)? as usize];
             let mut outputs = voucher::outputs_by_recipient(&results.auctions, results.salt);
-            let index = outputs.iter().position(|(recipient, _)| *recipient == party);
-            let own = index.map(|it| outputs.swap_remove(it).1).unwrap_or_default();
+            let index = outputs
+                .iter()
+                .position(|(recipient, _)| *recipient == party);
+            let own = index
+                .map(|it| outputs.swap_remove(it).1)
+                .unwrap_or_default();
             Some((result.view_size_bytes(party), own, index))
         };
         let host = &self.host;

@@ -71,7 +71,11 @@ impl Client {
         let tells_winners = award.is_some_and(|it| it.is_party() && it.stage == window.stage);
         let mut named = BTreeMap::new();
         for result in &published.results {
-            named.extend(client.parties_in(result, &are_known)?.map(|it| (result.auction, it)));
+            named.extend(
+                client
+                    .parties_in(result, &are_known)?
+                    .map(|it| (result.auction, it)),
+            );
         }
         let mut awards = Vec::new();
         for (auction, it) in named.iter().filter(|_| tells_winners) {
@@ -82,7 +86,10 @@ impl Client {
         profiles.extend(contacts);
         let find = |party: &Party| Some((*party, profiles.get(party)?.clone()));
         let select = |it: &Named| it.all().filter_map(find).collect();
-        Ok(named.iter().map(|(auction, it)| (*auction, select(it))).collect())
+        Ok(named
+            .iter()
+            .map(|(auction, it)| (*auction, select(it)))
+            .collect())
     }
 
     async fn profiles_of(&self, named: &BTreeMap<AuctionId, Named>) -> Profiles {
@@ -98,7 +105,11 @@ impl Client {
             copy.stamp = page.stamp;
             if !page.is_full {
                 let find = |party: &Party| Some((*party, copy.profiles.get(party)?.clone()));
-                return named.values().flat_map(Named::all).filter_map(find).collect();
+                return named
+                    .values()
+                    .flat_map(Named::all)
+                    .filter_map(find)
+                    .collect();
             }
         }
     }
@@ -110,8 +121,15 @@ impl Client {
         for shard in sharding.shards_of(window) {
             let mut own = auctions.to_vec();
             // With groups we cannot tell which shard has cleared an auction, so all are asked.
-            own.retain(|it| sharding.clearing_shard(*it).is_none_or(|it| it.index() == shard.index));
-            lookups.extend(own.chunks(DIRECTORY_PAGE).map(|it| Lookup::Counterparties(shard, it.into())));
+            own.retain(|it| {
+                sharding
+                    .clearing_shard(*it)
+                    .is_none_or(|it| it.index() == shard.index)
+            });
+            lookups.extend(
+                own.chunks(DIRECTORY_PAGE)
+                    .map(|it| Lookup::Counterparties(shard, it.into())),
+            );
         }
         let pages = stream::iter(lookups).map(|lookup| self.directory(lookup));
         let pages: Vec<_> = pages.buffered(LOOKUPS_AT_ONCE).collect().await;

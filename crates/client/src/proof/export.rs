@@ -41,12 +41,23 @@ impl Client {
         if own.is_none() && !self.is_public(window.round).await? {
             return Err(Error::NotConcerned(auction));
         }
-        let has_output = own.is_some_and(|it| matches!(it.ending, Ending::Result { private: Some(_), .. }));
+        let has_output = own.is_some_and(|it| {
+            matches!(
+                it.ending,
+                Ending::Result {
+                    private: Some(_),
+                    ..
+                }
+            )
+        });
         let (epoch, _) = self.listing(window.round, &[]).await;
         let keys = self.keys_to_outputs(window, epoch).await;
         let keys = keys.ok_or(Error::Expired(window))?;
         let (result, disclosure) = self
-            .download_result(window, auction, || Purpose::Award { keys: keys.clone(), has_output })
+            .download_result(window, auction, || Purpose::Award {
+                keys: keys.clone(),
+                has_output,
+            })
             .await;
         let claim = Claim::Award { result, disclosure };
         Ok(self.proof_of(window.round, claim).await)
@@ -125,7 +136,12 @@ impl Client {
 
     /// Whether any party may read any of the round's results.
     async fn is_public(&self, round: u64) -> Result<bool, Error> {
-        Ok(self.under(round).await?.engine().interface().outputs_to_all())
+        Ok(self
+            .under(round)
+            .await?
+            .engine()
+            .interface()
+            .outputs_to_all())
     }
 
     /// With groups we cannot tell which shard has cleared the auction, so all are asked.

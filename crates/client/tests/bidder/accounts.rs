@@ -316,15 +316,21 @@ fn contacts_go_only_between_the_two_sides_of_an_award() {
         let (acme, _) = start(&exchange, "phone", &record).await.unwrap();
         let rival = exchange.client(CARRIER).await;
         let shipper = exchange.client(SHIPPER).await;
-        for (client, auction, price) in [(&acme, 0, 9), (&rival, 0, 5), (&acme, 1, 5), (&rival, 1, 9)] {
-            assert_eq!(send(client, privacy::price(auction, price)).await, Fate::Saved);
+        for (client, auction, price) in
+            [(&acme, 0, 9), (&rival, 0, 5), (&acme, 1, 5), (&rival, 1, 9)]
+        {
+            assert_eq!(
+                send(client, privacy::price(auction, price)).await,
+                Fate::Saved
+            );
         }
         exchange.admin.close(WINDOW).await;
         let published = shipper.results(WINDOW, &Focus::OWN).await.unwrap();
         let profiles = shipper.counterparties(&published).await.unwrap();
         assert_eq!(profiles[&1][&ACME], record.profile);
 
-        let emails = |page: DirectoryPage| Vec::from_iter(page.profiles.into_iter().map(|it| it.1.email));
+        let emails =
+            |page: DirectoryPage| Vec::from_iter(page.profiles.into_iter().map(|it| it.1.email));
         let registrar = registry(&exchange, key_of("registrar"));
         let device = registry(&exchange, key_of("phone"));
         for lookup in [Lookup::Parties(vec![ACME]), Lookup::ChangedAfter(0)] {

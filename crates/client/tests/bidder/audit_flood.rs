@@ -39,7 +39,11 @@ async fn ask(host: &Host, party: Party, gateway: &str) -> Link {
 fn abandoned_questions_do_not_pile_up_at_the_control_node() {
     test(|exchange| async move {
         for party in [CARRIER, SHIPPER] {
-            exchange.admin.name_auditor(party_key(party).public()).await.unwrap();
+            exchange
+                .admin
+                .name_auditor(party_key(party).public())
+                .await
+                .unwrap();
         }
         exchange.world.sleep(Duration::from_secs(1)).await;
         let gateways = &exchange.admin.cluster().operators[0].gateways;

@@ -364,7 +364,11 @@ fn a_bidder_of_an_earlier_stage_is_told_of_a_later_abort_and_a_rival_is_not() {
         exchange.admin.close(later).await;
         let told = async |number| {
             let client = exchange.client(carrier(number)).await;
-            let results = client.results(later, &Focus::EVERYTHING).await.unwrap().results;
+            let results = client
+                .results(later, &Focus::EVERYTHING)
+                .await
+                .unwrap()
+                .results;
             Vec::from_iter(results.into_iter().map(|it| it.ending))
         };
         let aborted = Ending::Abort { guilty: SHIPPER };

@@ -23,7 +23,11 @@ pub fn check(program: &Program) -> Option<Diagnostic> {
         if let Some(clause) = read.filter(|it| it.who.is_public_through_operators()) {
             // Who has sent an input is not among what its label protects.
             let skipped = 2 * usize::from(matches!(statement.op, Op::Input { .. }));
-            sources.extend(statement.results[skipped..].iter().map(|it| (*it, clause.span)));
+            sources.extend(
+                statement.results[skipped..]
+                    .iter()
+                    .map(|it| (*it, clause.span)),
+            );
         }
     });
     let reach = Reach::of(program, |statement| flows(statement, &recalls));
@@ -43,7 +47,9 @@ pub fn check(program: &Program) -> Option<Diagnostic> {
         }
     });
     let (site, here, var) = first?;
-    let (_, label) = sources.iter().find(|(it, _)| reach.onward([*it]).contains(&var))?;
+    let (_, label) = sources
+        .iter()
+        .find(|(it, _)| reach.onward([*it]).contains(&var))?;
     let error = Diagnostic::new(
         "operators-only",
         program.authored(site),

@@ -53,8 +53,10 @@ fn principal(
 ) -> Option<Formula> {
     Some(match (who, half) {
         // One cheating operator can tell everyone, so what it reads is no secret.
-        (Principal::All | Principal::EachOperator, Half::Read) | (Principal::Nobody, Half::Trust) => Formula::anyone(),
-        (Principal::Nobody, Half::Read) | (Principal::All | Principal::EachOperator, Half::Trust) => Formula::no_one(),
+        (Principal::All | Principal::EachOperator, Half::Read)
+        | (Principal::Nobody, Half::Trust) => Formula::anyone(),
+        (Principal::Nobody, Half::Read)
+        | (Principal::All | Principal::EachOperator, Half::Trust) => Formula::no_one(),
         (Principal::Operators(count), Half::Read) => Formula::operators(*count),
         // It takes a member of every group of so many to deceive them all.
         (Principal::Operators(count), Half::Trust) => {

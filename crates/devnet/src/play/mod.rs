@@ -25,11 +25,12 @@ use bulkhead_client::{Admin, Event, Published};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{PublicKey, AuctionId, DeploymentId, Party, Time, Window};
-use bulkhead_protocol::{motion::Change, 
+use bulkhead_primitives::{AuctionId, DeploymentId, Party, PublicKey, Time, Window};
+use bulkhead_protocol::{
     admin::Request,
     circuits::Cost,
     genesis::Cluster,
+    motion::Change,
     motion::{Program, Schedule},
     sheet::SheetId,
 };
@@ -267,7 +268,16 @@ impl Played {
     /// For a cluster that goes on running, once the [record](Self::record) is fetched.
     pub async fn dismiss_auditor(&self) -> Result<()> {
         let key = self.first_key.clone();
-        let dismissal = async { Ok(self.play.admin.change(Change::Auditor { key, is_named: false }).await?) };
+        let dismissal = async {
+            Ok(self
+                .play
+                .admin
+                .change(Change::Auditor {
+                    key,
+                    is_named: false,
+                })
+                .await?)
+        };
         self.play.step("dismissing the auditor", dismissal).await
     }
 

@@ -225,7 +225,8 @@ async fn pester(host: Host, key: SecretKey, contact: Contact, gateway: usize, na
 /// The flood is aimed at one of the five operators that answer, so the audit needs its turns there.
 /// Those are so far apart that the log has always grown meanwhile.
 #[test]
-fn a_flood_of_640_parties_of_which_200_audit_gets_40_answers_a_second_and_an_audit_gets_its_turns() {
+fn a_flood_of_640_parties_of_which_200_audit_gets_40_answers_a_second_and_an_audit_gets_its_turns()
+{
     const VICTIM: OperatorId = OperatorId(3);
     let mut scenario = with_period(20);
     scenario.workers = 2;
@@ -258,7 +259,9 @@ fn a_flood_of_640_parties_of_which_200_audit_gets_40_answers_a_second_and_an_aud
             .await
             .unwrap();
         // The others get no answer at all.
-        let naming = keys[..200].iter().map(|key| cluster.admin.name_auditor(key.public()));
+        let naming = keys[..200]
+            .iter()
+            .map(|key| cluster.admin.name_auditor(key.public()));
         for named in naming {
             named.await.unwrap();
         }

@@ -76,7 +76,9 @@ impl Principal {
     /// The variables that it names.
     pub fn variables_mut(&mut self) -> Vec<&mut Var> {
         match self {
-            Self::All | Self::EachOperator | Self::Nobody | Self::Operators(_) | Self::Role(_) => Vec::new(),
+            Self::All | Self::EachOperator | Self::Nobody | Self::Operators(_) | Self::Role(_) => {
+                Vec::new()
+            }
             Self::Party { party, when } => [party].into_iter().chain(when).collect(),
             Self::Either(parts) | Self::Together(parts) => {
                 parts.iter_mut().flat_map(Self::variables_mut).collect()

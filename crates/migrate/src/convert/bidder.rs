@@ -11,7 +11,10 @@ use bulkhead_client::{
     proof::{Claim, Proof, VouchedResult},
 };
 use bulkhead_protocol::{
-    bidder::Welcome, release::FIRST_PROTOCOL, result_view::{Rest, ResultView}, results::ProvedResults,
+    bidder::Welcome,
+    release::FIRST_PROTOCOL,
+    result_view::{Rest, ResultView},
+    results::ProvedResults,
     rules::RulePlan,
 };
 use std::sync::Arc;

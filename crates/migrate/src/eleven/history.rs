@@ -48,7 +48,8 @@ impl Draft {
             let results = Vec::from_iter(old.results.into_iter().map(convert::auction_result));
             let carry = convert::carry(old.carry);
             if results_tree(&results).root() != old.results_root
-                || HandOver::of(&carry, &LoadRecord::default(), ShardSalt::default()).digest() != old.carry_digest
+                || HandOver::of(&carry, &LoadRecord::default(), ShardSalt::default()).digest()
+                    != old.carry_digest
             {
                 return None;
             }
@@ -111,7 +112,8 @@ impl Draft {
                     &self.carry,
                     &self.participation,
                 )) as u64,
-            }.padded(ShardSalt::default()),
+            }
+            .padded(ShardSalt::default()),
         }
     }
 

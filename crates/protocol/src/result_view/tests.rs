@@ -83,7 +83,11 @@ fn views_differ_only_in_hashes_that_never_repeat_whoever_else_has_an_output() {
                 }
                 Rest::Unsalted { .. } => panic!("it has a salt"),
             };
-            assert!(digests.iter_mut().all(|it| hashes.insert(std::mem::take(it))));
+            assert!(
+                digests
+                    .iter_mut()
+                    .all(|it| hashes.insert(std::mem::take(it)))
+            );
             shapes.insert(codec::encode(&view));
         }
         assert_eq!(shapes.len(), 1);

@@ -85,7 +85,11 @@ impl ShelvedIndex {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let parts = self.long_pages.values().chain(self.readers.values()).chain([&self.tables]);
+        let parts = self
+            .long_pages
+            .values()
+            .chain(self.readers.values())
+            .chain([&self.tables]);
         parts.map(Spooled::size_bytes).sum()
     }
 

@@ -20,7 +20,12 @@ impl StandingBid {
         interface: &Interface,
         party: &str,
     ) {
-        let is_private = |name: &String| interface.outputs.iter().any(|it| it.name == *name && it.is_private());
+        let is_private = |name: &String| {
+            interface
+                .outputs
+                .iter()
+                .any(|it| it.name == *name && it.is_private())
+        };
         let is_won = |result: &AuctionResult| {
             let Some(winner) = &self.terms.won_by else {
                 return is_award(interface, party, result);

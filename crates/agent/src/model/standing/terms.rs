@@ -260,7 +260,11 @@ fn winning_output(interface: &Interface, named: Option<String>) -> Result<Option
     let is_party = |shape: &Shape| matches!(shape, Shape::Member(_) | Shape::Scalar(Scalar::Party));
     let mut parties = Vec::new();
     let mut flags = Vec::new();
-    for output in interface.outputs.iter().filter(|it| may_count_wins(interface, it)) {
+    for output in interface
+        .outputs
+        .iter()
+        .filter(|it| may_count_wins(interface, it))
+    {
         let shape = match &output.shape {
             Shape::Optional(value) => value,
             shape => shape,

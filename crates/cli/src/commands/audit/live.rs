@@ -119,7 +119,9 @@ impl Arguments {
             match Client::start(host.clone(), config.clone()).await {
                 Ok(client) => {
                     if host.timeout(self.timeout, client.is_auditor()).await == Some(false) {
-                        return anyhow::anyhow!("the audit cannot go on, since this key is no longer an auditor's");
+                        return anyhow::anyhow!(
+                            "the audit cannot go on, since this key is no longer an auditor's"
+                        );
                     }
                 }
                 Err(error @ Error::Unanswered) => warn(error),

@@ -408,7 +408,9 @@ impl Exchange {
         if declares("winner") {
             let mut private = result.private().into_iter().flat_map(|it| it.values());
             let winner = public("winner").or_else(|| private.find_map(|it| it.get("winner")));
-            return Some(Ending::Awarded(Some(interface.party_named(winner?.as_str()?)?)));
+            return Some(Ending::Awarded(Some(
+                interface.party_named(winner?.as_str()?)?,
+            )));
         }
         Some(Ending::Ran)
     }

@@ -23,7 +23,8 @@ pub fn no_load_is_awarded_twice(exchange: &Exchange, facts: &Facts) -> Result<()
             .iter()
             .filter(|_| window.deployment == exchange.id)
         {
-            let (Some(load), Outcome::Result { public, private }) = (opened.load, &opened.ending) else {
+            let (Some(load), Outcome::Result { public, private }) = (opened.load, &opened.ending)
+            else {
                 continue;
             };
             let mut outputs = exchange.engine.public(public)?;

@@ -11,7 +11,7 @@ use crate::{
     incarnation::Scope,
     ledger::{Entry, Snapshot},
     motion::Schedule,
-    registry::Lookup,
+    registry::{Lookup, Onlooker},
     sheet::{InspectedSheet, Sheet},
     versions::{Grants, HighestGrants, Reserving},
 };
@@ -361,13 +361,27 @@ fn an_account_changes_only_so_often_and_the_directory_shows_each_change_once() {
     owner.join(&mut ledger).unwrap();
 
     let companies = |lookup| {
-        let page = ledger.directory(&ledger.deployments()[0], &lookup, crate::registry::Onlooker::Other);
+        let page = ledger.directory(&ledger.deployments()[0], &lookup, Onlooker::Other);
         Vec::from_iter(page.profiles.into_iter().map(|(_, it)| it.company))
     };
     assert_eq!(companies(Lookup::ChangedAfter(0)), ["Other", "Renamed"]);
     assert_eq!(companies(Lookup::ChangedAfter(2)), ["Renamed"]);
     let parties = vec![party(0), party(FIRST_NUMBER)];
     assert_eq!(companies(Lookup::Parties(parties)), ["Renamed"]);
+}
+
+#[test]
+fn an_account_is_shown_to_its_owner_and_the_registrar_and_to_no_other() {
+    let mut ledger = with_registrar();
+    for company in ["Acme", "Other"] {
+        Owner::new(company, &["carrier"]).join(&mut ledger).unwrap();
+    }
+    let acme = key("Acme").public().to_bytes();
+    let is_shown = |asker| ledger.account_for(key(asker).public(), &acme).is_some();
+    assert_eq!(
+        ["Acme", "registrar", "Other"].map(is_shown),
+        [true, true, false]
+    );
 }
 
 #[test]

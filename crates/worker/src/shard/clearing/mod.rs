@@ -439,7 +439,9 @@ async fn evaluate(
         .await?
         .unzip();
     let stage_before = match server.previous(live.window) {
-        Some(previous) if live.window.stage > 0 => Some(server.archive.announcement(previous).await),
+        Some(previous) if live.window.stage > 0 => {
+            Some(server.archive.announcement(previous).await)
+        }
         _ => None,
     };
     // One view serves for both, so that it cannot forget the window in between.
