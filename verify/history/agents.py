@@ -117,6 +117,13 @@ class Site:
             raise RuntimeError(f"bulkhead {words[:2]}: {done.stderr}")
         return done.stdout.strip()
 
+    def audit(self, party: str, *options: str) -> subprocess.CompletedProcess[str]:
+        """The party is refused, with its key, until the administrators have named that."""
+        refusal = self.run("audit", "--live", party).stderr
+        if named := re.search(r"admin auditor (\w{64})", refusal):
+            self.bulkhead("admin", "auditor", named[1])
+        return self.run("audit", "--live", party, *options)
+
     def start(self, name: str) -> None:
         binary = "bulkhead"
         words = ["agent", name, "--port", "0"]
@@ -336,7 +343,7 @@ def record(site: Site) -> None:
                 task.result()
             for task in [pool.submit(read_back, site, party) for party in SHIPPERS + CARRIERS]:
                 task.result()
-            done = site.run("audit", "--live", CARRIERS[0])
+            done = site.audit(CARRIERS[0])
             site.note("audit", code=done.returncode, said=done.stdout + done.stderr)
             offer_a_successor(site, pool)
             site.note("ended", names=[name for name, process in site.processes.items() if process.poll() is not None])

@@ -191,7 +191,7 @@ def record(site: Site) -> None:
             for task in [pool.submit(read_back, site, party) for party in [*SHIPPERS, *CARRIERS] if party != "phone"]:
                 task.result()
             try_a_stolen_copy(site, LAST_ROUND, "results")
-            done = site.run("audit", "--live", "carrier-1")
+            done = site.audit("carrier-1")
             site.note("audit", code=done.returncode, said=done.stdout + done.stderr)
             site.note("ended", names=[name for name, process in site.processes.items() if process.poll() is not None])
         finally:

@@ -164,7 +164,7 @@ def record(site: Site, seed: int) -> None:
             site.start(SWITCHED_OFF)
             for folder in FOLDERS:
                 look_at_the_end(site, folder)
-            done = site.run("audit", "--live", CARRIER)
+            done = site.audit(CARRIER)
             site.note("audit", code=done.returncode, said=done.stdout + done.stderr)
         finally:
             site.down()

@@ -257,7 +257,7 @@ class Round:
             self.each(self.carriers + self.shippers, self.hear)
             awards = dict(self.awards())
             self.each(awards, lambda party: self.prove(party, awards[party]))
-            site.bulkhead("audit", "--live", self.carriers[0], "--out", "record")
+            site.audit(self.carriers[0], "--out", "record").check_returncode()
             self.demand(all(process.poll() is None for process in site.processes.values()), "a node ended by itself")
         finally:
             site.down()

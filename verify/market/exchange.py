@@ -88,6 +88,7 @@ class Exchange:
         self.spawn("up", "up", "cluster", RULE)
         until("the cluster is up", lambda: "The cluster is up" in (self.folder / "up.log").read_text())
         shutil.copytree(self.folder / "cluster/bidders" / OBSERVER, self.folder / "observer")
+        self.run("admin", "auditor", self.run("bidder", "observer", "init", *self.address()))
         self.run("admin", "registrar", "lane", self.run("bidder", "desk", "init", *self.address()), "carrier=2", "shipper=2")
 
     def address(self) -> list[object]:

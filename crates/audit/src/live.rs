@@ -125,8 +125,9 @@ impl LiveAudit {
         ensure!(
             is_auditor.context("too few operators have answered in time")?,
             "only auditors may read the record, since it shows who has bid where. Audit with an operator's \
-             identity.key, or have the administrators name this key with `bulkhead admin auditor`. \
-             A party's client checks its own receipts and results as they come"
+             identity.key, or have the administrators run `bulkhead admin auditor {}`. \
+             A party's client checks its own receipts and results as they come",
+            client.public_key()
         );
         let genesis = host.timeout(patience, signed_genesis(&client)).await;
         let genesis = genesis

@@ -1,9 +1,15 @@
 //! Whether this client may read the log and the records.
 
 use crate::{Client, quorum_rpc::Answers};
+use bulkhead_primitives::PublicKey;
 use bulkhead_protocol::bidder::{Reply, Request};
 
 impl Client {
+    /// The key by which the operators know this client.
+    pub fn public_key(&self) -> &PublicKey {
+        self.0.key.public()
+    }
+
     /// Whether the client's key is an operator's, or a motion has named it. The operators answer no other's
     /// questions about the log or a record.
     pub async fn is_auditor(&self) -> bool {

@@ -183,6 +183,8 @@ pub struct Results {
     pub participation: Participation,
     pub loads: LoadRecord,
     pub salt: ShardSalt,
+    /// By place. Every bid is looked up here, so they are kept close together.
+    numbers: Vec<AuctionId>,
     tree: merkle::Tree,
     /// By place.
     view_caches: Vec<ViewCache>,
@@ -211,6 +213,7 @@ impl Results {
     ) -> Self {
         let view_caches = auctions.iter().map(|_| ViewCache::default()).collect();
         Self {
+            numbers: auctions.iter().map(|it| it.auction).collect(),
             auctions,
             carry,
             participation,
@@ -294,11 +297,7 @@ impl Results {
     }
 
     pub(crate) fn place_of(&self, auction: AuctionId) -> Option<u32> {
-        let index = self
-            .auctions
-            .binary_search_by_key(&auction, |result| result.auction)
-            .ok()?;
-        Some(index as u32)
+        Some(self.numbers.binary_search(&auction).ok()? as u32)
     }
 
     fn excerpt(&self, attestation: &Attestation, party: Party, indexes: &[u32]) -> ProvedResults {

@@ -1,5 +1,7 @@
+use super::results::AuctionResult;
 use super::{awards::Award, *};
 use bulkhead_compiler::{Options, compile};
+use bulkhead_language::interface::Interface;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
@@ -53,16 +55,36 @@ fn a_spreadsheet_has_names_and_never_two_units_in_one_column() {
     assert_eq!(String::from_utf8(file).unwrap(), expected);
 }
 
+/// As the party is shown it. Those of the `outputs` that are not public go to the shipper, and to whom they name.
+fn shown_to(
+    party: &str,
+    interface: &Interface,
+    parameters: &Value,
+    outputs: &Value,
+    own: &Value,
+) -> AuctionResult {
+    let mut result =
+        json!({"auction": 0, "parameters": parameters, "public": {}, "private": own, "named": []});
+    for output in &interface.outputs {
+        match outputs.get(&output.name) {
+            Some(value) if output.is_public() => result["public"][&output.name] = value.clone(),
+            Some(value) if party == "shipper-0" || value == party => {
+                result["private"][&output.name] = value.clone()
+            }
+            _ => {}
+        }
+    }
+    serde_json::from_value(result).unwrap()
+}
+
 #[test]
 fn an_award_is_told_by_types_and_not_by_what_a_string_says() {
     let source = include_str!("../../../../examples/freight.bh");
     let compiled = compile(source, Options::default()).ok().unwrap();
     let is_award = |party: &str, winner: Value, private: Value| {
-        let result = json!({
-            "auction": 0, "parameters": {"shipper": "shipper-0", "origin": "carrier-2"},
-            "public": {"winner": winner}, "private": private, "named": [],
-        });
-        let result = serde_json::from_value(result).unwrap();
+        let parameters = json!({"shipper": "shipper-0", "origin": "carrier-2"});
+        let outputs = json!({"winner": winner});
+        let result = shown_to(party, compiled.interface(), &parameters, &outputs, &private);
         recognition::is_award(compiled.interface(), party, &result)
     };
     assert!(is_award("carrier-1", json!("carrier-1"), json!(null)));
@@ -78,20 +100,19 @@ fn an_award_is_told_by_types_and_not_by_what_a_string_says() {
 }
 
 /// Whether a result of one of the examples is an award, for `shipper-0` and for the first two carriers.
-fn awarded(source: &str, invited: Value, public: Value, private: Value) -> [bool; 3] {
+fn awarded(source: &str, invited: Value, outputs: Value, private: Value) -> [bool; 3] {
     let interface = bulkhead_language::lower(source).unwrap().interface;
-    let result = json!({
-        "auction": 0, "parameters": {"shipper": "shipper-0", "invited": invited},
-        "public": public, "private": private, "named": [],
-    });
-    let result = serde_json::from_value(result).unwrap();
-    ["shipper-0", "carrier-0", "carrier-1"].map(|it| recognition::is_award(&interface, it, &result))
+    let parameters = json!({"shipper": "shipper-0", "invited": invited});
+    ["shipper-0", "carrier-0", "carrier-1"].map(|party| {
+        let result = shown_to(party, &interface, &parameters, &outputs, &private);
+        recognition::is_award(&interface, party, &result)
+    })
 }
 
 #[test]
 fn only_the_final_winner_has_an_award() {
     let source = include_str!("../../../../examples/freight_confirmed.bh");
-    let awarded = |public| awarded(source, Value::Null, public, Value::Null);
+    let awarded = |outputs| awarded(source, Value::Null, outputs, Value::Null);
     assert_eq!(awarded(json!({"offered": "carrier-0"})), [false; 3]);
     assert_eq!(
         awarded(json!({"dropped": "carrier-0", "winner": null})),

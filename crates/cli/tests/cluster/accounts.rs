@@ -151,6 +151,7 @@ fn a_broker_and_a_carrier_trade_by_name_and_a_stolen_device_is_shut_out() {
         let printed = run(&format!("bidder laptop results --round {round}")).succeeds();
         assert!(printed.contains(r#""price":900"#), "{printed}");
     }
+    crate::name_auditor(run("bidder laptop audit"), |words| market.admin(words));
     run("bidder laptop audit").succeeds();
 
     market

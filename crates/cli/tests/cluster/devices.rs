@@ -106,6 +106,9 @@ fn every_device_can_audit_after_another_is_removed() {
     }
     market.admin("close lane").succeeds();
     owner("account office remove-device phone");
+    crate::name_auditor(market.run("audit --live office"), |words| {
+        market.admin(words)
+    });
     // The laptop has not heard of it.
     for home in ["office", "laptop"] {
         market.run(&format!("audit --live {home}")).succeeds();

@@ -311,6 +311,9 @@ fn four_lost_disks_cost_nothing_although_each_step_is_killed() {
         fs::write(exchange.path("proof.json"), proof).unwrap();
         exchange.ok("verify proof.json --cluster cluster.toml");
     }
+    crate::name_auditor(exchange.run("bidder buyer-0 audit"), |words| {
+        exchange.run(&format!("admin {words}"))
+    });
     exchange.ok("bidder buyer-0 audit");
 
     // It can happen again.
@@ -378,6 +381,9 @@ fn the_cluster_goes_on_under_the_keys_that_have_replaced_the_founders() {
     exchange.close(1);
     exchange.assert_bought(1, 50, 850);
     exchange.assert_bought(0, 100, 900);
+    crate::name_auditor(exchange.run("bidder buyer-0 audit"), |words| {
+        exchange.run(&format!("admin {words}"))
+    });
     exchange.ok("bidder buyer-0 audit");
 }
 

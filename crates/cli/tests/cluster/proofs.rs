@@ -26,7 +26,7 @@ program account(shipper: Shipper) posted by shipper {
 }";
 
 #[test]
-fn parties_prove_their_results_and_anyone_admitted_audits_the_live_cluster() {
+fn parties_prove_their_results_and_named_auditors_audit_the_live_cluster() {
     let _turn = Turn::take();
     let folder = TempDir::new().unwrap();
     let dir = folder.path().join("cluster");
@@ -37,6 +37,10 @@ fn parties_prove_their_results_and_anyone_admitted_audits_the_live_cluster() {
     let home = |number: u32| dir.join(format!("bidders/shipper-{number}"));
     let shipper = |number, words: &str| bulkhead(&format!("bidder {{}} {words}"), &[&home(number)]);
 
+    for number in 0..3 {
+        let admin = |words: &str| bulkhead(&format!("admin --cluster {{}} {words}"), &[&cluster]);
+        crate::name_auditor(bulkhead("audit --live {}", &[&home(number)]), admin);
+    }
     let mut follow = bulkhead("audit --follow --json --live {}", &[&home(2)]);
     let mut following = Running(follow.stdout(Stdio::piped()).spawn().unwrap());
     let mut followed = BufReader::new(following.0.stdout.take().unwrap()).lines();

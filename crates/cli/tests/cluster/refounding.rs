@@ -291,6 +291,9 @@ fn bids_of_the_open_round_can_be_changed_and_a_revoked_party_stays_out() {
     site.run("admin close budget --round 4").succeeds();
     let results = site.party("budget/buyer-0", 4, "results").succeeds();
     assert!(results.contains(r#"{"price":44,"left":5800}"#), "{results}");
+    crate::name_auditor(site.run("bidder bidders/budget/buyer-0 audit"), |words| {
+        site.run(&format!("admin {words}"))
+    });
     site.run("bidder bidders/budget/buyer-0 audit").succeeds();
 }
 

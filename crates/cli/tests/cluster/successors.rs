@@ -253,6 +253,9 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
         json!(names),
         json!([["1", "\"lane\""], ["4", "\"lane-2\""]])
     );
+    crate::name_auditor(market.party("carrier-2", "audit"), |words| {
+        market.admin(words)
+    });
     market.party("carrier-2", "audit --out record").succeeds();
     market.run("audit record").succeeds();
 }
@@ -321,6 +324,9 @@ fn secret_state_goes_on_only_under_the_same_program_and_is_never_dropped_unasked
     assert_eq!(trade(5, 7, 0), json!([60, null]));
     market.pass("budget", 1);
     assert_eq!(trade(7, 7, 15), json!([5, 10]));
+    crate::name_auditor(market.party("buyer-0", "audit"), |words| {
+        market.admin(words)
+    });
     market.party("buyer-0", "audit").succeeds();
 }
 

@@ -103,7 +103,7 @@ fn a_party_two_cheaters_and_a_retired_key_cannot_prove_a_false_award() {
         let no_pad = |proof: &mut Proof| *award(proof).1 = None;
         assert_eq!(refusal(&no_pad), Unproven::Pad);
         let as_the_shipper = |proof: &mut Proof| proof.subject.party = SHIPPER;
-        assert_eq!(refusal(&as_the_shipper), Unproven::Pad);
+        assert_eq!(refusal(&as_the_shipper), Unproven::Result);
         let mut other_award = carrier.prove_award(WINDOW, 0).await.unwrap();
         let other_pad = award(&mut other_award).1.clone();
         let pad_of_another_auction = |proof: &mut Proof| *award(proof).1 = other_pad.clone();
@@ -149,7 +149,9 @@ fn a_party_two_cheaters_and_a_retired_key_cannot_prove_a_false_award() {
         exchange.admin.list(0, 1, 0, listing).await.unwrap();
         exchange.admin.close(next).await;
         let mut later = carrier.prove_award(next, 0).await.unwrap();
-        assert_eq!(proves(&exchange, &later)["private"], Json::Null);
+        // A party could make just such a proof of an auction that it has won.
+        let without_output = proves(&exchange, &later);
+        assert!(without_output.get("private").is_none() && without_output["limits"].is_string());
         let later_voucher = award(&mut later).0.voucher.clone();
         let voucher_of_another_round = |proof: &mut Proof| {
             award(proof).0.voucher = later_voucher.clone();

@@ -73,6 +73,9 @@ fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() 
     };
     assert_eq!(named_as("offered"), json!([1, 2, 3]));
     assert_eq!(named_as("winner"), json!([2, 3]));
+    crate::name_auditor(market.run("bidder laptop audit"), |words| {
+        market.admin(words)
+    });
     run("bidder laptop audit");
 }
 
@@ -121,6 +124,9 @@ fn an_owner_disowns_a_thief_and_withdraws_everything() {
 
     close(&market.folder.path().join("cluster"), "lane");
     assert!(!run("bidder laptop results --round 0").contains(r#""auction":"#));
+    crate::name_auditor(market.run("bidder laptop audit"), |words| {
+        market.admin(words)
+    });
     run("bidder laptop audit");
 }
 

@@ -28,6 +28,9 @@ fn an_audit_follows_through_a_disaster_and_ends_when_its_key_is_rotated() {
     exchange.refound(4, once);
     exchange.close(5);
     await_round(5);
+    crate::name_auditor(exchange.run("audit --live buyer-0"), |words| {
+        exchange.run(&format!("admin {words}"))
+    });
     let report = exchange.ok("audit --live buyer-0 --from-round 0");
     assert!(
         !report.contains("not checked") && report.contains("is sound"),

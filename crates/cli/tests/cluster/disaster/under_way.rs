@@ -54,6 +54,9 @@ fn an_award_is_found_in_records_from_before_and_after_the_disaster() {
     };
     prove(&exchange);
     let verify = |record| format!("verify proof.json --record {record}");
+    crate::name_auditor(exchange.run("bidder carrier-0 audit"), |words| {
+        exchange.run(&format!("admin {words}"))
+    });
     // The voucher enters the log a little later.
     until(|| {
         fs::remove_dir_all(exchange.path("before")).ok();

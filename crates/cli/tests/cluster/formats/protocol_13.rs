@@ -106,6 +106,9 @@ fn open_rounds_loads_and_awards_go_on_although_one_operator_lags_and_one_joins_l
     let proof = site.run("bidder seller --round 0 prove award 0").succeeds();
     std::fs::write(site.path("proof.json"), proof).unwrap();
     site.run("verify proof.json").succeeds();
+    crate::name_auditor(site.run("bidder rival audit"), |words| {
+        site.run(&format!("admin {words}"))
+    });
     site.run("bidder rival audit").succeeds();
 }
 

@@ -252,5 +252,8 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
         "{accounts}"
     );
     site.run("verify ../expected/proof.json").succeeds();
+    crate::name_auditor(site.run("bidder buyer audit"), |words| {
+        site.run(&format!("admin {words}"))
+    });
     site.run("bidder buyer audit").succeeds();
 }

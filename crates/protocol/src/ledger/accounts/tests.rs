@@ -373,8 +373,8 @@ fn an_account_changes_only_so_often_and_the_directory_shows_each_change_once() {
 #[test]
 fn an_account_is_shown_to_its_owner_and_the_registrar_and_to_no_other() {
     let mut ledger = with_registrar();
-    for company in ["Acme", "Other"] {
-        Owner::new(company, &["carrier"]).join(&mut ledger).unwrap();
+    for (company, role) in [("Acme", "carrier"), ("Other", "shipper")] {
+        Owner::new(company, &[role]).join(&mut ledger).unwrap();
     }
     let acme = key("Acme").public().to_bytes();
     let is_shown = |asker| ledger.account_for(key(asker).public(), &acme).is_some();
