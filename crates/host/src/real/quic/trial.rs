@@ -9,14 +9,15 @@ use super::pulse::Pulse;
 use crate::real::sockets::Socket;
 use std::{
     convert::Infallible,
-    future::poll_fn,
+    future::{pending, poll_fn},
     io::{self, IoSlice},
+    pin::Pin,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, Sleep, sleep, timeout},
 };
 
 /// A stream creeps if every pulse for so long says that it is behind.
@@ -24,8 +25,10 @@ const CREEP_TIME: Duration = Duration::from_secs(5);
 const BACKLOG_BYTES_MIN: u64 = 64 << 10;
 /// One that carries this much meanwhile is left alone.
 const CREEP_BYTES_MAX: u64 = 32 << 20;
-/// So is one that waits this long for its own reader.
-const READER_TIME_MAX: Duration = Duration::from_secs(1);
+/// So is one that waits this long for its own reader, or for a core. Filler needs neither, and would win.
+const OWN_DELAY_MAX: Duration = Duration::from_secs(1);
+/// How late a timer of this period fires tells how long the receiver waits for a core.
+const TICK: Duration = Duration::from_millis(50);
 /// The filler's time, from when it is wanted.
 const TRIAL_TIME: Duration = Duration::from_secs(2);
 /// The pause after a trial that TCP has lost doubles, since filler takes a slow path's time.
@@ -97,7 +100,8 @@ struct Backlog {
     began: Instant,
     /// The stream's position when it began.
     passed_bytes: u64,
-    reader_time: Duration,
+    own_delay: Duration,
+    tick: Pin<Box<Sleep>>,
     trial: Option<Trial>,
 }
 
@@ -134,7 +138,19 @@ impl<'a> Trials<'a> {
 
     pub fn note_wait_for_reader(&mut self, time: Duration) {
         if let Some(backlog) = &mut self.backlog {
-            backlog.reader_time += time;
+            backlog.own_delay += time;
+        }
+    }
+
+    /// Notes the waits for a core while the stream is behind. Cancelling this loses nothing.
+    pub async fn note_waits_for_core(&mut self) -> Infallible {
+        let Some(backlog) = &mut self.backlog else {
+            return pending().await;
+        };
+        loop {
+            backlog.tick.as_mut().await;
+            backlog.own_delay += backlog.tick.deadline().elapsed();
+            backlog.tick.as_mut().reset(Instant::now() + TICK);
         }
     }
 
@@ -147,7 +163,7 @@ impl<'a> Trials<'a> {
             return false;
         };
         let carried_bytes = passed_bytes - backlog.passed_bytes;
-        if backlog.reader_time >= READER_TIME_MAX || carried_bytes >= CREEP_BYTES_MAX {
+        if backlog.own_delay >= OWN_DELAY_MAX || carried_bytes >= CREEP_BYTES_MAX {
             return false;
         }
         let received_bytes = self.filler.received.load(Relaxed);
@@ -173,8 +189,33 @@ impl<'a> Trials<'a> {
         self.backlog = Some(Backlog {
             began: Instant::now(),
             passed_bytes,
-            reader_time: Duration::ZERO,
+            own_delay: Duration::ZERO,
+            tick: Box::pin(sleep(TICK)),
             trial,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn is_a_creeping_stream_tried(is_starved: bool) -> bool {
+        let filler = Filler::default();
+        let mut trials = Trials::new(&filler);
+        trials.begin(0, None);
+        trials.backlog.as_mut().unwrap().began -= CREEP_TIME;
+        if is_starved {
+            std::thread::sleep(TICK + OWN_DELAY_MAX);
+            timeout(TICK, trials.note_waits_for_core()).await.ok();
+        }
+        trials.has_tcp_won(1 << 20);
+        *filler.wanted.borrow() > 0
+    }
+
+    #[tokio::test]
+    async fn a_receiver_that_is_short_of_a_core_does_not_blame_the_path() {
+        assert!(is_a_creeping_stream_tried(false).await);
+        assert!(!is_a_creeping_stream_tried(true).await);
     }
 }
