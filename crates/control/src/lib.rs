@@ -154,7 +154,7 @@ pub async fn run_judged(
     let owner = Owner::control(context.config.cluster.operators[context.me.index()].first_key());
     let mut folder = OwnFolder::open(&context.host, owner).await?;
     // A plan counts on our having no part in the old consensus epoch after our report.
-    if resuming::is_fenced(&context.host).await? {
+    if resuming::Fence::find(&context.host).await?.is_some() {
         return Err(Error::Fenced);
     }
     // A process that finds its address taken must stop before it touches the other's witness.

@@ -4,7 +4,7 @@
 mod fence;
 mod log_end;
 
-pub use fence::{Fence, is_fenced};
+pub use fence::Fence;
 pub use log_end::LogEnd;
 
 use crate::{

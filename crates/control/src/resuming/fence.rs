@@ -8,10 +8,6 @@ use rand::RngExt;
 /// Its first record is the nonce, and its second the plan.
 const JOURNAL: &str = "fence";
 
-pub async fn is_fenced(host: &Host) -> Result<bool, Error> {
-    Ok(host.journals().await?.iter().any(|it| it == JOURNAL))
-}
-
 pub struct Fence {
     host: Host,
     /// A backup of the folder would draw another.
@@ -23,7 +19,12 @@ pub struct Fence {
 impl Fence {
     /// `None` unless one is up.
     pub async fn find(host: &Host) -> Result<Option<Self>, Error> {
-        if !is_fenced(host).await? {
+        if !host.journals().await?.iter().any(|it| it == JOURNAL) {
+            return Ok(None);
+        }
+        // A step that is killed while it puts the fence up, or takes it down, leaves an empty journal.
+        let (_, records) = host.open_journal(JOURNAL).await?;
+        if records.is_empty() {
             return Ok(None);
         }
         Self::put_up(host).await.map(Some)
@@ -64,5 +65,24 @@ impl Fence {
 
     pub(super) async fn take_down(self) -> Result<(), Error> {
         Ok(self.host.destroy_journal(JOURNAL).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_simulator::Simulation;
+
+    #[test]
+    fn what_a_killed_removal_leaves_is_no_fence() {
+        Simulation::new(0).run(async |world| {
+            let host = world.machine("a").boot();
+            drop(host.open_journal(JOURNAL).await.unwrap());
+            assert_eq!(host.journals().await.unwrap(), [JOURNAL]);
+            assert!(Fence::find(&host).await.unwrap().is_none());
+
+            let nonce = Fence::put_up(&host).await.unwrap().nonce;
+            assert_eq!(Fence::find(&host).await.unwrap().unwrap().nonce, nonce);
+        });
     }
 }
