@@ -154,8 +154,8 @@ def note_the_end(site: Site) -> None:
     for round_, shipper in itertools.product(range(1, LAST_ROUND + 1), SHIPPERS):
         offers, verdicts = (stage["auctions"] for stage in site.until(shipper, f"rounds/{round_}/results"))
         for offer, verdict in zip(offers, verdicts, strict=True):
-            public = (offer["public"] or {}) | (verdict["public"] or {})
-            parties = {name: public.get(name) for name in ("offered", "dropped", "winner")}
+            told = (offer["private"] or {}) | (verdict["private"] or {})
+            parties = {name: told.get(name) for name in ("offered", "dropped", "winner")}
             if offer["parameters"]["shipper"] == shipper:
                 site.note("result", round=round_, auction=offer["auction"], **offer["parameters"], **parties)
     for folder in FOLDERS:

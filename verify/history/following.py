@@ -102,7 +102,7 @@ def breaches(events: Events) -> Iterator[str]:
         if len(results) != LOADS:
             yield f"round {round_} had {len(results)} loads"
         wanted = {each["auction"] for each in results if each["parameters"]["origin"] == event["origin"]} | {BID_BY_HAND}
-        won = {each["auction"] for each in results if each["public"]["winner"] == CARRIER}
+        won = {each["auction"] for each in results if each["private"]["winner"] == CARRIER}
         if event["shown"] != sorted(wanted | {FIRST_OF_THE_GROUP}):
             yield f"in round {round_} it was shown {event['shown']}"
         if won - wanted:

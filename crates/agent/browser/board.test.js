@@ -288,14 +288,14 @@ test("on the demo's whole board a load can be won, and a read-only colleague is 
   await tab("Results");
   await see("#results h2", "Round 1");
   const [results] = await ask("rounds/1/results");
-  assert.equal(results.auctions[0].public.winner, "carrier-0");
+  assert.equal(results.auctions[0].private.winner, "carrier-0");
 
   // The award keeps its names and units under a new version of the rule.
   const folder = mkdtempSync(join(tmpdir(), "bulkhead-next-"));
   context.after(() => rmSync(folder, { recursive: true }));
   const next = join(folder, "next.bh");
   const source = readFileSync(join(root, "examples/freight.bh"), "utf8");
-  writeFileSync(next, source.replace("output winner to all;", "output winner to all; output again to all = winner;"));
+  writeFileSync(next, source.replace("output awarded to", "output again to all = declassify winner to {read: all}; output awarded to"));
   await admin("succeed", "freight", next, "--begin");
   await page.getByText("See what changes").click();
   await page.getByText("Accept freight-2").click();

@@ -38,7 +38,10 @@ test("confirming and dropping", async (context) => {
   await see("#awards td", "round 1");
   assert.deepEqual((await ask("awards")).map((it) => it.auction), [4, 3, 1]);
   const [, verdicts] = await ask("rounds/1/results");
-  assert.equal(verdicts.auctions.find((it) => it.auction === 2).public.dropped, "carrier-0");
+  assert.equal(verdicts.auctions.find((it) => it.auction === 2).private.dropped, "carrier-0");
+  // It has lost this one, and is not told to whom.
+  const lost = verdicts.auctions.find((it) => it.auction === 0);
+  assert.deepEqual([lost.public, lost.private], [{}, null]);
 });
 
 test("a shipper sees to whom its load is offered, and what it wrote stays text", async (context) => {

@@ -138,7 +138,7 @@ test("a phone keeps to its rule until its owner accepts the one that the site na
   const next = join(mkdtempSync(join(tmpdir(), "bulkhead-next-")), "next.bh");
   context.after(() => rmSync(dirname(next), { recursive: true }));
   const source = readFileSync(join(root, "examples/freight.bh"), "utf8");
-  writeFileSync(next, source.replace("output winner to all;", "output winner to all; output again to all = winner;"));
+  writeFileSync(next, source.replace("output awarded to", "output again to all = declassify winner to {read: all}; output awarded to"));
   await admin(`succeed freight ${next} --begin`);
   publish("exchange.json", JSON.stringify({ deployment: "freight-2", proxies: { "127.0.0.1:*": `wss://${proxy.address}` } }));
   await phone.page.reload();

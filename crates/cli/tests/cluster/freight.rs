@@ -159,26 +159,30 @@ fn loads_are_awarded_in_dollars_and_only_the_shipper_learns_the_backup() {
 
     close(&cluster, "freight");
     let [of_shipper, of_dearer, of_cheaper] = agents.each_ref().map(results);
-    assert_eq!(of_shipper[0]["public"], json!({"winner": "carrier-1"}));
+    assert_eq!(of_shipper[0]["public"], json!({}));
     assert_eq!(
         of_shipper[0]["private"],
-        json!({"price": "1966.90", "transit": 24, "backup": {"carrier": "carrier-0", "transit": 30}})
+        json!({"winner": "carrier-1", "price": "1966.90", "transit": 24, "backup": {"carrier": "carrier-0", "transit": 30}})
     );
     assert_eq!(
         of_cheaper[0]["private"],
-        json!({"price": "1966.90", "transit": 24})
+        json!({"winner": "carrier-1", "price": "1966.90", "transit": 24})
     );
     assert_eq!(of_dearer[0]["private"], Json::Null);
 
     let tie = &of_shipper[1];
     assert_eq!(tie["private"]["price"], "2500.00");
     let mut ranked = [
-        &tie["public"]["winner"],
+        &tie["private"]["winner"],
         &tie["private"]["backup"]["carrier"],
     ];
     ranked.sort_by_key(|carrier| carrier.as_str());
     assert_eq!(ranked, ["carrier-0", "carrier-1"]);
-    assert_eq!(of_dearer[1]["public"], tie["public"]);
+    for (name, results) in [("carrier-0", &of_dearer), ("carrier-1", &of_cheaper)] {
+        let has_won = tie["private"]["winner"] == name;
+        assert_eq!(results[1]["private"]["winner"] == name, has_won);
+        assert_eq!(results[1]["private"].is_null(), !has_won);
+    }
 
     let posted = json!({
         "shipper": "shipper-0", "origin": "Gary", "destination": "60601",
