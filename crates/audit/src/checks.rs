@@ -270,12 +270,15 @@ impl LoadsSoFar {
 
         let carried = deployment.carried_terms(window);
         let carried = carried.context("the loads of the round are not in the log")?;
-        let lines = lines_by_auction(records, deployment, &carried);
+        let mut lines = lines_by_auction(records, deployment, &carried);
         let mut bids_by_party = BTreeMap::new();
         for line in lines.values().flatten().filter(|line| !line.withdrawn) {
             *bids_by_party.entry(line.party).or_default() += 1;
         }
         let overdrawn = deployment.overdrawn(window.round, &bids_by_party);
+        if let Some(listed) = deployment.loads_of(window.round) {
+            lines.retain(|auction, _| !listed.void_runs().contains(auction));
+        }
         let runs = Runs {
             window: records,
             previous: self.recorded.as_deref(),

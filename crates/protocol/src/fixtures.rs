@@ -330,6 +330,7 @@ pub fn resumption(ledger: &Ledger) -> Entry {
         reports: Digest::of("reports", &ledger.height()),
         survivors: (0..3).map(OperatorId).collect(),
         lost_rounds: Default::default(),
+        stopped: Default::default(),
     })
 }
 

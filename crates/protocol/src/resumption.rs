@@ -19,8 +19,10 @@ pub struct Resumption {
     pub reports: Digest,
     /// The operators that have kept their disks, and have left the old consensus epoch for good.
     pub survivors: BTreeSet<OperatorId>,
-    /// The published rounds whose records no survivor has or can make again. That takes damage to their disks too.
+    /// The rounds whose records no survivor has or can make. That takes damage to their disks too.
     pub lost_rounds: BTreeSet<(DeploymentId, u64)>,
+    /// The deployments that cannot go on without those. All their rounds that are yet to clear are among the lost.
+    pub stopped: BTreeSet<DeploymentId>,
 }
 
 impl Resumption {

@@ -70,11 +70,13 @@ impl Plan {
         );
         let lost =
             |(id, it): (_, &Stocktaking)| Vec::from_iter(it.lost.iter().map(|round| (id, *round)));
+        let stopped = (0..).zip(&stock).filter(|(_, it)| it.stuck.is_some());
         let nonces = Vec::from_iter(reports.values().map(|it| it.nonce));
         let resumption = Entry::Resumption(Resumption {
             reports: Digest::of("reports of a disaster", &(nonces, lots.tip(), &erased)),
             survivors: reports.keys().copied().collect(),
             lost_rounds: (0..).zip(&stock).flat_map(lost).collect(),
+            stopped: stopped.map(|(id, _)| id).collect(),
         });
         lots.add_entry(codec::encode(&resumption));
         let mut after = before.clone();

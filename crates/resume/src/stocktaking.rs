@@ -26,9 +26,10 @@ pub(crate) struct Survivors<'a> {
 pub(crate) struct Stocktaking {
     /// They lack a record, and will be computed on their agreed bids.
     pub unstored: BTreeSet<u64>,
-    /// They were published, lack a record, and cannot be computed again.
+    /// They lack a record, and cannot be computed.
     pub lost: BTreeSet<u64>,
-    /// The first round that has to be computed, and cannot be.
+    /// The first round that the deployment cannot go on without, and that cannot be computed. It and all later
+    /// ones are among the lost.
     pub stuck: Option<u64>,
 }
 
@@ -130,28 +131,39 @@ impl Survivors<'_> {
             .first_future_round()
             .min(deployment.first_open().round + 1);
         for round in rounds {
-            let lacks_state = deployment.inherits_state(round)
-                && stock.lost.last().is_some_and(|it| it + 1 == round);
             let shards = self.shards_of(deployment, round);
             let unstored = Vec::from_iter(shards.filter(|it| !self.have_record(*it)));
-            let is_open = round == deployment.first_open().round;
-            if unstored.is_empty() && !(is_open && lacks_state) {
+            let open = deployment.first_open();
+            let has_to_begin = (open.round, open.stage) == (round, 0)
+                || unstored.iter().any(|it| it.window.stage == 0);
+            let follows_loss = stock.lost.last().is_some_and(|it| it + 1 == round);
+            let lacks_inheritance =
+                has_to_begin && follows_loss && needs_round_before(deployment, round);
+            if unstored.is_empty() && !lacks_inheritance {
                 continue;
             }
-            let can_compute = !lacks_state
+            let can_compute = !lacks_inheritance
                 && self.have_seeds(deployment.epoch_of(round))
                 && unstored.iter().all(|it| self.have_agreed_set(*it));
             if can_compute {
                 stock.unstored.insert(round);
-            } else if self.is_published(deployment, round) {
-                // The ledger forgets a lost round, and so all before it.
-                stock.lost.append(&mut stock.unstored);
-                stock.lost.insert(round);
-            } else {
+                continue;
+            }
+            // The ledger forgets a lost round, and so all before it.
+            stock.lost.append(&mut stock.unstored);
+            stock.lost.insert(round);
+            // The next head would have none to follow.
+            if !self.is_published(deployment, round) {
                 stock.stuck = Some(round);
+                stock.lost.extend(round..deployment.end_if_stopped());
                 break;
             }
         }
         stock
     }
+}
+
+fn needs_round_before(deployment: &Deployment, round: u64) -> bool {
+    deployment.inherits_state(round)
+        || (deployment.inherits_terms(round) && !deployment.can_void_runs(round))
 }

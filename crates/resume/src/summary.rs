@@ -1,6 +1,7 @@
 //! A plan in words, for the administrators who are to sign it.
 
 use crate::{Plan, stocktaking::Stocktaking};
+use anyhow::{Result, ensure};
 use bulkhead_primitives::Time;
 use bulkhead_protocol::ledger::Deployment;
 use std::fmt;
@@ -24,13 +25,15 @@ fn describe(to: &mut fmt::Formatter, deployment: &Deployment, stock: &Stocktakin
         let rounds = listed(&stock.unstored);
         writeln!(to, "  to be finished on the agreed bids: round {rounds}")?;
     }
-    if !stock.lost.is_empty() {
-        writeln!(to, "  LOST: records of rounds {}", listed(&stock.lost))?;
+    let lost = Vec::from_iter(stock.lost.range(..stock.stuck.unwrap_or(u64::MAX)));
+    if !lost.is_empty() {
+        writeln!(to, "  LOST: records of rounds {}", listed(lost))?;
     }
     if let Some(round) = stock.stuck {
         return writeln!(
             to,
-            "  STUCK: no report has the bids or the state that round {round} needs, so it gets no results. Get another report"
+            "  STOPPED: no report has the bids, state or terms that round {round} needs. This plan ends the rule for good, \
+             and no round from that one on gets results"
         );
     }
     if deployment.has_ended() {
@@ -52,6 +55,19 @@ fn describe(to: &mut fmt::Formatter, deployment: &Deployment, stock: &Stocktakin
 }
 
 impl Plan {
+    /// Fails unless the administrator has named every rule that the plan stops.
+    pub fn check_stops(&self, named: &[String]) -> Result<()> {
+        for (deployment, stock) in self.before.deployments().iter().zip(&self.stock) {
+            let name = &deployment.program.name;
+            ensure!(
+                stock.stuck.is_none() || named.iter().any(|it| deployment.has_name(it)),
+                "this plan ends {name} for good. Get every survivor's report, of all its workers. If the plan \
+                 still stops that rule, sign it with `--stop {name}`"
+            );
+        }
+        Ok(())
+    }
+
     /// Nobody can see a cheater in the reports, so the administrators must know how many this plan bears.
     fn warn(&self, to: &mut fmt::Formatter) -> fmt::Result {
         let committee = self.before.roster().committee();

@@ -223,6 +223,11 @@ impl Load {
                 expired("your quota has no room for another key of persistent state")
             }
             Ending::TermsSpent => expired("it has run with changed terms as often as a load may"),
+            Ending::RunLost => (
+                LoadState::Unknown,
+                Some("the operators have lost the record of its last auction"),
+            ),
+            Ending::TermsLost => expired("the operators have lost its terms; post it again"),
             Ending::Retired => expired("the rule is retired"),
             Ending::NewVersion => expired("a new version of the rule has begun; post it again"),
             Ending::Revoked => expired("the exchange has revoked this party"),

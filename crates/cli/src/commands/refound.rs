@@ -44,6 +44,9 @@ enum Step {
         /// The operator's root key, if it has one
         #[arg(long, value_name = "FILE")]
         root: Option<PathBuf>,
+        /// Agree that this rule ends for good, if the plan says `STOPPED` of it
+        #[arg(long, value_name = "RULE")]
+        stop: Vec<String>,
     },
     /// Write this operator's new folders, once five operators have signed
     Finish(Chosen),
@@ -76,7 +79,7 @@ struct Chosen {
 trait Procedure {
     fn report(&self, place: &Place, give_up: Option<&str>) -> Result<String>;
     fn plan(&self, place: &Place) -> Result<String>;
-    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>) -> Result<String>;
+    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>, stop: &[String]) -> Result<String>;
     fn finish(&self, chosen: &Chosen) -> Result<String>;
 }
 
@@ -87,11 +90,11 @@ pub fn run(Arguments { step }: Arguments) -> Result<()> {
             place.at_site(&runtime, |site| site.report(&place, give_up.as_deref()))
         }
         Step::Plan(place) => place.at_site(&runtime, |site| site.plan(&place)),
-        Step::Sign { chosen, root } => {
+        Step::Sign { chosen, root, stop } => {
             let root = root.as_deref().map(files::read_key).transpose()?;
             chosen
                 .place
-                .at_site(&runtime, |site| site.sign(&chosen, root.as_ref()))
+                .at_site(&runtime, |site| site.sign(&chosen, root.as_ref(), &stop))
         }
         Step::Finish(chosen) => chosen.place.at_site(&runtime, |site| site.finish(&chosen)),
         Step::Bidder { folder } => convert_bidder(&runtime, &folder),

@@ -219,7 +219,11 @@ impl Exchange {
         let plan = self.at(0, "refound plan").succeeds();
         assert_eq!(self.at(6, "refound plan").succeeds(), plan);
         let hash = plan.split_whitespace().last().unwrap();
-        let sign = format!("refound sign {hash}");
+        let mut sign = format!("refound sign {hash}");
+        if plan.contains("STOPPED") {
+            let refusal = self.at(2, &sign).fails();
+            sign += &format!(" {}", refusal.split('`').nth(1).unwrap());
+        }
         assert!(self.at(2, &sign).fails().contains("--root"));
         for operator in 2..ALL.end {
             run(&mut self.at(operator, &format!("{sign} --root root-{operator}.key")));

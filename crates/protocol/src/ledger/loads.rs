@@ -4,6 +4,7 @@
 //! on the round before. So the ledger collects the reports on one round at a time.
 
 mod listing;
+mod losses;
 mod reporting;
 mod room;
 #[cfg(test)]

@@ -95,6 +95,12 @@ impl Ledger {
         self.state.enacted.contains(&fact)
     }
 
+    /// Whether a disaster has ended the deployment, so that none of its windows will ever be computed.
+    pub fn is_stopped(&self, deployment: &Deployment) -> bool {
+        let last = deployment.first_open().previous(deployment.rules());
+        deployment.has_ended() && last.is_some_and(|it| self.is_declared_lost(it))
+    }
+
     /// The survivors of the latest resumption, if this is the operator's first incarnation in the shard since.
     /// All that it has promised is then older than the resumption, and an honest one of them has it.
     pub fn survivors_for(
@@ -133,6 +139,9 @@ impl Ledger {
             first_open: state.deployments.iter().map(|it| it.first_open()).collect(),
         });
         for deployment in &mut state.deployments {
+            if resumption.stopped.contains(&deployment.id) {
+                deployment.stop();
+            }
             deployment.resume();
             for operator in self.roster.committee().operators() {
                 if !resumption.survivors.contains(&operator) {
@@ -150,6 +159,7 @@ impl Ledger {
             return;
         };
         self.state.enacted.note(fact_of_loss(id, round));
+        deployment.lose_loads_in(round);
         // No worker computes a window that is forgotten, or waits for it before a close.
         deployment.forget_before(Window {
             round: round.saturating_add(1),

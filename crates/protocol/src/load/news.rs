@@ -35,6 +35,10 @@ pub enum Ending {
     Revoked,
     /// It never became live, and any load that had its reference goes on.
     Refused(RowRefusal),
+    /// A disaster has cost the record of its last run, in which it may have been awarded.
+    RunLost,
+    /// A disaster has cost the record that had its terms. It has not been awarded.
+    TermsLost,
 }
 
 impl Ending {

@@ -2,7 +2,7 @@
 //!
 //! Every load of the market goes through the log in these, so nothing is said twice. A row states only
 //! how it differs from the one before, its parameters leave out their poster, and its reference gives
-//! only what follows the prefix that the two share (front coding).
+//! only what follows the prefix that the two share (front coding), or how far its final number is from the other's.
 
 use super::{
     Offer, PadName, Reference, ReportedPost, ReportedRow, RoundReport, RowTerms, RunEnd, Span,
@@ -23,6 +23,8 @@ enum Item {
     RunEnd(AuctionId, RunEnd),
     /// The same for the usual end, an award to the party with this number in the last winner's role.
     AwardedTo(AuctionId, u32),
+    /// The same, skipping none.
+    NextAwardedTo(u32),
     /// The rows from here on have this.
     Shape(Shape),
     /// The rows from here on are this party's, and have this pad and a version that [differs](difference) so.
@@ -32,6 +34,8 @@ enum Item {
     /// The length of the shared prefix, and the rest of the reference. Then follow the row's parameters,
     /// and its terms' plaintext and ciphertext, all without lengths.
     Row(u8, Vec<u8>),
+    /// The same, with the last reference but for its final number, which is so much higher.
+    NumberedRow(i64),
 }
 
 /// What most rows of a round have in common.
@@ -69,6 +73,29 @@ impl Shape {
 /// The versions of one round differ mostly in their heights, which this makes the low bits.
 fn difference(one: u64, other: u64) -> u64 {
     (one ^ other).rotate_left(32)
+}
+
+/// A reference's stem, and the number that it ends in. Leading zeros belong to the stem.
+fn split_number(reference: &[u8]) -> Option<(&[u8], i64)> {
+    let digits = reference.iter().rev().take_while(|it| it.is_ascii_digit());
+    let digits = &reference[reference.len() - digits.count()..];
+    let zeros = digits.iter().take_while(|it| **it == b'0').count();
+    let (stem, number) = reference.split_at(reference.len() - digits.len() + zeros);
+    Some((stem, str::from_utf8(number).ok()?.parse().ok()?))
+}
+
+/// The shorter way to state a reference after the one before.
+fn row_item(reference: &[u8], before: &[u8]) -> Item {
+    let pairs = reference.iter().zip(before);
+    let shared = pairs.take_while(|(one, other)| one == other).count();
+    let spelt = Item::Row(shared as u8, reference[shared..].to_vec());
+    match (split_number(reference), split_number(before)) {
+        (Some((stem, number)), Some((stem_before, number_before))) if stem == stem_before => {
+            let numbered = Item::NumberedRow(number - number_before);
+            std::cmp::min_by_key(spelt, numbered, codec::encoded_bytes)
+        }
+        _ => spelt,
+    }
 }
 
 /// What the items so far have said. It begins anew with each page.
@@ -109,7 +136,10 @@ impl Packer {
         let skipped = auction - self.context.next_auction;
         match end {
             RunEnd::Awarded(Some(winner)) if winner.role == self.context.winners_role => {
-                self.add(&Item::AwardedTo(skipped, winner.number));
+                self.add(&match skipped {
+                    0 => Item::NextAwardedTo(winner.number),
+                    _ => Item::AwardedTo(skipped, winner.number),
+                });
             }
             _ => self.add(&Item::RunEnd(skipped, end)),
         }
@@ -120,9 +150,7 @@ impl Packer {
         let terms = row.post.as_ref().and_then(|post| post.terms.as_ref());
         self.state_context_of(row, terms);
         let text = row.reference.as_str().as_bytes();
-        let pairs = text.iter().zip(&self.context.reference);
-        let shared = pairs.take_while(|(one, other)| one == other).count();
-        self.add(&Item::Row(shared as u8, text[shared..].to_vec()));
+        self.add(&row_item(text, &self.context.reference));
         self.context.reference = text.to_vec();
 
         let parameters = row.post.iter().flat_map(|post| &post.offer.parameters);
@@ -218,14 +246,8 @@ impl Unpacker<'_> {
         let context = &mut self.context;
         match item {
             Item::RunEnd(skipped, end) => self.add_run_end(skipped, end, report),
-            Item::AwardedTo(skipped, number) => {
-                let role = context.winners_role;
-                self.add_run_end(
-                    skipped,
-                    RunEnd::Awarded(Some(Party { number, role })),
-                    report,
-                );
-            }
+            Item::AwardedTo(skipped, number) => self.add_award(skipped, number, report),
+            Item::NextAwardedTo(number) => self.add_award(0, number, report),
             Item::Shape(shape) => context.shape = shape,
             Item::Source(party, pad, difference) => {
                 context.party = Some(party);
@@ -239,8 +261,23 @@ impl Unpacker<'_> {
                 context.reference.extend(rest);
                 report.rows.push(self.read_row()?);
             }
+            Item::NumberedRow(step) => {
+                let (stem, before) = split_number(&context.reference)?;
+                let number = before.checked_add(step)?.to_string();
+                context.reference = [stem, number.as_bytes()].concat();
+                report.rows.push(self.read_row()?);
+            }
         }
         Some(())
+    }
+
+    fn add_award(&mut self, skipped: AuctionId, number: u32, report: &mut RoundReport) {
+        let role = self.context.winners_role;
+        self.add_run_end(
+            skipped,
+            RunEnd::Awarded(Some(Party { number, role })),
+            report,
+        );
     }
 
     fn add_run_end(&mut self, skipped: AuctionId, end: RunEnd, report: &mut RoundReport) {

@@ -1,5 +1,5 @@
-//! What the listing of one round has done to the loads. It never changes, so a worker that computes
-//! the round late finds what its peers found.
+//! What the listing of one round has done to the loads. It never changes once the round's first window is
+//! agreed, so a worker that computes the round late finds what its peers found.
 
 use super::{CarriedTerms, End, LoadId, News};
 use crate::account::KeyBytes;
@@ -7,7 +7,7 @@ use bulkhead_mpc_core::PadStart;
 use bulkhead_primitives::{AuctionId, Party};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundLoads {
@@ -18,8 +18,12 @@ pub struct RoundLoads {
     /// Of the loads that this listing has made and not ended, whenever they run. They are under
     /// pads of the round before.
     pub terms: Vec<SealedTerms>,
-    /// How many of the loads that are live after this listing an earlier one has made.
+    /// How many loads have terms that the window before hands on: those that are live after this listing,
+    /// and that an earlier one has made.
     pub resting: u64,
+    /// The loads up to this one have lost their terms to a disaster, while the round was open. No bid
+    /// counts in their runs.
+    pub terms_lost_through: Option<LoadId>,
     pub news: BTreeMap<Party, News>,
     /// How many loads each party holds beyond its quota.
     pub borrowed: BTreeMap<Party, u64>,
@@ -72,6 +76,16 @@ impl RoundLoads {
     pub fn auction_of(&self, load: LoadId) -> Option<AuctionId> {
         let index = self.runs.binary_search_by_key(&load, |run| run.id).ok()?;
         Some(self.first_auction + index as AuctionId)
+    }
+
+    pub fn has_lost_terms(&self, load: LoadId) -> bool {
+        Some(load) <= self.terms_lost_through
+    }
+
+    /// The auctions in which no bid counts.
+    pub fn void_runs(&self) -> Range<AuctionId> {
+        let count = self.runs.partition_point(|run| self.has_lost_terms(run.id));
+        self.first_auction..self.first_auction + count as AuctionId
     }
 
     /// Every load that this listing has ended.

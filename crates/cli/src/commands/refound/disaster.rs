@@ -77,8 +77,9 @@ impl Procedure for Disaster<'_> {
         Ok(plan.to_string())
     }
 
-    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>) -> Result<String> {
+    fn sign(&self, chosen: &Chosen, root: Option<&SecretKey>, stop: &[String]) -> Result<String> {
         let plan = self.chosen_plan(chosen)?;
+        plan.check_stops(stop)?;
         let consent = self.runtime.block_on(self.site.sign(&plan, root))?;
         let operator = self.site.operator();
         chosen.place.write_own(operator, "signature", &consent)

@@ -53,7 +53,7 @@ impl Procedure for Site<'_> {
         Ok(plan.to_string())
     }
 
-    fn sign(&self, chosen: &Chosen, _: Option<&SecretKey>) -> Result<String> {
+    fn sign(&self, chosen: &Chosen, _: Option<&SecretKey>, _: &[String]) -> Result<String> {
         let consent = Site::sign(self, &chosen_plan(self, chosen)?)?;
         chosen
             .place

@@ -102,7 +102,10 @@ fn an_offer_is_confirmed_after_the_disaster() {
             .exists()
     });
     let plan = exchange.refound(3, once);
-    assert!(!plan.contains("LOST") && !plan.contains("STUCK"), "{plan}");
+    assert!(
+        !plan.contains("LOST") && !plan.contains("STOPPED"),
+        "{plan}"
+    );
     drop(parties);
     exchange.ok("bidder carrier-0 --round 1 prove award 0");
 }

@@ -272,3 +272,59 @@ fn a_load_whose_end_is_lost_is_unknown_and_earlier_ends_are_still_found() {
     let (status, problem) = add_load(&agent, 1, "last_round=90");
     assert_eq!(status, 409, "{problem}");
 }
+
+fn with_a_carrier(exchange: &Exchange) {
+    let key = exchange.ok("bidder carrier init --cluster cluster.toml --deployment lane");
+    exchange.ok(&format!("admin admit lane carrier-0={}", key.trim()));
+}
+
+fn bid(exchange: &Exchange, round: u64, auction: u32, linehaul: u32) {
+    let offer = json!({"linehaul": linehaul, "fuel": 0, "transit": 4});
+    exchange.ok(&format!(
+        "bidder carrier --round {round} bid offers {auction} {offer}"
+    ));
+}
+
+/// No report can be made of such a round any more.
+fn lose_books(exchange: &Exchange, round: u64) {
+    for operator in ALL {
+        let name = format!("operator-{operator}/worker-0/journal-intake-d0-r{round}-s0-0");
+        fs::remove_dir_all(exchange.path(&name)).ok();
+    }
+}
+
+#[test]
+fn a_load_whose_resting_terms_are_lost_is_not_awarded_without_them_and_the_market_goes_on() {
+    let (mut exchange, agent) = with_a_shipper();
+    with_a_carrier(&exchange);
+    let running = agent.start();
+    assert_eq!(add_load(&agent, 1, "last_round=90").0, 200);
+    assert_eq!(add_load(&agent, 2, "first_round=50&last_round=90").0, 200);
+    exchange.pass("lane", 0..1);
+    assert_eq!(add_load(&agent, 3, "last_round=90").0, 200);
+    exchange.pass("lane", 1..2);
+    agent.until("/v1/loads/3", |it| it["run"]["round"] == 2);
+    drop(running);
+    // The first is above its load's reserve.
+    bid(&exchange, 2, 0, 950_000);
+    bid(&exchange, 2, 1, 500);
+    exchange.lose_record(1);
+    lose_books(&exchange, 1);
+    let plan = exchange.refound(3, once);
+    assert!(plan.contains("LOST: records of rounds 1\n"), "{plan}");
+
+    exchange.pass("lane", 2..3);
+    let results = exchange.ok("bidder carrier --round 2 results");
+    assert_eq!(results.matches(r#""price":"#).count(), 1, "{results}");
+    assert!(results.contains(r#""price":900000"#), "{results}");
+    let _running = agent.start();
+    await_states(&agent, &["expired", "expired", "awarded"]);
+    let reason = &agent.ask("GET /v1/loads/1", "").1["reason"];
+    assert!(reason.to_string().contains("lost its terms"), "{reason}");
+
+    assert_eq!(add_load(&agent, 1, "last_round=90").0, 200);
+    exchange.pass("lane", 3..5);
+    bid(&exchange, 5, 0, 500);
+    exchange.pass("lane", 5..6);
+    await_states(&agent, &["awarded", "expired", "awarded"]);
+}

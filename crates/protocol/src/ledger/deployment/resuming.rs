@@ -13,6 +13,24 @@ impl Deployment {
         self.first_since_disaster
     }
 
+    /// The round after the last, if a resumption stops the deployment now. Bidders may have been told of a last
+    /// round already, and take that for final.
+    pub fn end_if_stopped(&self) -> u64 {
+        self.last_round
+            .map_or(self.first_future_round, |last| last + 1)
+    }
+
+    /// Passes over every window that is left, so that none takes a sheet any more.
+    pub(in crate::ledger) fn stop(&mut self) {
+        let end = self.end_if_stopped();
+        self.last_round = Some(end - 1);
+        self.first_future_round = end;
+        self.first_open = Window {
+            round: end,
+            ..Window::first(self.id)
+        };
+    }
+
     pub(in crate::ledger) fn resume(&mut self) {
         let first_open = self.first_open;
         self.first_since_disaster = first_open;

@@ -134,6 +134,18 @@ impl Deployment {
         self.finish_listing(listing);
     }
 
+    /// Lists the round after one on which nobody can report, and ends every load.
+    pub(super) fn list_without_report(&mut self) {
+        let lost = self.loads.last_listed_round;
+        let mut listing = self.begin_listing(lost + 1);
+        listing.end_where(|live| match live.last_run {
+            Some(run) if run.round == lost => Some(Ending::RunLost),
+            _ => Some(Ending::TermsLost),
+        });
+        self.loads.note_unchained(lost);
+        self.finish_listing(listing);
+    }
+
     fn begin_listing(&mut self, round: u64) -> Listing {
         Listing {
             round,
@@ -292,6 +304,10 @@ impl Deployment {
 
     /// Why a load can run neither in this round nor in a later one.
     fn reason_to_end(&self, live: &LiveLoad, round: u64) -> Option<Ending> {
+        let previous = self.loads_of(round - 1);
+        if previous.is_some_and(|it| it.has_lost_terms(live.load.id)) {
+            return Some(Ending::TermsLost);
+        }
         let span = live.load.span;
         let is_out_of_rounds = live.next_run().is_none() || span.last_round < round;
         if is_out_of_rounds || span.expires.is_some_and(|it| self.closes_after(round, it)) {

@@ -419,7 +419,7 @@ async fn evaluate(
     clearing: &Clearing,
     computation: &Computation,
     mut cursor: StockCursor,
-    (table, loads): (AgreedTable, Inherited),
+    (mut table, loads): (AgreedTable, Inherited),
     agreed: Arc<AgreedSet>,
     output_keys: &Arc<OutputKeys>,
 ) -> Result<Computed, CannotCompute> {
@@ -458,6 +458,14 @@ async fn evaluate(
     for party in &overdrawn {
         tracing::warn!(path = "party-overdrawn", %shard, ?party, "none of its bids stands");
     }
+    // Without its terms, a load could be awarded at any price.
+    let void = loads.listed().void_runs();
+    table.void(
+        auctions
+            .iter()
+            .map(|it| it.number)
+            .filter(|it| void.contains(it)),
+    );
     let counted = table.counted();
     let batch_bytes = live.rule.program.batch_bytes;
     let listed_auctions = auctions.len();

@@ -476,6 +476,16 @@ impl AgreedTable {
         &self.overdrawn
     }
 
+    /// Leaves these of the shard's auctions without any line.
+    pub fn void(&mut self, auctions: impl Iterator<Item = AuctionId>) {
+        for place in auctions.map(|it| self.sharer.place_of(it)) {
+            if let Some(lines) = self.lines.get_mut(place) {
+                *lines = 0;
+                self.auctions[place] = BidRows::default();
+            }
+        }
+    }
+
     pub fn counted(&self) -> Counted {
         self.counted.clone()
     }

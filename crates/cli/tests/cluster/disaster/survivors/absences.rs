@@ -131,7 +131,7 @@ fn a_result_under_a_rule_with_state_is_kept_from_the_moment_that_it_can_be_read(
 }
 
 #[test]
-fn a_plan_says_so_if_damage_has_destroyed_a_rules_state() {
+fn a_rule_stops_and_refuses_bids_if_damage_has_destroyed_its_state() {
     let mut exchange = with_a_budget_under_seeds_that_a_survivor_missed();
     for (operator, shard) in (0..2).flat_map(|it| [(it, 0), (it, 1)]) {
         until(|| {
@@ -150,14 +150,31 @@ fn a_plan_says_so_if_damage_has_destroyed_a_rules_state() {
     let plan = exchange.finish_plan(3, once);
     for line in [
         "LOST: records of rounds 2\n",
-        "STUCK: ",
+        "STOPPED: ",
         "that round 3 needs",
     ] {
         assert!(plan.contains(line), "{plan}");
     }
-    exchange.spawn(ALL);
-    let refusal = exchange.run("bidder carrier-1 --round 2 results").fails();
-    assert!(refusal.contains("may have had awards"), "{refusal}");
+    exchange.start(ALL);
+    for round in 2..6 {
+        let bid = format!(r#"bidder carrier-1 --round {round} bid offers 0 {{"price":1}}"#);
+        let refusal = exchange.run(&bid).fails();
+        let reason = if round < 5 { "closed" } else { "retired" };
+        assert!(refusal.contains(reason), "{refusal}");
+    }
+    let bid = r#"bidder carrier-1 bid offers 0 {"price":1}"#;
+    let refusal = exchange.run(bid).fails();
+    assert!(refusal.contains("retired after round 4"), "{refusal}");
+    for round in [2, 3] {
+        let results = format!("bidder carrier-1 --round {round} results");
+        let refusal = exchange.run(&results).fails();
+        assert!(refusal.contains("may have had awards"), "{refusal}");
+    }
+
+    // It stays stopped, and its rounds stay readable.
+    let plan = exchange.refound(3, once);
+    assert!(!plan.contains("STOPPED"), "{plan}");
+    assert!(exchange.run(bid).fails().contains("retired"));
     exchange.assert_bought(1, 100, 800);
 }
 

@@ -1,5 +1,7 @@
 //! A load's life, from its row to its end.
 
+mod losses;
+
 use super::*;
 use crate::{
     ledger::NEWS_ROUNDS,

@@ -141,13 +141,47 @@ fn fifty_thousand_loads_come_back_whole_and_cost_no_more_than_postings_did() {
         let sent: usize = sheets.iter().map(codec::encoded_bytes).sum();
         let formerly_sent: usize = sheets.iter().map(bytes_of_former_sheets).sum();
         println!("terms {inputs:?}: log {former_log} -> {log}, sheets {formerly_sent} -> {sent}");
-        if inputs.is_empty() {
-            assert!(log <= former_log);
-        } else {
-            // The terms have moved from sheets of their own into the log.
-            assert!(log <= former_log + 50_000 * form.inputs[1].ciphertext_bytes);
-            assert!(log + sent <= former_log + formerly_sent);
+        assert!(log <= former_log);
+        assert!(log + sent <= former_log + formerly_sent);
+    }
+}
+
+#[test]
+fn any_reference_comes_back_whole_after_any_other() {
+    let references = [
+        "0",
+        "00",
+        "7",
+        "007",
+        "70",
+        "PO-",
+        "PO-0",
+        "PO-0099",
+        "PO-0100",
+        "PO-4711",
+        "PO-91234",
+        "PO-4711-b",
+        "é9",
+        "è10",
+        "-5",
+        "+5",
+        "9223372036854775807",
+        "9223372036854775808",
+    ];
+    let (ledger, mut report, _) = full_round(1, &[1]);
+    report.rows.truncate(2);
+    report.run_ends.clear();
+    let form = &deployment(&ledger).program.form;
+    for pair in references
+        .iter()
+        .flat_map(|one| references.map(|other| [*one, other]))
+    {
+        for (row, text) in report.rows.iter_mut().zip(pair) {
+            row.reference = text.parse().unwrap();
         }
+        let mut unpacked = RoundReport::default();
+        unpacked.add_page(&report.pages(shard(0, 0), form)[0].bytes, form);
+        assert_eq!(unpacked, report);
     }
 }
 
