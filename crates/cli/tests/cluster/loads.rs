@@ -351,3 +351,30 @@ fn a_dropped_load_goes_to_its_backup_or_back_to_the_board() {
             .contains(r#","'=1+1,""<b>Zürich\","#)
     );
 }
+
+#[test]
+fn an_award_has_its_reference_beside_an_equal_auction_of_the_administrators() {
+    let _turn = Turn::take();
+    let market = Market::open();
+    let running = market.shipper.start();
+    assert_eq!(market.add(7, "first_round=1").0, 200);
+    drop(running);
+    market.shipper.lose_folder();
+    let file = market.folder.path().join("equal.csv");
+    fs::write(&file, "miles,shipper\n7,shipper-0\n").unwrap();
+    market.admin("list lane --round 1").arg(file).succeeds();
+    market.list(1, &[7, 7]);
+    for auction in 0..2 {
+        let request = format!("PUT /v1/rounds/1/bids/offers/{auction}/0");
+        assert_eq!(market.carrier.ask(&request, OFFER).0, 200);
+    }
+    market.clear(1..8);
+
+    let _running = market.shipper.start();
+    market.await_states(&["awarded"]);
+    let awards = market.shipper.until("/v1/awards", |it| it[0].is_object());
+    let own = awards.as_array().unwrap().iter().find(|it| it["auction"] == 1);
+    assert_eq!(own.unwrap()["reference"], "7");
+    let named = awards.as_array().unwrap().iter().filter(|it| !it["reference"].is_null());
+    assert_eq!(named.count(), 1, "{awards}");
+}
