@@ -40,8 +40,7 @@ use std::collections::BTreeMap;
 /// We wait this long for the last peer if a party is over its quota, since that report lets us drop
 /// sheets.
 const LAST_PEER_TICKS: u64 = 10;
-/// Most recoveries end by themselves long before we would ask for the administrator's word. A plea
-/// takes up to a second to reach `status`, and is then there five seconds after recovery began.
+/// Most recoveries end by themselves long before we would ask for the administrator's word.
 const PLEA_TICKS: u64 = 40;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -471,9 +471,9 @@ fn assert_wait_after_a_power_cut(operators: u8, has_administrators: bool, delay:
 #[test]
 fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
     let grace = Duration::from_millis(Scenario::calm().policy.grace_ms);
-    // The workers plead too. Their pleas catch a report that leaves a second before the next.
-    let earlier_report = Duration::from_secs(1);
-    assert_wait_after_a_power_cut(5, true, 2 * grace - earlier_report);
+    // The workers start once the control nodes are vouched for, and then plead too.
+    let workers_plea = Duration::from_secs(4);
+    assert_wait_after_a_power_cut(5, true, grace + workers_plea);
     // Seven need nobody. They trust no disk, and pass empty views until the log has named them.
     let wary_voting = Duration::from_millis(500);
     assert_wait_after_a_power_cut(7, false, grace + wary_voting);

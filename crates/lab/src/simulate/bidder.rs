@@ -234,6 +234,7 @@ impl Bidder {
             };
             await_fates(&client, window, submitted).await
         };
+        let latest_version = async || client.calendar().await.rules.latest().first_round;
         let post = async |(moment, request): (&Time, &PostsAtOnce)| {
             host.sleep_until_wall_clock(*moment).await;
             let options = PostOptions {
@@ -245,9 +246,7 @@ impl Bidder {
                 Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
                 Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
                 // A version of the rule that is yet to begin would end the load.
-                Err(Error::Orders(_)) if client.rules().latest().first_round > window.round => {
-                    Vec::new()
-                }
+                Err(Error::Orders(_)) if latest_version().await > window.round => Vec::new(),
                 posted => posted?.tickets,
             };
             try_join_all(tickets.into_iter().map(Ticket::verdict)).await

@@ -72,6 +72,8 @@ impl Meddler for ToldCloses {
     ) -> Vec<Message> {
         if let Message::Reply(Reply::Calendar(calendar)) = &message
             && calendar.open == FIRST
+            // A party may connect before the rule has its schedule.
+            && calendar.close_of(FIRST) != Time::NEVER
             && let Peer::Outsider(key) = &link.peer
             && let Some(deployment) = insider.ledger.as_ref().and_then(|it| it.deployment(0))
             && let Some(party) = deployment.party_with_key(key)

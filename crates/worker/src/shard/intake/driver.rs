@@ -370,7 +370,10 @@ impl IntakeDriver {
             self.intake.note_backlog();
         }
         self.intake.tick(&self.view.ledger);
-        *self.live.mailbox.awaited_word.lock() = self.intake.awaited_word(&self.view.ledger);
+        let word = self.intake.awaited_word(&self.view.ledger);
+        if std::mem::replace(&mut *self.live.mailbox.awaited_word.lock(), word) != word {
+            self.live.server.worker.serving_changed.notify_one();
+        }
         self.hand_over_sheets();
     }
 

@@ -156,13 +156,12 @@ fn a_rule_stops_and_refuses_bids_if_damage_has_destroyed_its_state() {
         assert!(plan.contains(line), "{plan}");
     }
     exchange.start(ALL);
-    for round in 2..6 {
+    for round in 2..5 {
         let bid = format!(r#"bidder carrier-1 --round {round} bid offers 0 {{"price":1}}"#);
         let refusal = exchange.run(&bid).fails();
-        let reason = if round < 5 { "closed" } else { "retired" };
-        assert!(refusal.contains(reason), "{refusal}");
+        assert!(refusal.contains("closed"), "{refusal}");
     }
-    let bid = r#"bidder carrier-1 bid offers 0 {"price":1}"#;
+    let bid = r#"bidder carrier-1 --round 5 bid offers 0 {"price":1}"#;
     let refusal = exchange.run(bid).fails();
     assert!(refusal.contains("retired after round 4"), "{refusal}");
     for round in [2, 3] {
