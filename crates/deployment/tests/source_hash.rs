@@ -112,9 +112,9 @@ fn an_edit_to_how_the_clearing_reads_the_ledger_changes_the_hash() {
         ),
         ("ledger/deployment.rs", "confirmed.serial == serial", "true"),
         (
-            "terms.rs",
-            "TERMS_VERSION: u64 = 0",
-            "TERMS_VERSION: u64 = 1",
+            "resting.rs",
+            "RESTING_VERSION: u64 = 0",
+            "RESTING_VERSION: u64 = 1",
         ),
         ("shard/mod.rs", "auctions_of(self.index)", "auctions_of(0)"),
     ] {

@@ -373,8 +373,16 @@ fn an_award_has_its_reference_beside_an_equal_auction_of_the_administrators() {
     let _running = market.shipper.start();
     market.await_states(&["awarded"]);
     let awards = market.shipper.until("/v1/awards", |it| it[0].is_object());
-    let own = awards.as_array().unwrap().iter().find(|it| it["auction"] == 1);
+    let own = awards
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|it| it["auction"] == 1);
     assert_eq!(own.unwrap()["reference"], "7");
-    let named = awards.as_array().unwrap().iter().filter(|it| !it["reference"].is_null());
+    let named = awards
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter(|it| !it["reference"].is_null());
     assert_eq!(named.count(), 1, "{awards}");
 }

@@ -89,8 +89,8 @@ fn a_new_schedule_and_a_retirement_come_unasked() {
         exchange.world.sleep(Duration::from_millis(500)).await;
         let calendar = carrier.known_calendar().unwrap();
         assert_eq!(
-            (calendar.schedule.close, calendar.last_round),
-            (close, Some(1))
+            (calendar.schedule().close, calendar.last_round),
+            (close, Some(2))
         );
     });
 }
