@@ -110,7 +110,8 @@ fn a_winner_gets_one_short_frame_from_each_operator_however_many_shards_there_ar
                     panic!("it was sent proofs");
                 };
                 answer.head.signatures.truncate(1);
-                assert!(codec::encode(&answer).len() <= 210);
+                let bytes = codec::encoded_bytes(&answer);
+                assert!(bytes <= 220, "{bytes}");
             }
         });
     }

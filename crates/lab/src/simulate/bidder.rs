@@ -226,13 +226,29 @@ impl Bidder {
         history: History,
         window: Window,
     ) -> Result<Published, Error> {
+        match self.play(&host, &client, &history, window).await {
+            Err(Error::OtherVersion(_)) => {
+                let client = client.under(window.round).await?;
+                self.play(&host, &client, &history, window).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn play(
+        &self,
+        host: &Host,
+        client: &Client,
+        history: &History,
+        window: Window,
+    ) -> Result<Published, Error> {
         let send = async |(moment, orders): (&Time, &Vec<Order>)| {
             host.sleep_until_wall_clock(*moment).await;
             let submitted = match self.has_series {
-                true => series::submit(&client, window, orders.clone(), *moment).await,
+                true => series::submit(client, window, orders.clone(), *moment).await,
                 false => client.submit(window, orders.clone()).await,
             };
-            await_fates(&client, window, submitted).await
+            await_fates(client, window, submitted).await
         };
         let latest_version = async || client.calendar().await.rules.latest().first_round;
         let post = async |(moment, request): (&Time, &PostsAtOnce)| {
@@ -247,6 +263,7 @@ impl Bidder {
                 Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
                 // A version of the rule that is yet to begin would end the load.
                 Err(Error::Orders(_)) if latest_version().await > window.round => Vec::new(),
+                Err(Error::OtherVersion(round)) if round > window.round => Vec::new(),
                 posted => posted?.tickets,
             };
             try_join_all(tickets.into_iter().map(Ticket::verdict)).await
@@ -254,7 +271,7 @@ impl Bidder {
         let (.., published) = futures::try_join!(
             try_join_all(self.agenda.get(&window).into_iter().flatten().map(send)),
             try_join_all(self.posts.get(&window).into_iter().flatten().map(post)),
-            self.bid_in_posted_auctions(&client, &history, window),
+            self.bid_in_posted_auctions(client, history, window),
             client.results(window, &self.focus),
         )?;
         Ok(published)
