@@ -1,4 +1,4 @@
-# Loads that the exchange holds: built, and not yet in the product
+# Loads that the exchange holds: why they came late
 
 ## The problem
 
@@ -16,7 +16,7 @@ Commit 3cd3034b has it, and is in this history without its changes. Its entries 
 
 It changes 645 files, by +27,149 and −22,493 lines. The agent's source falls from 21,345 lines to 18,604.
 
-## Why it is not in the product
+## Why it was held back
 
 It changes the ledger, the records, the client, the agent and both pages at once, and no part works without the others. The whole suite has never run on it.
 
@@ -35,10 +35,19 @@ Two of its goals are missed:
 - For 50,000 loads with terms the log grows by 16%, although log and sheets together shrink by 42%. Without terms the log shrinks by 24%. These are encoded bytes.
 - A new folder would read a year of news in about half an hour, by arithmetic. A worker reads a piece of 1 MiB for each round, so it needs an index by party.
 
-## How to take it up
+## What the first whole run found
 
-Git counts 3cd3034b as merged, so merging the main line into it would undo it. Call the merge that records it M.
+It was then merged, and 30 of 3,097 tests failed. These had their cause outside the agent, the commands and the default quotas.
 
-1. Branch from 3cd3034b, and merge M's first parent.
-2. Merge M with `-s ours`.
-3. From then on, merge the main line as usual.
+| failure | cause | mend |
+| --- | --- | --- |
+| Five operators came back a second late after a power cut | A worker's plea is due after 4 s, and left with a report that it sends each second. Which came first went by some milliseconds, so the test's range had already been moved once | The plea is reported at once |
+| A bidder dialled workers that stood still for 9 s | A link that had been idle was given up after 8 to 12 s, and any other after 12 to 16. The test had passed by the luck of its seed | While several operators are slow and their machines answer, a link gets one more silence |
+| A damaged record went unnoticed for 60 s, and a retired rule kept its sockets | A retired rule with loads has one more round, and the tests counted on two | The tests |
+| `resting::a_new_version_ends_every_load` | The simulated bidders knew only one version, and the test's new version dropped a state that its oracle kept. The product was right | The bidders take each round's version, and the state goes on |
+| Eleven unit tests, two of sizes, the pins and the release reports | They had never been run against the new types | The tests |
+
+`agents.py`, `tidewater.py`, `make faults` and `make market` passed as they were. The three operators that once did not come back from a pause did so this time, and that run's cause is still not known.
+The shell that had started it ended during the pause. The kernel then sends `SIGHUP` to a process group that has stopped members, but that would have hit the other four too.
+
+The log's growth is mended in [entry 2220](2220-the-ledger-holds-each-load.md), and what a lost record does to loads in [entry 2500](2500-loads-and-lost-records.md).

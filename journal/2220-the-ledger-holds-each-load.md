@@ -49,28 +49,32 @@ The test is `fifty_thousand_loads_come_back_whole_and_cost_no_more_than_postings
 
 | bytes in one round | postings | loads |
 | --- | --- | --- |
-| the log, without terms | 968,341 | 734,926 |
-| each operator's sheets, without terms | 2,079,163 | 2,534,565 |
-| the log, with terms | 968,341 | 1,123,075 |
-| each operator's sheets, with terms | 5,859,246 | 2,834,735 |
+| the log, without terms | 968,341 | 506,651 |
+| each operator's sheets, without terms | 2,089,766 | 2,545,168 |
+| the log, with terms | 968,341 | 894,773 |
+| each operator's sheets, with terms | 5,880,452 | 2,845,338 |
 
-The log now has the awards, the spans and the terms too. Without terms it is a quarter smaller all the same, but a row in a sheet has grown by 9 bytes, so the sum is 7% more.
-With terms, as real loads have them, the log is 16% larger and the sum is 42% less: each shipper signs one sheet where it signed two. Sightings and receipts, which go by the sheet, are not counted.
+The log now has the awards, the spans and the terms too. Without terms it is half as large all the same, but a row in a sheet has grown by 9 bytes, so the sum is as it was.
+With terms, as real loads have them, the log is 8% smaller and the sum is 45% less: each shipper signs one sheet where it signed two. Sightings and receipts, which go by the sheet, are not counted.
 
 | the pages' encoding, with terms | bytes |
 | --- | --- |
 | Rows in batches under their sheet's 32-byte hash, with references front-coded. Ten loads in each sheet | 982,475, against 979,998 for postings |
 | The pad named by the 96 bits that select it, and a span stated only where it changes. The uneven shippers above | 1,104,332, against 968,341 |
 | An award states its distance from the last. Before, only a market with one shard got the short form | 1,123,075 |
+| An award that skips no auction says nothing of that: one byte less for each of 37,500 | 1,085,575, by that count |
+| A reference that ends in a number states how far that is from the last one's | 894,773 |
 
-The first figure flattered it, since most shippers have far fewer than ten loads. Another 100,000 bytes could come from packing a row's tag and lengths into one byte. That was not worth an encoding that nobody can read.
+The first figure flattered it, since most shippers have far fewer than ten loads. For a while we took 16% more as the price of terms, and loosened the test. But postings had numbers as references,
+and the pages spelt those out digit by digit. Order numbers such as `PO-4711` gain as much. References that end in no number still cost about four bytes more each, and then the log is larger than it was.
+A general compressor was not tried: all operators must make the same bytes, in every release.
 
 ## What went
 Terms no longer go ahead of their posting, so the second sheet, its journal record and its resumption are gone. So is the watching of a shard that the next round adds (J6), which existed only for those terms, and with it the open part of 1863.
 The client no longer rebuilds old listings from records (1327). Format 12's rows stay in the header's type, since their sheets must keep their digests.
 
 ## Left open
-- A posting that is listed in a round whose first window was agreed at the migration becomes no load, since its results may be signed already. Its award has no reference.
+- A posting that is listed in a round whose first window was agreed at the migration becomes no load, since its results may be signed already. The agent finds its reference [in the party's sheets](bugs/1327-awards-without-references.md).
 - A party that has overdrawn is not told. An honest client never overdraws.
 - A worker reads a whole piece of a record, up to 1 MiB, for each round of a party's news, and a party may cost it 32 MiB a second. In a market whose records fill a piece, a year with news in every round
   therefore takes about half an hour, by that arithmetic. An index by party would mend it.

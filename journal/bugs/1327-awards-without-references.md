@@ -17,3 +17,6 @@ The records do not say who listed an auction. If administrators have listed one 
 **Test.** `an_award_has_its_reference_long_after_the_ledger_has_forgotten_the_listing` in `crates/cli/tests/cluster/agent/awards.rs`, which fails with 8ac24a05, and the tests in `crates/client/src/old_postings.rs`. One of those is expected to fail, and shows the case that is left. The test of format 12 heals an old folder.
 
 **Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). Each end has its reference, and the records keep the ends. The test is `a_new_folder_finds_every_end_in_the_records_with_few_questions_whatever_two_operators_say` (client).
+
+A result names its load, so an equal auction of the administrators no longer matters: `an_award_has_its_reference_beside_an_equal_auction_of_the_administrators` (cli).
+For a round from before the migration, the agent pairs the party's own sheets with its results. Where an equal auction leaves that open, no record can tell, so it calls each such posting `unknown` and posts it only on its owner's word.

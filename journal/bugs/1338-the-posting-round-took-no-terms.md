@@ -16,4 +16,4 @@
 
 **Still open.** A posting by hand must wait for the next round. `terms_can_be_posted_by_hand_while_carriers_confirm` is expected to fail.
 
-**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). Terms are in their load's own sheet, which any stage takes.
+**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). Terms are in their load's own sheet, which any stage takes. The test is `the_round_that_the_status_offers_takes_loads_with_their_terms_while_carriers_confirm_too` (cli).

@@ -13,6 +13,6 @@
 ## With closes by hand, an award was dated when the agent read it
 
 Neither the log nor a result had the time of such a close. Now each seal states its signer's clock, and the head has the median of five. Two cheaters can only choose among times that lie between honest clocks.
-Seals and heads from before keep their bytes, since a bit in a count says whether the time follows. It costs about 12 bytes in each seal, ack and head.
+It costs about 12 bytes in each seal, ack and head. The same time ends a load that has expired.
 
-**Tests.** `an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close` (cli), and `two_false_clocks_do_not_date_a_close` (protocol).
+**Tests.** `an_award_of_a_round_that_was_closed_by_hand_is_dated_by_that_close` and `a_load_whose_time_is_past_expires_with_its_shipper_away` (cli), and `two_false_clocks_do_not_date_a_close` (protocol).

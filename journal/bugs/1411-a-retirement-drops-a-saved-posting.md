@@ -14,4 +14,4 @@
 
 **An attempt** (941dfb13) lets a retired rule with postings run one more round. Its test passed, but it breaks P247, by which the open rounds are the last. It is not in the product.
 
-**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). A retired rule with loads runs one more round. The test is `a_load_that_is_saved_two_rounds_ahead_outlasts_a_retirement` (client).
+**Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). A retired rule with loads runs one more round. The test is `a_load_that_is_saved_two_rounds_ahead_outlasts_a_retirement` (client). Through real agents it is `a_load_that_is_posted_while_its_rule_retires_runs_and_the_rest_are_told_to_have_ended` (cli).

@@ -6,7 +6,7 @@ site
 up || exit 2
 lane || exit 2
 bids() { curl -fsS --unix-socket $1/agent.sock http://agent/v1/rounds/0/bids; }
-has_archived() { ls $1/archive-*/bids-0.json; }
+has_archived() { grep -r withdrawn $1/journal-*-bids-*; }
 start_agent() { $B agent $1 &>/dev/null & pids[$1]=$!; }
 
 cp -a carrier-0 empty
@@ -23,7 +23,7 @@ start_agent backup
 start_agent empty
 for folder in live backup; do
     eventually 120 has_archived $folder || exit 2
-    grep -q '"withdrawn":true' $folder/archive-*/bids-0.json || bug "the agent on '$folder' has archived a withdrawn bid"
+    grep -rq '"withdrawn":true' $folder/journal-*-bids-* || bug "the agent on '$folder' has archived a withdrawn bid"
 done
 for folder in live backup empty; do
     eventually 60 bids $folder || exit 2

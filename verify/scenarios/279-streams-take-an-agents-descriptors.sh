@@ -31,6 +31,6 @@ has_exited() { ! kill -0 "${pids[agent]}"; }
 has_result() { ask rounds/0/results --max-time 5 | grep -q auctions; }
 eventually 60 has_result || bug "the agent gives no result"
 # The last thing that it writes for a round.
-eventually 60 compgen -G 'carrier-0/archive-*/bids-0.json' || bug "the agent has not archived its bids"
+eventually 60 compgen -G 'carrier-0/journal-*-bids-*' || bug "the agent has not archived its bids"
 if has_exited 2>/dev/null; then bug "the agent has exited: $(tail -n 1 agent.log)"; fi
 exit $STATUS

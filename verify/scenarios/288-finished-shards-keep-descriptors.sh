@@ -13,7 +13,8 @@ $B admin list lane auctions.csv >/dev/null
 eventually 60 all_serve || exit 2
 for auction in {0..3}; do $B bidder carrier-0 --round 0 bid offers $auction "$OFFER" >/dev/null || exit 2; done
 $B admin retire lane >/dev/null || exit 2
-$B admin close lane --round 1 >/dev/null || exit 2
+# A rule that takes loads has one more round than the open ones.
+$B admin close lane --round 2 >/dev/null || exit 2
 timeout 120 $B bidder carrier-0 --round 0 results >/dev/null || exit 2
 
 count() { ls -l "/proc/${pids[0.0]}/fd" | grep -c "$1"; }

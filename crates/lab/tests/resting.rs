@@ -271,7 +271,7 @@ fn a_new_version_ends_every_load_through_a_power_cut_and_beside_two_cheaters() {
     let succession = Succession {
         deployment: 0,
         follows,
-        kept_state: Vec::new(),
+        kept_state: vec!["total".into()],
         keeps_parameters: true,
         program,
         defaults: Default::default(),

@@ -250,7 +250,6 @@ impl Bidder {
             };
             await_fates(client, window, submitted).await
         };
-        let latest_version = async || client.calendar().await.rules.latest().first_round;
         let post = async |(moment, request): (&Time, &PostsAtOnce)| {
             host.sleep_until_wall_clock(*moment).await;
             let options = PostOptions {
@@ -261,9 +260,9 @@ impl Bidder {
                 // By then it may be too late for a load's last round.
                 Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
                 Err(Error::Orders(complaints)) if is_over_quota(&complaints) => Vec::new(),
-                // A version of the rule that is yet to begin would end the load.
-                Err(Error::Orders(_)) if latest_version().await > window.round => Vec::new(),
-                Err(Error::OtherVersion(round)) if round > window.round => Vec::new(),
+                Err(Error::Orders(complaints)) if awaits_version(&complaints) => Vec::new(),
+                // Closes move, so the open round need not be the window's.
+                Err(Error::OtherVersion(round)) if round != window.round => Vec::new(),
                 posted => posted?.tickets,
             };
             try_join_all(tickets.into_iter().map(Ticket::verdict)).await
@@ -337,6 +336,13 @@ async fn await_fates(
     let verdicts = try_join_all(tickets.into_iter().map(Ticket::verdict)).await;
     tracing::debug!(%window, ?verdicts);
     verdicts.map(drop)
+}
+
+/// A version of the rule that is yet to begin would end the load.
+fn awaits_version(complaints: &[(usize, String)]) -> bool {
+    complaints
+        .iter()
+        .all(|(_, why)| why.contains("a new version of the rule begins"))
 }
 
 /// Only rules with groups have quotas so small that an honest bidder meets them.
