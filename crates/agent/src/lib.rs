@@ -29,8 +29,7 @@ pub mod store;
 #[cfg(test)]
 mod tests;
 
-pub use api::{NAMES_FILE, Site};
-pub use driver::{bid_files, dropping};
+pub use api::{EXACT_INTEGERS, NAMES_FILE, Site};
 
 // A process serves the API to others, or calls it itself.
 #[cfg(not(target_family = "wasm"))]

@@ -142,6 +142,15 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
     fs::File::open(folder)?.sync_all()
 }
 
+pub fn remove_durably(file: &Path) -> Result<()> {
+    let Some(folder) = file.parent().filter(|_| file.exists()) else {
+        return Ok(());
+    };
+    fs::remove_file(file)
+        .and_then(|()| fs::File::open(folder)?.sync_all())
+        .with_context(|| format!("cannot remove {}", file.display()))
+}
+
 /// Keeps other processes out of a folder for as long as the file is held. Two would garble one
 /// journal.
 pub fn lock(folder: &Path) -> Result<fs::File> {

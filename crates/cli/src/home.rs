@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Config, Error};
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Digest, Party, PublicKey, SecretKey, Window};
-use bulkhead_protocol::{bidder::Welcome, genesis::Cluster};
+use bulkhead_primitives::{Party, PublicKey, SecretKey};
+use bulkhead_protocol::genesis::Cluster;
 use serde::{Deserialize, Serialize};
 use std::{
     fs,
@@ -20,43 +20,6 @@ use std::{
 
 const KEY: &str = "identity.key";
 const SETTINGS: &str = "bidder.toml";
-const LISTED: &str = "listed.toml";
-const OFFERED: &str = "offered.toml";
-const UNPRINTED: &str = "unprinted.toml";
-
-/// What a command has shown to the folder's owner. The next round's auctions may be shown between a round's offers
-/// and the answers to them, so each has its own note.
-#[derive(Clone, Copy)]
-pub enum Shown {
-    Auctions,
-    Offers,
-}
-
-impl Shown {
-    fn file(self, folder: &Path) -> PathBuf {
-        folder.join(match self {
-            Self::Auctions => LISTED,
-            Self::Offers => OFFERED,
-        })
-    }
-}
-
-/// The round whose auctions or offers were last shown to the folder's owner.
-#[derive(Serialize, Deserialize)]
-struct Listed {
-    /// See [`check`].
-    #[serde(alias = "deployment")]
-    check: String,
-    round: u64,
-}
-
-/// The window with which `results` goes on. The client's own mark will not do: an agent moves it too.
-#[derive(Serialize, Deserialize)]
-struct Unprinted {
-    window: Window,
-    /// See [`check`].
-    check: String,
-}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,7 +56,7 @@ pub fn configure_role(folder: &Path, deployment: &str) -> Result<()> {
     let (top, _) = role_within(folder);
     let (cluster, first_deployment) = settings(&top)?;
     if deployment == first_deployment {
-        return remove_durably(folder, &folder.join(SETTINGS));
+        return files::remove_durably(&folder.join(SETTINGS));
     }
     configure(folder, &cluster, deployment)
 }
@@ -253,79 +216,4 @@ pub fn settings(folder: &Path) -> Result<(Cluster, String)> {
         cluster,
     } = files::read_toml(&file)?;
     Ok((cluster, deployment))
-}
-
-/// A note counts only if this matches. The file may be damaged, or the folder may have served another
-/// cluster, deployment or party. Or a refounding may have voided `round`, which the note is about.
-fn check(welcome: &Welcome, round: u64, note: impl Serialize) -> String {
-    // This is what a genesis of format 11 was. A refounding keeps it all, and so keeps the notes.
-    let genesis = &welcome.genesis;
-    let cluster = (11u32, &genesis.keys, &genesis.nonces, &genesis.seeds);
-    let place = (cluster, welcome.deployment, welcome.party, note);
-    let window = Window {
-        round,
-        ..Window::first(welcome.deployment)
-    };
-    match genesis
-        .roster()
-        .as_ref()
-        .and_then(|it| it.reopened_under(window))
-    {
-        Some(reopened) => Digest::of("listed deployment", &(place, reopened)).to_string(),
-        None => Digest::of("listed deployment", &place).to_string(),
-    }
-}
-
-fn check_unprinted(welcome: &Welcome, window: Window) -> String {
-    let printed = window.previous(welcome.program.form.stages);
-    check(welcome, printed.unwrap_or(window).round, window)
-}
-
-/// From here on, no listing says which round a bid is for.
-pub fn forget_listed(folder: &Path, shown: Shown) -> Result<()> {
-    remove_durably(folder, &shown.file(folder))
-}
-
-fn remove_durably(folder: &Path, file: &Path) -> Result<()> {
-    if !file.exists() {
-        return Ok(());
-    }
-    fs::remove_file(file)
-        .and_then(|()| fs::File::open(folder)?.sync_all())
-        .with_context(|| format!("cannot remove {}", file.display()))
-}
-
-/// Notes that the owner has seen a round's auctions.
-pub fn note_listed(folder: &Path, shown: Shown, welcome: &Welcome, round: u64) -> Result<()> {
-    let listed = Listed {
-        check: check(welcome, round, round),
-        round,
-    };
-    files::write_durably(&shown.file(folder), toml::to_string(&listed)?)
-}
-
-/// `None` if the owner has never listed this deployment's auctions.
-pub fn last_listed(folder: &Path, shown: Shown, welcome: &Welcome) -> Result<Option<u64>> {
-    let file = shown.file(folder);
-    if !file.exists() {
-        return Ok(None);
-    }
-    let listed: Listed = files::read_toml(&file)?;
-    if listed.check != check(welcome, listed.round, listed.round) {
-        return Ok(None);
-    }
-    Ok(Some(listed.round))
-}
-
-/// Notes that `results` has printed all that comes before this window.
-pub fn note_unprinted(folder: &Path, welcome: &Welcome, window: Window) -> Result<()> {
-    let check = check_unprinted(welcome, window);
-    let text = toml::to_string(&Unprinted { window, check })?;
-    files::write_durably(&folder.join(UNPRINTED), text)
-}
-
-/// `None` if the note is missing or damaged. Then `results` begins anew, which skips nothing.
-pub fn first_unprinted(folder: &Path, welcome: &Welcome) -> Option<Window> {
-    let note: Unprinted = files::read_toml(&folder.join(UNPRINTED)).ok()?;
-    (note.check == check_unprinted(welcome, note.window)).then_some(note.window)
 }

@@ -69,17 +69,22 @@ impl Client {
     /// The followed auctions that are listed so far, once the round takes bids. With them come those
     /// that name this party, and the first of each followed one's group.
     pub async fn followed_auctions(&self, round: u64) -> Listing {
+        let filter = self.rule_of(round).await.followed.lock().clone();
+        self.auctions_admitted_by(round, &filter).await
+    }
+
+    /// The same for another filter than the one that is followed.
+    pub async fn auctions_admitted_by(&self, round: u64, filter: &Filter) -> Listing {
         let listed = self.count_auctions(round).await;
         let rule = self.rule_of(round).await;
-        let filter = rule.followed.lock().clone();
-        self.search_by(round, &Interest::All, &filter, listed).await;
+        self.search_by(round, &Interest::All, filter, listed).await;
         if !filter.admits_all() {
             self.search(round, &Interest::NamingMe, listed).await;
         }
-        self.known_by(round, &rule.program.form, &filter)
+        self.known_by(round, &rule.program.form, filter)
     }
 
-    /// Those of the same that have been fetched.
+    /// Those of the followed that have been fetched.
     pub fn known_followed_auctions(&self, round: u64) -> Listing {
         let Some(rule) = self.known_rule_of(round) else {
             return Listing::new();

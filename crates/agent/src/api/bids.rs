@@ -26,6 +26,7 @@ use axum::{
 };
 use bulkhead_language::{
     interface::{Input, Interface},
+    json_text,
     table::{AuctionDescription, Parsed},
 };
 use serde::Deserialize;
@@ -42,18 +43,45 @@ pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
         .routes(routes!(put_bid, withdraw_bid))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Search {
+    /// Give what the agent has, without asking the operators. It may lack auctions. Without this, the answer in an
+    /// outage is 503.
+    #[serde(default)]
+    unchecked: bool,
+    /// For this request, in the place of what the party follows: a JSON object such as `/v1/following` takes.
+    only: Option<String>,
+}
+
 /// An open round's auctions
-#[utoipa::path(get, path = "/v1/rounds/{round}/auctions", params(Round, Checking), responses(
+#[utoipa::path(get, path = "/v1/rounds/{round}/auctions", params(Round, Search), responses(
     (status = OK, description = "Those that are listed so far, by number", body = Vec<Auction>),
     (status = CONFLICT, description = "The round is not open", body = Problem),
 ))]
 async fn auctions(
     State(context): Shared,
     Path(Round { round }): Path<Round>,
-    Query(checking): Query<Checking>,
+    Query(Search { unchecked, only }): Query<Search>,
 ) -> Answer<Vec<Auction>> {
     let bidder = context.bidder_in(round).await?;
-    Ok(Json(bidder.auctions(round, checking.source()).await?))
+    let Some(only) = only else {
+        let source = Checking { unchecked }.source();
+        return Ok(Json(bidder.auctions(round, source).await?));
+    };
+    if unchecked {
+        return Err(Problem::invalid(
+            "`only` asks the operators, so it cannot be `unchecked`",
+        ));
+    }
+    let only = json_text::parse(only.as_bytes()).and_then(serde_json::from_value);
+    let only = only.map_err(|error| {
+        Problem::invalid(format!(
+            "`only` must give parameters a list of values each: {error}"
+        ))
+    })?;
+    Ok(Json(bidder.auctions_like(round, &only).await?))
 }
 
 /// This party's bids in a round, and what has become of each

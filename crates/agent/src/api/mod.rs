@@ -18,6 +18,7 @@ mod problem;
 mod proofs;
 mod request_checks;
 mod results;
+mod rounds;
 #[cfg(not(target_family = "wasm"))]
 pub mod serve;
 mod standing;
@@ -69,6 +70,8 @@ pub const BODY_BYTES_MAX: usize = 16 << 20;
 
 pub const IF_DEPLOYMENT: &str = "if-deployment";
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// The value of the header `Prefer` with which no integer is written as a string.
+pub const EXACT_INTEGERS: &str = "exact-integers";
 
 type Shared = State<Arc<AgentContext>>;
 type Answer<T> = Result<Json<T>, Problem>;
@@ -80,7 +83,7 @@ type Answer<T> = Result<Json<T>, Problem>;
         description = "Bid and post auctions as one party, and read verified results. A program connects to agent.sock in the \
             bidder's folder, or with a colleague's token to the https address. The plain port is for the page alone. Any error is a \
             Problem: 503 while too few operators answer. An integer beyond 2^53 - 1 is written \
-            as a string. A request with the header `If-Deployment: NAME` gets 412 once the owner has accepted a later version of the rule."
+            as a string, unless the request has `Prefer: exact-integers`. A request with the header `If-Deployment: NAME` gets 412 once the owner has accepted a later version of the rule."
     ),
     components(schemas(Problem, Sent))
 )]
@@ -95,6 +98,7 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
         .merge(taking_back::routes())
         .merge(loads::routes())
         .merge(results::routes())
+        .merge(rounds::routes())
         .merge(standing::routes())
         .merge(preferences::routes())
         .merge(account::routes())
@@ -250,6 +254,10 @@ pub enum Sending {
     Unreachable(Problem),
 }
 
+fn wants_exact_integers(headers: &HeaderMap) -> bool {
+    headers.get("prefer").is_some_and(|it| it == EXACT_INTEGERS)
+}
+
 fn is_csv(headers: &HeaderMap) -> bool {
     headers.get(header::CONTENT_TYPE).is_some_and(|kind| {
         kind.as_bytes()
@@ -263,10 +271,8 @@ fn status_of(sent: &Sent) -> Result<StatusCode, Problem> {
     match sent.status {
         BidStatus::Saved => Ok(StatusCode::OK),
         BidStatus::Pending => Ok(StatusCode::ACCEPTED),
-        BidStatus::Contested => Err(Problem::new(Kind::Outdated, sent.failure())),
-        BidStatus::Unknown | BidStatus::Refused => {
-            Err(Problem::new(Kind::Conflict, sent.failure()))
-        }
+        BidStatus::Contested => Err(Problem::not_saved(Kind::Outdated, sent)),
+        BidStatus::Unknown | BidStatus::Refused => Err(Problem::not_saved(Kind::Conflict, sent)),
     }
 }
 

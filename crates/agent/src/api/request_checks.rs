@@ -7,7 +7,7 @@ use crate::model::{
 use axum::{
     body::{Body, Bytes, to_bytes},
     extract::{FromRequest, MatchedPath, Query, Request, State},
-    http::{Method, StatusCode, header},
+    http::{HeaderMap, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -68,11 +68,14 @@ pub async fn check_body(request: Request, next: Next) -> Response {
 }
 
 /// For every answer: see [`digits`].
-pub async fn keep_digits(response: Response) -> Response {
+pub async fn keep_digits(asked: HeaderMap, response: Response) -> Response {
     let kind = response.headers().get(header::CONTENT_TYPE);
     // A proof is passed on byte for byte.
     let is_file = response.headers().contains_key(header::CONTENT_DISPOSITION);
-    if is_file || kind.is_none_or(|kind| kind != "application/json") {
+    if is_file
+        || super::wants_exact_integers(&asked)
+        || kind.is_none_or(|kind| kind != "application/json")
+    {
         return response;
     }
     let (mut head, body) = response.into_parts();

@@ -1,6 +1,6 @@
 //! The API of results.
 
-use super::{Answer, Round, Shared, event_stream, proofs};
+use super::{Answer, Round, Shared, event_stream, proofs, wants_exact_integers};
 use crate::{
     driver::{AgentContext, Bidder, TIMEOUT},
     model::{digits, problem::Problem, results::Results},
@@ -54,6 +54,9 @@ async fn results(
 struct Start {
     /// The first round to send. The default is to send only what is published from now on.
     from: Option<u64>,
+    /// Give the public part of every auction, as an agent with `--all` does.
+    #[serde(default)]
+    all: bool,
 }
 
 /// `ROUND-STAGE`, and `@MARKET` unless that is the cluster's first.
@@ -91,7 +94,7 @@ fn window_after(bidder: &Bidder, id: &str) -> Option<Window> {
 ))]
 async fn stream_results(
     State(context): Shared,
-    Query(Start { from }): Query<Start>,
+    Query(Start { from, all }): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let bidder = context.bidder().await?;
@@ -105,9 +108,19 @@ async fn stream_results(
     };
     let mut current = context.bidder.subscribe();
     let replaced = async move { drop(current.wait_for(Option::is_none).await) };
-    let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
-        let event = Event::default().id(id_of(window));
-        let event = event.data(digits::to_json(&bidder.results(window).await?)?);
+    let is_exact = wants_exact_integers(&headers);
+    let events = stream::try_unfold((bidder, start), move |(bidder, window)| async move {
+        let results = if all {
+            bidder.results_of_all(window).await?
+        } else {
+            bidder.results(window).await?
+        };
+        let json = if is_exact {
+            serde_json::to_string(&results)?
+        } else {
+            digits::to_json(&results)?
+        };
+        let event = Event::default().id(id_of(window)).data(json);
         let next = window.next(&*bidder.client.rules());
         anyhow::Ok(Some((event, (bidder, next))))
     });

@@ -1,5 +1,5 @@
-//! A slip with a file of bids, which the agent and `bidder upload` both look for: one that is sent again in its own
-//! round would bring back the bids that have been withdrawn since.
+//! A slip with a file of bids: one that is sent again in its own round would
+//! bring back the bids that have been withdrawn since.
 
 use bulkhead_client::{Client, Error, Fate, Order};
 use bulkhead_primitives::Window;

@@ -69,12 +69,17 @@ impl Bidder {
 
     /// The round that takes bids now has all its loads a moment after it has opened. A later one
     /// cannot have them yet, so there is nothing to wait for.
-    pub async fn listing_with_loads(&self, round: u64) -> Result<Listing, Problem> {
+    async fn await_loads(&self, round: u64) -> Result<(), Problem> {
         let current = self.client.current_window();
         if current.is_some_and(|(window, _)| window.round >= round) {
             let listed = self.host.timeout(TIMEOUT, self.await_listing(round));
             listed.await.ok_or_else(Problem::unreachable)?;
         }
+        Ok(())
+    }
+
+    pub async fn listing_with_loads(&self, round: u64) -> Result<Listing, Problem> {
+        self.await_loads(round).await?;
         self.listing(round).await
     }
 
@@ -92,7 +97,34 @@ impl Bidder {
         };
         let firsts = BTreeSet::from_iter(self.firsts_of_groups(&listing).into_values());
         listing.append(&mut self.unfollowed_with_bids(round, &listing, source).await?);
-        let first_of_group = self.firsts_of_groups(&listing);
+        Ok(self.describe_auctions(round, &listing, &firsts))
+    }
+
+    /// Those that the party would see if it followed these.
+    pub async fn auctions_like(
+        &self,
+        round: u64,
+        only: &Followed,
+    ) -> Result<Vec<Auction>, Problem> {
+        let filter = self.client.filter(only).map_err(Problem::invalid)?;
+        self.check_open(self.window(round, self.stages() - 1))
+            .await?;
+        self.await_loads(round).await?;
+        let listing = self.client.auctions_admitted_by(round, &filter);
+        let listing = self.host.timeout(TIMEOUT, listing).await;
+        let listing = listing.ok_or_else(Problem::unreachable)?;
+        let firsts = BTreeSet::from_iter(self.firsts_of_groups(&listing).into_values());
+        Ok(self.describe_auctions(round, &listing, &firsts))
+    }
+
+    /// `firsts` are those that take their groups' inputs.
+    fn describe_auctions(
+        &self,
+        round: u64,
+        listing: &Listing,
+        firsts: &BTreeSet<u32>,
+    ) -> Vec<Auction> {
+        let first_of_group = self.firsts_of_groups(listing);
         let interface = self.interface();
         let party = self.client.party();
         let shape = interface.parameter_shape();
@@ -114,10 +146,10 @@ impl Bidder {
                 first_of_group: first_of_group[&auction],
             }
         };
-        Ok(listing
+        listing
             .iter()
             .map(|(auction, words)| describe(*auction, words, firsts.contains(auction)))
-            .collect())
+            .collect()
     }
 
     /// For each of these auctions, the first of them that is in its group.

@@ -92,7 +92,13 @@ impl AgentContext {
 impl Bidder {
     fn check_poster(&self) -> Result<(), Problem> {
         let checked = self.interface().check_poster(self.client.party());
-        checked.map_err(|reason| Problem::new(Kind::Forbidden, reason))
+        checked.map_err(|mut reason| {
+            let coming = self.client.rules().latest().first_round;
+            if coming > self.first_round {
+                reason += &format!("; a new version of the rule begins with round {coming}");
+            }
+            Problem::new(Kind::Forbidden, reason)
+        })
     }
 
     /// The first round in which a load that is posted now can run.

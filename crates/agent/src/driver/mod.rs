@@ -5,15 +5,16 @@
 
 pub mod account;
 pub mod arrivals;
-pub mod bid_files;
+mod bid_files;
 mod bids;
-pub mod dropping;
+mod dropping;
 mod feed;
 mod listing;
 pub mod loads;
 mod news;
 mod profiles;
 mod reading;
+pub mod rounds;
 pub mod sending;
 pub mod standing;
 pub mod status;

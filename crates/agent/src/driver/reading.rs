@@ -229,6 +229,14 @@ impl Bidder {
         self.under(window.round).await?.past_results(window).await
     }
 
+    /// The same with every auction, whatever the agent's focus. They are not kept.
+    pub async fn results_of_all(&self, window: Window) -> Result<Results> {
+        let mut awaited = self.awaited.subscribe();
+        awaited.wait_for(|awaited| *awaited > window).await?;
+        let version = self.under(window.round).await?;
+        Ok(version.fetch_with(window, &Focus::EVERYTHING).await?.0)
+    }
+
     async fn past_results(&self, window: Window) -> Result<Results> {
         if let Some(results) = self.empty_results.lock().get(&window) {
             return Ok(results.clone());
@@ -243,7 +251,11 @@ impl Bidder {
 
     /// From the operators, with the head by which they are marked as read.
     async fn fetch_results(&self, window: Window) -> Result<(Results, Head)> {
-        let published = match self.client.results(window, &self.focus).await {
+        self.fetch_with(window, &self.focus).await
+    }
+
+    async fn fetch_with(&self, window: Window, focus: &Focus) -> Result<(Results, Head)> {
+        let published = match self.client.results(window, focus).await {
             // Only a disaster takes the keys to outputs.
             Err(Error::Lost(_) | Error::Expired(_)) => {
                 // This folder may have the last copy.

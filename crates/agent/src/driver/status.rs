@@ -16,6 +16,8 @@ pub struct Status {
     window: Option<OpenWindow>,
     /// The first round in which a load that is posted now can run. Null if this party may not post, or no such round will open.
     posting_round: Option<u64>,
+    /// The first round that can have results for this party. Null until the operators have first answered.
+    admitted_in_round: Option<u64>,
     /// Before this round, a device that has been removed from the account may have saved something. Usually 0.
     key_from_round: u64,
     /// Null unless the rule is retired. No round after this one will open.
@@ -117,6 +119,7 @@ impl AgentContext {
             },
             window: bidder.and_then(Bidder::open_window),
             posting_round: bidder.and_then(Bidder::posting_round),
+            admitted_in_round: bidder.map(|bidder| bidder.client.welcome().since.round),
             key_from_round: bidder.map_or(0, |bidder| bidder.client.first_round_of_key()),
             last_round: bidder.and_then(Bidder::last_round),
             last_signed_round: bidder.and_then(|bidder| bidder.client.last_signed_round()),

@@ -10,9 +10,10 @@ use crate::model::{
     successor::{Acceptance, Offer},
 };
 use anyhow::{Context, Result, anyhow};
-use bulkhead_client::Client;
+use bulkhead_client::{Client, Error};
 use bulkhead_host::Host;
 use bulkhead_protocol::bidder::Calendar;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
 use tokio::sync::Notify;
@@ -123,10 +124,21 @@ impl Bidder {
         let mut candidates = Vec::from_iter(offered.clone());
         candidates.extend(upgrade.accepted.lock().iter().cloned());
         candidates.push(self.client.clone());
-        let Some(client) = candidates
-            .into_iter()
-            .find(|it| acceptance.is_of(it.program()))
-        else {
+        let is_meant = |it: &&Client| acceptance.is_of(it.program());
+        // A hash says what the owner has read, so it need not wait for the agent to show the offer.
+        if acceptance.hash.is_some() && !candidates.iter().any(|it| is_meant(&it)) {
+            candidates = self.patiently(self.acceptable_versions()).await?;
+        }
+        let Some(client) = candidates.iter().find(is_meant).cloned() else {
+            if acceptance.hash.is_some() {
+                let programs = candidates.iter().map(Client::program);
+                let hashes = programs.map(|it| format!("the hash of `{}` is {}", it.name, it.hash));
+                let reason = format!(
+                    "nothing was accepted: {}",
+                    Vec::from_iter(hashes).join(", and ")
+                );
+                return Err(Problem::new(Kind::Conflict, reason));
+            }
             let other = Problem::new(Kind::Conflict, "another version is on offer");
             return Err(offered.map_or_else(none_offered, |_| other));
         };
@@ -144,6 +156,15 @@ impl Bidder {
         upgrade.changed.notify_one();
         self.standing.look_again();
         Ok(())
+    }
+
+    /// The present version, those that are to begin, and the offer.
+    async fn acceptable_versions(&self) -> Result<Vec<Client>, Error> {
+        let calendar = self.client.calendar().await;
+        let present = calendar.rules.index_of(calendar.open.round);
+        let begun = calendar.rules.versions()[present..].iter();
+        let digests = begun.map(|it| it.program).chain(calendar.offer);
+        try_join_all(digests.map(|it| self.client.under_program(it))).await
     }
 
     /// Keeps the offer up to date. Ends only if a version cannot be read.

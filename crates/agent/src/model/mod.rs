@@ -20,6 +20,7 @@ pub mod program;
 pub mod recognition;
 pub mod results;
 pub mod schemas;
+pub mod sheets;
 pub mod spreadsheet;
 pub mod standing;
 pub mod state;

@@ -1,5 +1,6 @@
 //! The one form that every error takes.
 
+use super::bids::{BidStatus, Sent};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use utoipa::ToSchema;
@@ -10,6 +11,9 @@ pub struct Problem {
     #[serde(skip)]
     pub kind: Kind,
     error: String,
+    /// Only if its bids or loads were signed and sent: the worst that has become of any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<BidStatus>,
     /// Every bid or load that is wrong or in doubt.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rows: Vec<Complaint>,
@@ -73,8 +77,16 @@ impl Problem {
         Self {
             kind,
             error: error.into(),
+            status: None,
             rows: Vec::new(),
             confirm: BTreeSet::new(),
+        }
+    }
+
+    pub fn not_saved(kind: Kind, sent: &Sent) -> Self {
+        Self {
+            status: Some(sent.status),
+            ..Self::new(kind, sent.failure())
         }
     }
 

@@ -26,16 +26,18 @@ pub struct Offer {
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Acceptance {
-    /// As in the offer.
-    deployment: String,
-    /// The program's. It is needed only to accept the status's `unaccepted_rule`.
+    /// As in the offer. With a hash it may be left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    deployment: Option<String>,
+    /// The program's. It is needed to accept the status's `unaccepted_rule`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hash: Option<String>,
 }
 
 impl Acceptance {
     pub fn is_of(&self, program: &Program) -> bool {
-        self.deployment == program.name
+        (self.deployment.is_some() || self.hash.is_some())
+            && self.deployment.iter().all(|it| *it == program.name)
             && self.hash.iter().all(|it| *it == program.hash.to_string())
     }
 }

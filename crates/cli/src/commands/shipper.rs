@@ -1,5 +1,5 @@
 use crate::{
-    agent_calls::{Agent, items, with_agent},
+    agent_calls::{Agent, items, print_notes, with_agent},
     print, print_line, print_line_and_go_on,
 };
 use anyhow::{Context, Result, ensure};
@@ -114,43 +114,18 @@ pub fn run(Arguments { home, action }: Arguments) -> Result<()> {
     })
 }
 
-/// The rows are a CSV file's, or else JSON. This prints the answer's notes.
-pub async fn post_loads(
-    agent: &Agent<'_>,
-    options: &impl Serialize,
-    name: Option<&str>,
-    rows: Vec<u8>,
-    file: Option<&Path>,
-) -> Result<Value> {
-    let mut request = Request::post(format!(
-        "/v1/loads?{}",
-        serde_urlencoded::to_string(options)?
-    ));
-    if file.is_some() {
-        request = request.header(header::CONTENT_TYPE, "text/csv");
-    }
-    if let Some(name) = name {
-        request = request.header("Idempotency-Key", name);
-    }
-    let answer = agent.ask(request.body(rows.into())?, file).await?;
-    let answer: Value = serde_json::from_slice(&answer)?;
-    let source = file
-        .map(|it| format!("{}: ", it.display()))
-        .unwrap_or_default();
-    for note in items(&answer["notes"]).filter_map(Value::as_str) {
-        eprintln!("note: {source}{note}");
-    }
-    Ok(answer)
-}
-
 pub async fn all_loads(agent: &Agent<'_>, query: &str) -> Result<Value> {
     let path = format!("/v1/loads?limit={}&{query}", u32::MAX);
-    Ok(agent.get_json(&path).await?["loads"].take())
+    Ok(agent.get_json::<Value>(&path).await?["loads"].take())
 }
 
 async fn add(agent: &Agent<'_>, file: &Path, options: &AddOptions) -> Result<()> {
     let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let answer = post_loads(agent, options, None, text, Some(file)).await?;
+    let path = format!("/v1/loads?{}", serde_urlencoded::to_string(options)?);
+    let request = Request::post(path).header(header::CONTENT_TYPE, "text/csv");
+    let answer = agent.ask(request.body(text.into())?, Some(file)).await?;
+    let answer: Value = serde_json::from_slice(&answer)?;
+    print_notes(&answer, Some(file));
     if options.dry_run {
         return items(&answer["rows"]).try_for_each(print_line);
     }
@@ -213,7 +188,7 @@ async fn edit(agent: &Agent<'_>, verb: &str, named: &References) -> Result<Value
 
 async fn events(agent: &Agent<'_>, mut after: u64) -> Result<()> {
     loop {
-        let page = agent.get_json(&format!("/v1/events?after={after}")).await?;
+        let page: Value = agent.get_json(&format!("/v1/events?after={after}")).await?;
         items(&page).try_for_each(print_line)?;
         match items(&page).last().and_then(|it| it["id"].as_u64()) {
             Some(last) => after = last,

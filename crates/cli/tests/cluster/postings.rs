@@ -285,7 +285,7 @@ fn administrators_set_the_quotas_of_postings() {
     // The third was never signed.
     assert_eq!(
         fates(&lines(&mut shipper("postings"))),
-        json!([[1, "listed", {}], [2, "listed", {}]])
+        json!([["1", "listed", {}], ["2", "listed", {}]])
     );
 }
 

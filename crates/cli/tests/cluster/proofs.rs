@@ -47,7 +47,7 @@ fn parties_prove_their_results_and_anyone_admitted_audits_the_live_cluster() {
             for number in 0..2 {
                 let deposit = 700 + number;
                 let post = format!(
-                    r#"post 1 --reaward --round {} --inputs {{"deposit":{deposit}}}"#,
+                    r#"post {round} --round {} --inputs {{"deposit":{deposit}}}"#,
                     round + 1
                 );
                 shipper(number, &post).succeeds();

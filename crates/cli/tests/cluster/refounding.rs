@@ -209,13 +209,23 @@ fn a_shipper_of_the_old_release_can_post_under_a_successor() {
     let first_round: u64 = rest.split(' ').next().unwrap().parse().unwrap();
     site.run("bidder bidders/lane/shipper-0 init --cluster cluster.toml --deployment lane-2")
         .succeeds();
-    site.run("admin close lane").succeeds();
-    site.party(
-        "lane/shipper-0",
-        first_round + 1,
-        r#"post 17 {"miles":500}"#,
-    )
-    .succeeds();
+    let post = || {
+        site.party(
+            "lane/shipper-0",
+            first_round + 1,
+            r#"post 17 {"miles":500}"#,
+        )
+    };
+    // The two rounds that were open still run the old version, which takes no postings.
+    for _ in 0..2 {
+        let refusal = post().fails();
+        assert!(
+            refusal.contains(&format!("begins with round {first_round}")),
+            "{refusal}"
+        );
+        site.run("admin close lane").succeeds();
+    }
+    post().succeeds();
 }
 
 #[test]

@@ -1,15 +1,17 @@
-//! `bidder post`, `unpost`, `post-file` and `postings`: loads that run once, by the agent's routes.
+//! `bidder post`, `unpost`, `post-file` and `postings`: loads that run once.
 
+use super::{sending::Change, session::Session};
 use crate::{
     agent_calls::{Agent, items},
-    commands::shipper::{all_loads, post_loads},
+    commands::shipper::all_loads,
     print_line, print_line_and_go_on,
 };
 use anyhow::{Context, Result, ensure};
+use axum::http::Method;
 use bulkhead_language::json_text;
 use serde::Serialize;
 use serde_json::{Value, json};
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Action {
@@ -63,19 +65,11 @@ pub struct Again {
     repost: u8,
 }
 
-/// The options of `bidder` itself.
-pub struct Poster<'a> {
-    pub round: Option<u64>,
-    pub request_name: Option<&'a str>,
-    pub patience: Duration,
-}
-
 #[derive(Serialize)]
 struct Query {
     first_round: Option<u64>,
     again: Option<String>,
     unusual: bool,
-    wait_ms: u32,
 }
 
 impl Again {
@@ -102,10 +96,11 @@ impl Again {
     }
 }
 
-impl Poster<'_> {
-    pub async fn act(&self, agent: &Agent<'_>, action: &Action) -> Result<()> {
+impl Session<'_> {
+    pub(super) async fn act_as_poster(&self, action: &Action) -> Result<()> {
+        let agent = &self.agent;
         let (rows, file, again, unusual) = match action {
-            Action::Postings => return self.postings(agent).await,
+            Action::Postings => return self.postings().await,
             Action::Post {
                 reference,
                 parameters,
@@ -141,10 +136,13 @@ impl Poster<'_> {
             first_round: self.round,
             again: again.ids(agent, &rows).await?,
             unusual,
-            wait_ms: self.patience.as_millis().try_into().unwrap_or(u32::MAX),
         };
-        let answer = post_loads(agent, &query, self.request_name, rows, file).await?;
-        self.report(agent, &answer).await?;
+        let path = format!("/v1/loads?{}", serde_urlencoded::to_string(query)?);
+        let change = Change {
+            file,
+            ..Change::new(Method::POST, path, rows)
+        };
+        self.report_postings(&self.sign(change).await?).await?;
         if let Action::Unpost { reference } = action {
             let loads = all_loads(agent, "state=open").await?;
             ensure!(
@@ -155,11 +153,11 @@ impl Poster<'_> {
         Ok(())
     }
 
-    async fn report(&self, agent: &Agent<'_>, answer: &Value) -> Result<()> {
+    async fn report_postings(&self, answer: &Value) -> Result<()> {
         let ended = Vec::from_iter(items(&answer["ended"]).filter_map(Value::as_str)).join(", ");
         let round = match self.round {
-            Some(round) => round.into(),
-            None => agent.get_json("/v1/status").await?["posting_round"].take(),
+            Some(round) => Some(round),
+            None => self.status().await?.posting_round,
         };
         if answer["postings"] != 0 {
             let mut line =
@@ -180,8 +178,8 @@ impl Poster<'_> {
         Ok(())
     }
 
-    async fn postings(&self, agent: &Agent<'_>) -> Result<()> {
-        let loads = all_loads(agent, "").await?;
+    async fn postings(&self) -> Result<()> {
+        let loads = all_loads(&self.agent, "").await?;
         for load in Vec::from_iter(items(&loads)).into_iter().rev() {
             let run = &load["run"];
             let round = run["round"]

@@ -1,8 +1,8 @@
 //! Exporting proofs, which `bulkhead verify` checks.
 
-use super::Bidder;
+use super::{notes::Place, session::Session};
 use anyhow::{Context, Result, ensure};
-use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_primitives::AuctionId;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Subject {
@@ -21,38 +21,38 @@ pub enum Subject {
     },
 }
 
-impl Bidder {
-    pub(super) async fn prove(&self, subject: Subject) -> Result<()> {
+impl Session<'_> {
+    pub(super) async fn prove(&self, subject: &Subject) -> Result<()> {
         let round = self
             .round
             .context("each round numbers its auctions afresh, so say which with --round")?;
-        let proof = match subject {
-            Subject::Bids { auction } => {
-                self.patiently(self.client.prove_bids(round, auction))
-                    .await?
-            }
+        let path = match subject {
+            Subject::Bids { auction } => format!("proofs/{auction}/bids"),
             Subject::Award { auction, stage } => {
-                let open = self.patiently(self.client.calendar()).await?.open;
-                let window = Window {
-                    round,
-                    stage: self.stage_named(stage)?,
-                    ..open
+                let stages = self.program(round).await?.stages;
+                let index = match stage {
+                    Some(name) => stages.iter().position(|it| it == name),
+                    None => stages.len().checked_sub(1),
                 };
-                ensure!(window.round <= open.round, "round {round} has not closed");
-                self.patiently(self.client.prove_award(window, auction))
-                    .await?
+                let index =
+                    index.with_context(|| format!("the stages are {}", stages.join(", ")))?;
+                self.until_published(round, index as u8).await?;
+                format!("proofs/{auction}/award?stage={index}")
             }
         };
-        crate::print(proof?.to_file()?)
+        let file = self.get(&format!("/v1/rounds/{round}/{path}")).await?;
+        crate::print(str::from_utf8(&file)?)
     }
 
-    fn stage_named(&self, name: Option<String>) -> Result<u8> {
-        let Some(name) = name else {
-            return Ok(self.client.program().form.stages - 1);
-        };
-        let stages = &self.interface().stages;
-        let index = stages.iter().position(|stage| *stage == name);
-        let index = index.with_context(|| format!("the stages are {}", stages.join(", ")))?;
-        Ok(index as u8)
+    /// The latest rounds may have no results yet.
+    async fn until_published(&self, round: u64, stage: u8) -> Result<()> {
+        let open = self.open_place().await?;
+        ensure!(round <= open.round, "round {round} has not closed");
+        let place = Place { round, stage };
+        if place.round + 1 >= open.round {
+            self.patiently(self.results_from(place, false).next())
+                .await?;
+        }
+        Ok(())
     }
 }
