@@ -165,12 +165,11 @@ async fn end_of(local: Option<&Local>) -> anyhow::Error {
 
 impl Refusal {
     fn of(code: StatusCode, problem: &Value, file: Option<&Path>) -> Result<Self> {
-        let words = |it: &Value| it["error"].as_str().unwrap_or_default().to_owned();
+        let words = |it: &Value| in_a_commands_words(it["error"].as_str().unwrap_or_default());
         let flags = Vec::from_iter(items(&problem["confirm"]).filter_map(Value::as_str));
         let in_query = format!("?{}=true", flags.join("=true&"));
         let as_options = format!("--{}", flags.join(" --"));
-        let first = words(problem).replace(&in_query, &as_options);
-        let mut lines = vec![first.replace("Idempotency-Key", "request name")];
+        let mut lines = vec![words(problem).replace(&in_query, &as_options)];
         for complaint in items(&problem["rows"]) {
             let line = usize::deserialize(&complaint["row"])?;
             lines.push(match file {
@@ -194,6 +193,11 @@ impl fmt::Display for Refusal {
 
 impl std::error::Error for Refusal {}
 
+fn in_a_commands_words(text: &str) -> String {
+    let text = text.replace("Idempotency-Key", "request name");
+    text.replace("`again=", "`--again ")
+}
+
 pub fn items(list: &Value) -> impl Iterator<Item = &Value> {
     list.as_array().into_iter().flatten()
 }
@@ -202,6 +206,7 @@ pub fn items(list: &Value) -> impl Iterator<Item = &Value> {
 pub fn print_notes(answer: &Value, file: Option<&Path>) {
     let source = file.map(|it| format!("{}: ", it.display()));
     for note in items(&answer["notes"]).filter_map(Value::as_str) {
+        let note = in_a_commands_words(note);
         eprintln!("note: {}{note}", source.as_deref().unwrap_or_default());
     }
 }

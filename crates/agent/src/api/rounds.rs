@@ -49,7 +49,7 @@ async fn program_of_round(
 ///
 /// A sheet is some bids or loads under one signature. Unlike the list of bids, this has every amendment.
 #[utoipa::path(get, path = "/v1/rounds/{round}/sheets", params(Round, Checking), responses(
-    (status = OK, description = "Those of every device", body = Vec<Sheet>),
+    (status = OK, description = "Those of every device, the earliest first", body = Vec<Sheet>),
 ))]
 async fn sheets(
     State(context): Shared,

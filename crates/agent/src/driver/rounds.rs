@@ -1,7 +1,10 @@
 //! How one round stands, and what the party has sent in it.
 
 use super::{Bidder, ListSource, TIMEOUT};
-use crate::model::{problem::Problem, sheets::Sheet};
+use crate::model::{
+    problem::Problem,
+    sheets::{Sheet, highest_version},
+};
 use bulkhead_primitives::{Digest, Time, Window};
 use bulkhead_protocol::{bidder::Calendar, timing};
 use serde::Serialize;
@@ -78,7 +81,8 @@ impl Bidder {
             caught_up.ok_or_else(Problem::unreachable)??;
         }
         let sheets = self.client.sheets(round).await;
-        let sheets = sheets.map_err(anyhow::Error::from)?;
+        let mut sheets = sheets.map_err(anyhow::Error::from)?;
+        sheets.sort_by_key(highest_version);
         // The next process on this folder must not judge anew what this one has told.
         self.client.flush().await.map_err(anyhow::Error::from)?;
         let interface = self.interface();

@@ -39,6 +39,14 @@ struct SentBid {
     value: Option<Value>,
 }
 
+/// A later sheet has a higher one.
+pub fn highest_version(progress: &Progress) -> u64 {
+    let header = &progress.sheet.sheet.header;
+    let of_loads = header.loads.iter().map(|it| it.version);
+    let of_rows = header.bids.iter().map(|it| it.version).chain(of_loads);
+    of_rows.fold(header.series().floor, u64::max)
+}
+
 impl Sheet {
     pub fn of(interface: &Interface, progress: &Progress) -> Self {
         let filled = &progress.sheet;

@@ -4,6 +4,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use axum::http::{Request, header};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::Value;
 use std::{
@@ -13,6 +14,17 @@ use std::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const STATES: [&str; 9] = [
+    "draft",
+    "waiting",
+    "open",
+    "awarded",
+    "cancelled",
+    "expired",
+    "refused",
+    "ran",
+    "unknown",
+];
 
 /// Keep loads on the board until they are awarded, expire or are cancelled
 ///
@@ -45,6 +57,13 @@ enum Action {
         #[arg(long)]
         csv: bool,
     },
+    /// Change a load's terms. In an open auction they count at once
+    Terms {
+        /// Of the load
+        reference: String,
+        /// All your own inputs to it, as JSON: '{"terms": {"reserve": 9000, "max_transit": 24}}'
+        inputs: String,
+    },
     /// Ask for loads to be cancelled. Each is free only once its state is cancelled or expired
     Cancel(References),
     /// Post drafts, which are the loads that an earlier release left in this folder
@@ -58,13 +77,12 @@ enum Action {
 }
 
 #[derive(Debug, clap::Args, Serialize)]
-#[command(group = clap::ArgGroup::new("end").required(true).multiple(true))]
 struct AddOptions {
     /// Post them for no round that is due to close after this, as in 2027-01-12T18:00:00Z
-    #[arg(long, value_name = "TIME", group = "end")]
+    #[arg(long, value_name = "TIME")]
     expires: Option<String>,
-    /// The last round in which they may run
-    #[arg(long, value_name = "ROUND", group = "end")]
+    /// The last round in which they may run [default: with no --expires either, the first]
+    #[arg(long, value_name = "ROUND")]
     last_round: Option<u64>,
     /// The first [default: the first that takes postings]
     #[arg(long, value_name = "ROUND")]
@@ -89,8 +107,8 @@ struct AddOptions {
 
 #[derive(Debug, clap::Args, Serialize)]
 struct Search {
-    /// Only those that are draft, waiting, open, awarded, cancelled, expired, refused, ran or unknown
-    #[arg(long)]
+    /// Only those in this state
+    #[arg(long, value_parser = STATES)]
     state: Option<String>,
     /// Only those with each of these words in their reference or a parameter
     #[arg(long, value_name = "WORDS")]
@@ -108,6 +126,7 @@ pub fn run(Arguments { home, action }: Arguments) -> Result<()> {
     with_agent(&home, PATIENCE, async |agent| match &action {
         Action::Add { file, options } => add(agent, file, options).await,
         Action::List { search, csv } => list(agent, search, *csv).await,
+        Action::Terms { reference, inputs } => change_terms(agent, reference, inputs).await,
         Action::Cancel(references) => cancel(agent, references).await,
         Action::Resume(references) => resume(agent, references).await,
         Action::Events { after } => events(agent, *after).await,
@@ -129,6 +148,18 @@ async fn add(agent: &Agent<'_>, file: &Path, options: &AddOptions) -> Result<()>
     if options.dry_run {
         return items(&answer["rows"]).try_for_each(print_line);
     }
+    print_line_and_go_on(&answer)?;
+    check_saved(&answer)
+}
+
+async fn change_terms(agent: &Agent<'_>, reference: &str, inputs: &str) -> Result<()> {
+    let reference = utf8_percent_encode(reference, NON_ALPHANUMERIC);
+    let request = Request::put(format!("/v1/loads/{reference}/terms"));
+    let answer = agent
+        .ask(request.body(inputs.to_owned().into())?, None)
+        .await?;
+    let answer: Value = serde_json::from_slice(&answer)?;
+    print_notes(&answer, None);
     print_line_and_go_on(&answer)?;
     check_saved(&answer)
 }

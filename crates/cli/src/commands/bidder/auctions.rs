@@ -1,6 +1,9 @@
 //! `bidder auctions`, `template` and `accept`: what there is to bid in.
 
-use super::{notes::Shown, session::Session};
+use super::{
+    notes::Shown,
+    session::{Session, copy_fields},
+};
 use crate::print_line;
 use anyhow::Result;
 use axum::http::Request;
@@ -25,11 +28,7 @@ impl Session<'_> {
                 "closes_in_s": state.closes_in_ms.map(|it| it / 1000),
             });
             program.name_stage(&mut line, state.stage);
-            for field in ["load", "reference"] {
-                if let Some(value) = auction.get(field) {
-                    line[field] = value.clone();
-                }
-            }
+            copy_fields(auction, &["load", "reference"], &mut line);
             print_line(line)?;
         }
         // A round may have no auction yet, and still take postings for the next.

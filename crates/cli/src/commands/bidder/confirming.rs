@@ -3,7 +3,7 @@
 use super::{
     notes::{Place, Shown},
     sending::Change,
-    session::Session,
+    session::{Session, copy_fields},
 };
 use crate::print_line;
 use anyhow::{Context, Result, ensure};
@@ -51,9 +51,7 @@ impl Session<'_> {
                 "offered": offered,
                 "parameters": result["parameters"],
             });
-            if let Some(profiles) = result.get("profiles") {
-                line["profiles"] = profiles.clone();
-            }
+            copy_fields(result, &["load", "profiles"], &mut line);
             print_line(line)?;
         }
         let state = self.round(round).await?;

@@ -60,6 +60,9 @@ pub struct Again {
     /// Post references that were cancelled
     #[arg(long)]
     revive: bool,
+    /// Post just these awarded or cancelled loads once more, by their ids, as in 12,40
+    #[arg(long, value_name = "IDS", conflicts_with_all = ["reaward", "revive"])]
+    again: Option<String>,
     /// Nothing needs these any more
     #[arg(long, hide = true, aliases = ["replace", "unrecorded"], action = clap::ArgAction::Count)]
     repost: u8,
@@ -76,7 +79,7 @@ impl Again {
     /// The ids of the ended loads that these rows may tender again. Any further id has no effect.
     async fn ids(&self, agent: &Agent<'_>, rows: &[u8]) -> Result<Option<String>> {
         if !self.reaward && !self.revive {
-            return Ok(None);
+            return Ok(self.again.clone());
         }
         let text = String::from_utf8_lossy(rows);
         let is_meant = |load: &&Value| match load["state"].as_str() {

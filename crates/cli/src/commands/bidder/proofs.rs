@@ -3,6 +3,7 @@
 use super::{notes::Place, session::Session};
 use anyhow::{Context, Result, ensure};
 use bulkhead_primitives::AuctionId;
+use tokio::time::timeout;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Subject {
@@ -50,8 +51,9 @@ impl Session<'_> {
         ensure!(round <= open.round, "round {round} has not closed");
         let place = Place { round, stage };
         if place.round + 1 >= open.round {
-            self.patiently(self.results_from(place, false).next())
-                .await?;
+            let mut reader = self.results_from(place, false);
+            let published = timeout(self.patience, reader.next()).await.ok();
+            published.with_context(|| format!("round {round} has no such result yet"))??;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use super::{
     notes::Place,
-    session::{POLL, Program, Session},
+    session::{POLL, Program, Session, copy_fields},
 };
 use crate::{agent_calls::Events, print_line};
 use anyhow::{Result, ensure};
@@ -94,9 +94,7 @@ impl Results {
             if !result["private"].is_null() {
                 line["private"] = json!({&program.party: result["private"]});
             }
-            if let Some(profiles) = result.get("profiles") {
-                line["profiles"] = profiles.clone();
-            }
+            copy_fields(result, &["load", "profiles"], &mut line);
             print_line(line)?;
         }
         Ok(())
@@ -162,8 +160,13 @@ impl Session<'_> {
         }
     }
 
-    /// A new folder does not know what its party did from another, or where a rule has named it. It begins with the
-    /// first stage since the party's admission that has results for it, or else with the next that may have.
+    async fn has_sent_in(&self, round: u64) -> Result<bool> {
+        let path = format!("/v1/rounds/{round}/sheets?unchecked=true");
+        Ok(!self.get_json::<Vec<Value>>(&path).await?.is_empty())
+    }
+
+    /// The first `results` begins with the first round in which this folder has sent something. It begins earlier if
+    /// a stage has results for the party, which may have bid from another folder or been named by the rule.
     async fn first_to_print(&self, open: Place) -> Result<Place> {
         if let Some(place) = self.first_unprinted().await? {
             return Ok(place);
@@ -172,7 +175,7 @@ impl Session<'_> {
         let end = open.max(Place::first_of(status.last_signed_round.unwrap_or(0)));
         let mut place = Place::first_of(status.admitted_in_round.unwrap_or(0));
         let mut reader = self.results_from(place, false);
-        while place < end {
+        while place < end && !self.has_sent_in(place.round).await? {
             let results = reader.next().await?;
             if results.lost || !results.auctions.is_empty() {
                 break;

@@ -2,7 +2,7 @@
 
 use super::{
     notes::Shown,
-    session::{Input, POLL, Session},
+    session::{Input, POLL, Session, copy_fields},
 };
 use crate::{
     agent_calls::{Refusal, print_notes},
@@ -154,11 +154,8 @@ impl Session<'_> {
             Ok(answer) => answer,
             Err(error) => return Err(explain(round, error)),
         };
-        let bids = answer["bids"].as_u64().unwrap_or(0);
-        let mut line = json!({"round": round, "bids": bids, "status": answer["status"]});
-        if answer["repeat"] == true {
-            line["repeat"] = true.into();
-        }
+        let mut line = json!({"round": round});
+        copy_fields(&answer, &["bids", "status", "repeat"], &mut line);
         if answer["status"] == "saved" {
             return print_line_and_go_on(line);
         }

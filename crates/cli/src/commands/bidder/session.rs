@@ -92,6 +92,13 @@ impl Program {
     }
 }
 
+/// Adds those that the answer has to a line of output.
+pub fn copy_fields(answer: &Value, fields: &[&str], line: &mut Value) {
+    for field in fields.iter().filter(|it| !answer[it].is_null()) {
+        line[field] = answer[field].clone();
+    }
+}
+
 impl Session<'_> {
     pub async fn status(&self) -> Result<Status> {
         self.agent.get_json("/v1/status").await

@@ -114,7 +114,14 @@ fn an_owner_disowns_a_thief_and_withdraws_everything() {
             .count()
     };
     assert_eq!(replaced(), 0);
-    assert_eq!(run("bidder laptop disown").matches("saved").count(), 2);
+    assert!(run("bidder laptop disown").contains("saved"));
+    // It covers the other open round too.
+    assert_eq!(
+        run("bidder laptop sheets --round 1")
+            .matches("saved")
+            .count(),
+        1
+    );
     assert_eq!(replaced(), 1);
     run("bidder laptop withdraw-all --round 0");
     assert_eq!(replaced(), 2);
