@@ -64,7 +64,7 @@ pub(super) fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
             Problem::in_rows(what, wrong.into_iter().map(complaint).collect())
         }
         Error::NameTaken => Problem::invalid(
-            "nothing was sent, because another request of this round had that Idempotency-Key",
+            "nothing was sent, because that Idempotency-Key was given to another request of this round",
         ),
         Error::Unanswered => Problem::unreachable(),
         error => anyhow!(error).into(),
