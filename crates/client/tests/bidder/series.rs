@@ -12,14 +12,14 @@ use futures::future::join_all;
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-const LOADS: u32 = 250;
+pub const LOADS: u32 = 250;
 
 async fn fates_of(tickets: Vec<Ticket>) -> Vec<Fate> {
     let verdicts = join_all(tickets.into_iter().map(Ticket::verdict)).await;
     verdicts.into_iter().map(|it| it.unwrap().fate).collect()
 }
 
-async fn assert_saved(submitted: Result<Vec<Ticket>, Error>) {
+pub async fn assert_saved(submitted: Result<Vec<Ticket>, Error>) {
     let fates = fates_of(submitted.unwrap()).await;
     assert!(
         !fates.is_empty() && fates.iter().all(|it| *it == Fate::Saved),
@@ -28,7 +28,7 @@ async fn assert_saved(submitted: Result<Vec<Ticket>, Error>) {
 }
 
 /// Closes the window.
-async fn wins_of(exchange: &Exchange, client: &Client) -> BTreeSet<u32> {
+pub async fn wins_of(exchange: &Exchange, client: &Client) -> BTreeSet<u32> {
     let results = exchange.results(client).await.into_iter();
     let won = results.filter(|(_, it)| it[0]["winner"] == "carrier-0");
     won.map(|(auction, _)| auction).collect()
@@ -145,8 +145,21 @@ fn a_plan_keeps_those_that_it_has_seen_and_sends_none_twice() {
     });
 }
 
+pub async fn leave_no_spare_sheet(exchange: &Exchange) {
+        let capacity = Some(Capacity {
+            sheets: 4,
+            ..Capacity::UNLIMITED
+        });
+        let limit = Change::Limit {
+            deployment: 0,
+            capacity,
+            quotas: Vec::new(),
+        };
+        exchange.admin.change(limit).await.unwrap();
+}
+
 /// The carrier has bid for every load in its only sheet, and the shard has no spare sheet.
-fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
+pub fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
     let quota = Quota {
         bids: LOADS.into(),
         sheets: 1,
@@ -159,16 +172,7 @@ fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
         ..Setup::default()
     };
     test_with(setup, async |exchange| {
-        let capacity = Some(Capacity {
-            sheets: 4,
-            ..Capacity::UNLIMITED
-        });
-        let limit = Change::Limit {
-            deployment: 0,
-            capacity,
-            quotas: Vec::new(),
-        };
-        exchange.admin.change(limit).await.unwrap();
+        leave_no_spare_sheet(&exchange).await;
         let shipper = exchange.client(SHIPPER).await;
         let reserves = (0..LOADS).map(|it| terms(it, 500)).collect();
         assert_saved(shipper.submit(WINDOW, reserves).await).await;
@@ -179,7 +183,7 @@ fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
     });
 }
 
-async fn schedule(exchange: &Exchange, period: Duration) {
+pub async fn schedule(exchange: &Exchange, period: Duration) {
     let schedule = Schedule {
         round: 0,
         close: exchange.world.now() + period,
