@@ -241,6 +241,7 @@ impl Driver {
             me: Arc::new(me),
             now: host.now(),
             wall_clock: host.wall_clock(),
+            exchange_time: ports.subscription.clock.now(host),
             round_trip: ports.rpc.answer_time(),
             random: host.rng(),
             effects: Vec::new(),
@@ -323,6 +324,7 @@ impl Driver {
     fn set_times(&mut self) {
         self.context.now = self.ports.host.now();
         self.context.wall_clock = self.ports.host.wall_clock();
+        self.context.exchange_time = self.ports.subscription.clock.now(&self.ports.host);
         self.context.round_trip = self.ports.rpc.round_trip();
         self.bidding.set_overloaded(self.ports.rpc.is_overloaded());
     }
@@ -428,6 +430,7 @@ impl Driver {
             Effect::Overdue(operator) => rpc.note_reminder(operator),
             Effect::Tell(operator, request) => rpc.send(operator, &[codec::encode(&request)]),
             Effect::Report(event) => self.report(event),
+            Effect::Followed(id) => self.tell_if_settled(id),
             Effect::Return(id, result) => self.give_back(id, result),
         }
     }
@@ -447,9 +450,15 @@ impl Driver {
             self.tell_waiters(id, fate);
         }
         for followed in Vec::from_iter(self.bidding.followed()) {
-            if let Status::Settled(verdict) = self.bidding.status(&followed) {
-                self.tell_waiters(followed, verdict.fate);
-            }
+            self.tell_if_settled(followed);
+        }
+    }
+
+    fn tell_if_settled(&mut self, id: SheetId) {
+        if self.waiters.contains_key(&id)
+            && let Status::Settled(verdict) = self.bidding.status(&id)
+        {
+            self.tell_waiters(id, verdict.fate);
         }
     }
 

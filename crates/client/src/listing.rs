@@ -47,6 +47,7 @@ pub type Listing = BTreeMap<AuctionId, Arc<[u64]>>;
 /// What has been learnt of one round. A listing only grows, so none of it goes stale.
 pub(crate) struct Known {
     epoch: SeedEpoch,
+    ceiling: Option<Quota>,
     strict_quota: Option<Quota>,
     /// So many auctions it has at least.
     count: u32,
@@ -233,6 +234,11 @@ impl Client {
         self.0.listings.lock().get(&round)?.strict_quota
     }
 
+    /// The party's quota with all that it may borrow. It too comes with the round's listing.
+    pub fn ceiling(&self, round: u64) -> Option<Quota> {
+        self.0.listings.lock().get(&round)?.ceiling
+    }
+
     fn recall(&self, round: u64, auctions: &[AuctionId]) -> Option<(SeedEpoch, Listing)> {
         let listings = self.0.listings.lock();
         let known = listings.get(&round)?;
@@ -325,6 +331,7 @@ impl Client {
             .await;
         let nothing = Known {
             epoch: agreed.epoch,
+            ceiling: agreed.ceiling,
             strict_quota: agreed.strict_quota,
             count: 0,
             auctions: Listing::new(),
@@ -520,6 +527,7 @@ impl Known {
 /// What t + 1 operators say of a round.
 struct Agreed {
     epoch: SeedEpoch,
+    ceiling: Option<Quota>,
     strict_quota: Option<Quota>,
     listed: u32,
     /// The highest count of any one operator.
@@ -549,6 +557,7 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
     for reply in answers.values() {
         let Reply::Auctions {
             epoch,
+            ceiling,
             strict_quota,
             listed,
             auctions,
@@ -559,12 +568,12 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
         };
         // An operator that names an auction twice must not count twice.
         if auctions.is_sorted_by(|earlier, later| earlier.auction < later.auction) {
-            settings.push((*epoch, *strict_quota));
+            settings.push((*epoch, *ceiling, *strict_quota));
             claims.extend(auctions);
         }
         counts.push(*listed);
     }
-    let (epoch, strict_quota) = repeated(settings, committee.one_honest())?;
+    let (epoch, ceiling, strict_quota) = repeated(settings, committee.one_honest())?;
     counts.sort_unstable();
     // An honest operator has listed at least as many as the (t + 1)th highest count.
     let listed = counts[counts.len() - committee.one_honest()];
@@ -578,6 +587,7 @@ fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
     }
     Some(Agreed {
         epoch,
+        ceiling,
         strict_quota,
         listed,
         most_claimed: *counts.last()?,

@@ -283,7 +283,9 @@ pub enum Reply {
         round: u64,
         wanted: Vec<AuctionId>,
         epoch: SeedEpoch,
-        /// The asker's, if it must not sign beyond it.
+        /// The asker's, with all that it may borrow.
+        ceiling: Option<Quota>,
+        /// The parts of that beyond which it must not even sign.
         strict_quota: Option<Quota>,
         listed: u32,
         auctions: Vec<Listed>,

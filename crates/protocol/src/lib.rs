@@ -10,6 +10,7 @@
 //! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed
 //!   set. A [`party_seal`] does the same for one party's sheets, when it is revoked. A sheet with a
 //!   [`series`] replaces others of its party.
+//! - Each party has its [`room`] for sheets, within the [`limits`] that administrators set.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
 //! - Anyone may fetch the [`log`] and the [`record`] of it all.
 //!
@@ -57,6 +58,7 @@ pub mod resting;
 pub mod result_view;
 pub mod results;
 pub mod resumption;
+pub mod room;
 pub mod roster;
 pub mod rules;
 pub mod seal;

@@ -27,10 +27,13 @@ pub const WITHDRAWAL_SHEETS_MAX: u64 = 32;
 /// each, and spreads them over what is left of the window. The last is only for a sheet that replaces others.
 pub const LAST_RESORT_SHEETS: u64 = 32;
 
+/// A sheet that only withdraws may have so many rows beyond those that its party can have placed.
+pub const FREE_WITHDRAWALS: u64 = 64;
+
 /// What one party may send in one window.
 ///
 /// Sheets that only withdraw come on top, so that a party at its quota can still take back all that it
-/// has sent. They may have as many bids and postings again.
+/// has sent. [`room`](crate::room) has the rules.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Quota {
     /// For the auctions of any one shard. An amendment counts as one more.

@@ -146,7 +146,7 @@ impl Header {
     }
 
     /// Whether every row is a withdrawal or a cancellation. Such a sheet has
-    /// [a quota of its own](crate::limits::Quota).
+    /// [room of its own](crate::room).
     pub fn only_withdraws(&self) -> bool {
         self.carried_terms().is_empty()
             && self.bids.iter().all(|bid| bid.withdrawn)
@@ -267,7 +267,7 @@ pub enum Refusal {
     OverPostingQuota(u64),
     #[error("the party's sheets go to another shard")]
     WrongShard,
-    #[error("the sheet would take the party past its quota of {0} withdrawals")]
+    #[error("the party has used up its room for withdrawals in the window")]
     OverWithdrawalQuota(u64),
     #[error("the sheet would take the party past its quota, and the pool has no more to lend it")]
     NothingToLend,

@@ -81,6 +81,8 @@ pub(crate) struct Context {
     pub me: Arc<Identity>,
     pub now: Instant,
     pub wall_clock: Time,
+    /// The same, as corrected by the operators' clocks.
+    pub exchange_time: Time,
     /// How long it takes to hear from a quorum.
     pub round_trip: Duration,
     pub random: Rng,
@@ -104,6 +106,8 @@ pub(crate) enum Effect {
     Tell(OperatorId, Request),
     /// To the observer. Tickets learn their verdicts from this too.
     Report(Event),
+    /// A sheet that has its fate already now stands in for this one.
+    Followed(SheetId),
     Return(CallId, Result<Outcome, Rejection>),
 }
 

@@ -422,12 +422,7 @@ impl Fates {
             pending.objected = Some(objection);
             context.append(window.round, JournalRecord::Objection(*id, objection));
         }
-        let lacks_room = |it| {
-            matches!(
-                it,
-                Refusal::OverSheetQuota(_) | Refusal::OverWithdrawalQuota(_)
-            )
-        };
+        let lacks_room = |it| matches!(it, Refusal::OverWithdrawalQuota(_));
         if lacks_room(reason) && pending.sheet.sheet.header.only_withdraws() {
             let objectors = pending.refusals.values().filter(|it| lacks_room(**it));
             let is_sure = objectors.count() >= one_honest;
@@ -535,6 +530,11 @@ impl Fates {
             None if self.pending[&known.position].objected.is_some() => Outlook::Fails,
             None => Outlook::Open,
         }
+    }
+
+    /// The fate that a pending sheet would have with a quorum's receipts, if that is known.
+    pub fn prospect(&self, id: &SheetId) -> Option<Fate> {
+        self.pending.get(&self.known.get(id)?.position)?.prospect
     }
 
     pub fn has_pending(&self) -> bool {

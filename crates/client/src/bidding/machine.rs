@@ -1,10 +1,10 @@
 //! The machine itself, which hands each input to its part, and each part's findings to the next.
 
 use super::{
-    calls::{Call, Calls, Parts, Patience},
+    calls::{Call, Calls, Parts},
     context::{CallId, Context, Durable, Effect, Job, JobId, OWN_CALL},
     fates::{Fates, Milestone, Outlook, Status},
-    merging::{Merging, is_mergeable},
+    merging::{Facts, Merger, Merging, Step, is_mergeable},
     names::{NamedRequest, Names},
     outgoing::Outgoing,
     ranges::Ranges,
@@ -157,12 +157,22 @@ impl Bidding {
         self.pass_on_milestones(context);
         for (id, prospect) in self.rivals.advance(self.open, &mut self.ranges, context) {
             self.fates.set_prospect(&id, prospect, context);
+            self.merging.note_news();
         }
         self.pass_on_milestones(context);
         self.sign_under_next_key(context);
         self.reservations
             .hold_back(self.rivals.holds_back_reserving(), context);
+        self.advance_calls(signing, context);
         self.merge_withdrawals(context);
+        self.release(context);
+        self.fates
+            .resends
+            .set_unanswered_max(self.outgoing.limit(context));
+        self.fates.resend_due(context);
+    }
+
+    fn advance_calls(&mut self, signing: Option<CallId>, context: &mut Context) {
         let mut parts = Parts {
             register: &mut self.register,
             ranges: &mut self.ranges,
@@ -172,11 +182,6 @@ impl Bidding {
             signing,
         };
         self.calls.advance(&mut parts, context);
-        self.release(context);
-        self.fates
-            .resends
-            .set_unanswered_max(self.outgoing.limit(context));
-        self.fates.resend_due(context);
     }
 
     fn sign_under_next_key(&mut self, context: &mut Context) {
@@ -192,41 +197,50 @@ impl Bidding {
     }
 
     fn merge_withdrawals(&mut self, context: &mut Context) {
-        let calendar = self.calendar.as_ref();
-        let due = (self.merging).due(calendar, &self.register, &self.fates, context);
-        let Some(merger) = due else {
-            return self.calls.cancel(OWN_CALL);
-        };
-        let window = merger.window();
-        let me = &context.me;
-        let mut need = None;
-        if merger.needs_range() && !self.ranges.has_range(window, me) {
-            need = Some(Call::Range(window));
-        } else if merger.needs_range()
-            && !self.recovery.has_all_sheets(window, &mut self.ranges, me)
-        {
-            // Another folder may have bid again since, and that must stand.
-            need = Some(Call::Recover(window, Patience::Endless));
-        }
-        if let Some(call) = need {
-            if !self.calls.has(OWN_CALL) {
-                self.calls.add(OWN_CALL, call);
+        while let Some(calendar) = &self.calendar {
+            let facts = Facts {
+                calendar,
+                register: &self.register,
+                fates: &self.fates,
+                is_calling: self.calls.has(OWN_CALL),
+            };
+            match self.merging.step(&facts, context) {
+                Some(Step::Call(call)) => {
+                    self.calls.add(OWN_CALL, call);
+                    self.advance_calls(None, context);
+                }
+                Some(Step::Sign(merger)) => self.sign_merged(&merger, context),
+                None => break,
             }
+        }
+        for (sheet, by) in self.merging.take_done() {
+            context.append(sheet.window().round, JournalRecord::Successor(sheet.id, by));
+            self.follow(sheet.id, by);
+            context.effects.push(Effect::Followed(sheet.id));
+        }
+    }
+
+    fn sign_merged(&mut self, merger: &Merger, context: &mut Context) {
+        let window = merger.window;
+        let me = &context.me;
+        let rule = me.rules.get(&me.shards.rules().of(window.round).program);
+        let (Some(rule), Some(calendar)) = (rule, &self.calendar) else {
             return;
+        };
+        // A sheet that was taken back may have cost us the range.
+        if merger.needs_range() && !self.ranges.reserved().contains(&window) {
+            return self.merging.note_news();
         }
         let range = self.ranges.ours(me.shard(window));
-        let Some(rule) = me.rules.get(&me.shards.rules().of(window.round).program) else {
-            return;
-        };
         let merged = merger.sign(range, &self.register, &rule.program, context);
         tracing::info!(
             path = "withdrawals-merged",
-            sheets = merger.sheets.len(),
+            sheets = merger.followed.len(),
             "the operators have no other room"
         );
-        self.merging.note_signed(&merger, &merged, context.now);
-        let followed = Vec::from_iter(merger.sheets.iter().map(|it| it.id));
-        self.send_successor(merged, None, &followed, context);
+        self.merging.note_signed(merger, merged.id, calendar, context);
+        let rivalry = merger.is_outranked.then_some(Rivalry::Shown);
+        self.send_successor(merged, rivalry, &merger.followed, context);
     }
 
     /// Sends a sheet that stands in for these.
@@ -296,6 +310,7 @@ impl Bidding {
     fn take_calendar(&mut self, calendar: &Calendar, context: &mut Context) {
         let me = context.me.clone();
         self.calendar = Some(calendar.clone());
+        self.merging.note_news();
         self.fates
             .resends
             .set_pause_max(timing::resend_max(calendar.schedule.least_time()));
@@ -374,6 +389,7 @@ impl Bidding {
 
     fn pass_on_milestones(&mut self, context: &Context) {
         for (milestone, id, window) in self.fates.take_milestones() {
+            self.merging.note_news();
             if !matches!(milestone, Milestone::LacksRoom { .. }) {
                 self.outgoing.note_answered(&id, window);
             }
@@ -403,7 +419,10 @@ impl Bidding {
         } else {
             context.now + doubt
         };
-        if is_mergeable(sheet, context) && !self.successors.has(id) {
+        // No cheater must make us spend a second sheet of last resort on the same rows.
+        let is_doubtful = !is_sure && sheet.sheet.header.series().is_last_resort;
+        if is_mergeable(sheet, context) && !is_doubtful && !self.successors.has(id) {
+            self.rivals.press(id);
             self.merging.add(sheet.clone(), due);
         }
     }

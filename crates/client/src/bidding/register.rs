@@ -10,6 +10,7 @@ use bulkhead_protocol::{
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -44,6 +45,9 @@ pub(super) struct Signed {
     pub highest_bid_version: u64,
     pub last_resorts: Vec<Arc<SheetWithValues>>,
     bids: BTreeMap<SlotId, Vec<InSheet>>,
+    floors: Vec<Mention>,
+    /// The highest version of each sheet that has a bid.
+    of_bid_sheets: BTreeSet<u64>,
     loads: BTreeMap<Subject, Vec<SignedRow>>,
 }
 
@@ -55,6 +59,7 @@ pub(super) struct SignedRow {
     pub sheet: SheetId,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Mention {
     pub version: u64,
     pub withdraws: bool,
@@ -101,6 +106,17 @@ impl Register {
             .map(|it| it.version)
             .chain([series.floor]);
         signed.highest_bid_version = versions.fold(signed.highest_bid_version, u64::max);
+        if series.floor > 0 {
+            signed.floors.push(Mention {
+                version: series.floor,
+                withdraws: true,
+                sheet: sheet.id,
+            });
+        }
+        if !header.only_withdraws() {
+            let highest = header.bids.iter().map(|it| it.version).max();
+            signed.of_bid_sheets.extend(highest);
+        }
         if series.is_last_resort {
             signed.last_resorts.push(sheet.clone());
         }
@@ -162,7 +178,7 @@ impl Signed {
         self.bids.keys().copied()
     }
 
-    /// Each row about a slot or a load.
+    /// Each row about a slot or a load, or each floor.
     pub fn mentions(&self, subject: Subject) -> Vec<Mention> {
         match subject {
             Subject::Slot(auction, input, slot) => {
@@ -184,8 +200,14 @@ impl Signed {
                 };
                 self.rows_about(subject).iter().map(mention).collect()
             }
-            Subject::Floor | Subject::Plan => Vec::new(),
+            Subject::Floor => self.floors.clone(),
+            Subject::Plan => Vec::new(),
         }
+    }
+
+    /// Whether a floor at the end of these versions would replace a sheet that one at their start does not.
+    pub fn has_bids_within(&self, versions: Range<u64>) -> bool {
+        self.of_bid_sheets.range(versions).next().is_some()
     }
 
     /// Each version in one slot.

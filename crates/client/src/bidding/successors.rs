@@ -27,15 +27,15 @@ impl Successors {
 
     /// The sheet whose fate is that of this one's request.
     pub fn decider(&self, sheet: SheetId, fates: &Fates) -> SheetId {
-        let Some(successor) = self.0.get(&sheet) else {
+        let own = fates.status(&sheet);
+        let Some(successor) = self.0.get(&sheet).filter(|_| !counts(own)) else {
             return sheet;
         };
         let successor = self.decider(*successor, fates);
-        let own = fates.status(&sheet);
         let later = fates.status(&successor);
         let has_failed = |status| matches!(status, Status::Settled(_)) && !counts(status);
         // A request is refused only once none of its sheets can count.
-        if counts(own) || (has_failed(later) && !has_failed(own)) {
+        if has_failed(later) && !has_failed(own) {
             sheet
         } else {
             successor

@@ -430,6 +430,7 @@ mod tests {
             round: 0,
             wanted: Vec::new(),
             epoch: 0,
+            ceiling: None,
             strict_quota: None,
             listed: 0,
             auctions: Vec::new(),

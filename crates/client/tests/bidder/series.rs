@@ -145,9 +145,10 @@ fn a_plan_keeps_those_that_it_has_seen_and_sends_none_twice() {
     });
 }
 
-pub async fn leave_no_spare_sheet(exchange: &Exchange) {
+/// The shipper takes all that the smallest capacity has.
+pub async fn leave_no_spare_sheet(exchange: &Exchange, quota: Quota) {
         let capacity = Some(Capacity {
-            sheets: 4,
+            sheets: 2 * quota.all_sheets(),
             ..Capacity::UNLIMITED
         });
         let limit = Change::Limit {
@@ -156,6 +157,10 @@ pub async fn leave_no_spare_sheet(exchange: &Exchange) {
             quotas: Vec::new(),
         };
         exchange.admin.change(limit).await.unwrap();
+        let shipper = exchange.client(SHIPPER).await;
+        for _ in 1..quota.sheets {
+            assert_saved(shipper.withdraw_all(0).await).await;
+        }
 }
 
 /// The carrier has bid for every load in its only sheet, and the shard has no spare sheet.
@@ -172,7 +177,7 @@ pub fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
         ..Setup::default()
     };
     test_with(setup, async |exchange| {
-        leave_no_spare_sheet(&exchange).await;
+        leave_no_spare_sheet(&exchange, quota).await;
         let shipper = exchange.client(SHIPPER).await;
         let reserves = (0..LOADS).map(|it| terms(it, 500)).collect();
         assert_saved(shipper.submit(WINDOW, reserves).await).await;
@@ -210,7 +215,7 @@ fn any_number_of_withdrawals_is_saved_with_no_room_left() {
         let fates = fates_of(tickets).await;
         assert_eq!(fates, [Fate::Saved; 240], "a saved bid cannot be withdrawn");
         let merged = exchange.world.paths()["withdrawals-merged"];
-        assert!((LAST_RESORT_SHEETS / 2..LAST_RESORT_SHEETS).contains(&merged));
+        assert!((LAST_RESORT_SHEETS / 4..LAST_RESORT_SHEETS).contains(&merged));
         assert_eq!(wins_of(exchange, &carrier).await, (0..10).collect());
     });
 }
@@ -251,11 +256,11 @@ fn everything_can_be_withdrawn_after_the_last_merged_sheet() {
     });
 }
 
-/// Few rows of withdrawals are left here, and sheets for bids are.
+/// No sheet for withdrawals is left here, and sheets for bids are.
 #[test]
 fn a_merged_withdrawal_undoes_no_later_bid() {
     let quota = Quota {
-        bids: 4,
+        sheets: 3,
         ..Quota::UNLIMITED
     };
     let setup = Setup {
@@ -263,10 +268,11 @@ fn a_merged_withdrawal_undoes_no_later_bid() {
         ..Setup::default()
     };
     test_with(setup, async |exchange| {
+        leave_no_spare_sheet(&exchange, quota).await;
         set_reserves(&exchange, 500).await;
         let carrier = exchange.client(CARRIER).await;
         let both = || vec![withdrawal(0), withdrawal(1)];
-        for _ in 0..2 {
+        for _ in 0..3 {
             assert_saved(carrier.submit(WINDOW, both()).await).await;
         }
         assert_saved(

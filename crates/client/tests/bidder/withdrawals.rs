@@ -127,7 +127,9 @@ fn eight_devices_withdraw_side_by_side_until_the_close() {
                 tickets.extend(device.submit(WINDOW, orders).await.unwrap());
                 pause.await;
             }
-            join_all(tickets.into_iter().map(Ticket::verdict)).await
+            let verdicts = join_all(tickets.into_iter().map(Ticket::verdict));
+            let verdicts = exchange.world.host().timeout(A_WHILE, verdicts).await;
+            verdicts.expect("a withdrawal has no verdict")
         };
         let verdicts = join_all((0..).zip(&devices).map(give)).await;
         for verdict in verdicts.into_iter().flatten() {
@@ -165,15 +167,16 @@ fn cancellations_that_find_no_load_hold_up_no_other() {
 /// The carrier misses that another device has reserved, and withdraws under its old range.
 #[test]
 fn a_withdrawal_without_room_is_contested_by_a_higher_bid_that_was_there_before() {
+    let quota = Quota {
+        sheets: 3,
+        ..Quota::UNLIMITED
+    };
     let setup = Setup {
-        quota: Quota {
-            sheets: 3,
-            ..Quota::UNLIMITED
-        },
+        quota,
         ..Setup::default()
     };
     test_with(setup, async |exchange| {
-        leave_no_spare_sheet(&exchange).await;
+        leave_no_spare_sheet(&exchange, quota).await;
         set_reserves(&exchange, 500).await;
         let is_deaf = Arc::new(AtomicBool::new(false));
         let switch = is_deaf.clone();

@@ -4,12 +4,12 @@
 use super::*;
 use crate::{
     Summary,
-    quota::{Allowance, Usage},
+    quota::Usage,
 };
 use bulkhead_protocol::{
     fixtures::{QUOTA, bidder_key, header, motion},
     limits::Quota,
-    load::{CarriedRows, LOADS_A_POSTING, LoadRow, Offer, PostingId, Span, Terms},
+    load::{CarriedRows, LoadRow, Offer, PostingId, Span, Terms},
     motion::Change,
     series::Series,
     sheet::Bid,
@@ -125,109 +125,39 @@ fn parties_that_send_each_operator_other_sheets_cost_another_party_none_of_its_q
     assert!(honest.iter().all(|sheet| agreed.contains(&bench.id(sheet))));
 }
 
+/// Sends one sheet with so many bids in each of these auctions.
+fn refusal_of_bids(bench: &mut Bench, first_version: u64, bids_by_auction: &[(u32, u64)]) -> Option<Refusal> {
+    let mut header = header(SHARD, party(0), 0);
+    let bid = header.bids.remove(0);
+    for &(auction, bids) in bids_by_auction {
+        let versions = first_version..first_version + bids;
+        header.bids.extend(versions.map(|version| Bid { auction, version, ..bid }));
+    }
+    let sealed = b"bits".repeat(header.bids.len()).into();
+    let genesis = bench.ledger.roster().genesis();
+    let sheet = Sheet::sign(header, sealed, genesis, &bidder_key(party(0)));
+    bench.submit(&sheet, 0..7);
+    bench.refusals.get(&bench.id(&sheet)).copied()
+}
+
 #[test]
 fn bids_are_counted_apart_from_sheets() {
-    let mut bench = Bench::new(0);
-    let mut withdraw = |first_version: u64, count: u64| {
-        let mut header = header(SHARD, party(0), 0);
-        let withdrawal = Bid {
-            withdrawn: true,
-            ..header.bids[0]
-        };
-        header.bids = (first_version..first_version + count)
-            .map(|version| Bid {
-                version,
-                ..withdrawal
-            })
-            .collect();
-        let sheet = Sheet::sign(
-            header,
-            Bytes::new(),
-            bench.ledger.roster().genesis(),
-            &bidder_key(party(0)),
-        );
-        bench.submit(&sheet, 0..7);
-        bench.refusals.get(&bench.id(&sheet)).copied()
-    };
-    assert_eq!(withdraw(0, QUOTA.bids - 1), None);
-    assert_eq!(
-        withdraw(100, 2),
-        Some(Refusal::OverWithdrawalQuota(QUOTA.bids))
-    );
-    assert_eq!(withdraw(200, 1), None);
+    let bench = &mut Bench::new(0);
+    let over = Some(Refusal::OverBidQuota(QUOTA.bids));
+    assert_eq!(refusal_of_bids(bench, 0, &[(0, QUOTA.bids - 1)]), None);
+    assert_eq!(refusal_of_bids(bench, 100, &[(0, 2)]), over);
+    assert_eq!(refusal_of_bids(bench, 200, &[(0, 1)]), None);
 }
 
 #[test]
 fn a_party_has_its_quota_of_bids_in_each_clearing_shard_and_no_more_in_any() {
-    let mut bench = Bench::on(fixtures::ledger(2), 0);
-    let mut version = 0;
-    let mut withdraw = |bids_by_auction: &[(u32, u64)]| {
-        let mut header = header(SHARD, party(0), 0);
-        let mut withdrawal = header.bids.remove(0);
-        withdrawal.withdrawn = true;
-        for &(auction, bids) in bids_by_auction {
-            for _ in 0..bids {
-                version += 1;
-                header.bids.push(Bid {
-                    auction,
-                    version,
-                    ..withdrawal
-                });
-            }
-        }
-        let genesis = bench.ledger.roster().genesis();
-        let sheet = Sheet::sign(header, Bytes::new(), genesis, &bidder_key(party(0)));
-        bench.submit(&sheet, 0..7);
-        bench.refusals.get(&bench.id(&sheet)).copied()
-    };
-    let over = Some(Refusal::OverWithdrawalQuota(QUOTA.bids));
+    let bench = &mut Bench::on(fixtures::ledger(2), 0);
+    let over = Some(Refusal::OverBidQuota(QUOTA.bids));
     // Shard 0 clears auctions 0 and 2, and shard 1 auctions 1 and 3.
-    assert_eq!(withdraw(&[(1, 1), (3, QUOTA.bids)]), over);
-    assert_eq!(withdraw(&[(0, QUOTA.bids - 1), (1, QUOTA.bids)]), None);
-    assert_eq!(withdraw(&[(2, 1), (3, 1)]), over);
-    assert_eq!(withdraw(&[(2, 1)]), None);
-}
-
-#[test]
-fn withdrawals_and_all_else_each_fill_a_quota_of_their_own() {
-    let bench = Bench::new(0);
-    let mut usage = Usage::default();
-    let kinds = [bench.sheet(0, 0), withdrawal(&bench, 0, 0)];
-    let mut send = |only_withdraws: bool, bids: u64, rows: u64| {
-        let summary = Summary {
-            later_key: None,
-            version_height: 0,
-            bids: [(0, bids as u16)].into(),
-            postings: if only_withdraws { 0 } else { rows as u32 },
-            cancellations: if only_withdraws { rows as u32 } else { 0 },
-            ..Summary::of(&kinds[usize::from(only_withdraws)], 1)
-        };
-        let room = usage.check_receipt(&summary, &bench.ledger);
-        room.map(|()| usage.add(&summary))
-    };
-    assert_eq!(send(false, QUOTA.bids, QUOTA.postings), Ok(()));
-    assert_eq!(send(false, 1, 0), Err(Refusal::OverBidQuota(QUOTA.bids)));
-    for _ in 1..QUOTA.sheets {
-        assert_eq!(send(false, 0, 0), Ok(()));
-    }
-    assert_eq!(
-        send(false, 0, 0),
-        Err(Refusal::OverSheetQuota(QUOTA.sheets))
-    );
-
-    // That is all that it can hold, and all that it has just posted.
-    let loads = (LOADS_A_POSTING + 1) * QUOTA.postings;
-    assert_eq!(send(true, QUOTA.bids, loads), Ok(()));
-    // A sheet with a single withdrawal costs only the sheet.
-    assert_eq!(
-        send(true, 2, 0),
-        Err(Refusal::OverWithdrawalQuota(QUOTA.bids))
-    );
-    assert_eq!(send(true, 0, 2), Err(Refusal::OverWithdrawalQuota(loads)));
-    for _ in 1..QUOTA.withdrawal_sheets() + fixtures::CAPACITY.sheets / 8 {
-        assert_eq!(send(true, 1, 0), Ok(()));
-    }
-    assert_eq!(send(true, 1, 0), Err(Refusal::OverSheetQuota(QUOTA.sheets)));
+    assert_eq!(refusal_of_bids(bench, 0, &[(1, 1), (3, QUOTA.bids)]), over);
+    assert_eq!(refusal_of_bids(bench, 100, &[(0, QUOTA.bids - 1), (1, QUOTA.bids)]), None);
+    assert_eq!(refusal_of_bids(bench, 200, &[(2, 1), (3, 1)]), over);
+    assert_eq!(refusal_of_bids(bench, 300, &[(2, 1)]), None);
 }
 
 #[test]
@@ -281,7 +211,7 @@ fn postings_count_against_a_quota_of_their_own() {
     let mut summary = Summary::of(&bench.sheet(0, 0), 1);
     summary.postings = QUOTA.postings as u32;
     let check = |usage: &Usage, summary: &Summary| {
-        usage.check_room(summary, Allowance::RECEIPTS, &bench.ledger)
+        usage.check_receipt(summary, &bench.ledger)
     };
     assert_eq!(check(&usage, &summary), Ok(()));
     usage.add(&summary);

@@ -160,7 +160,6 @@ fn after_a_flood_a_party_without_sheets_has_its_last_resort() {
         trading.series.is_last_resort = true;
         assert!(trading.withdraw(0..500), "the bids cannot be taken back");
         trading.lose_every_disk();
-        assert!(!trading.withdraw(0..101), "its rows are bounded");
         assert!(trading.withdraw(500..600));
         let merged = 2 + u64::from(trading.withdraw_singly(TRADER));
         assert_eq!(merged, LAST_RESORT_SHEETS - 1);
@@ -171,38 +170,6 @@ fn after_a_flood_a_party_without_sheets_has_its_last_resort() {
         trading.lose_every_disk();
         trading.assert_just_the_saved_count();
     }
-}
-
-/// Half a million parties have such a quota, and the capacity pays for none of these sheets.
-#[test]
-fn a_party_has_no_more_sheets_of_last_resort_than_it_can_have_rows() {
-    let mut bench = Trading::new(true, SPARE_SHEETS).bench;
-    let quota = Quota {
-        is_default: false,
-        bids: 4,
-        sheets: 1,
-        slots: 1,
-        postings: 1,
-        borrows: true,
-    };
-    let newcomer = party(TRADER + 3);
-    let key = bidder_key(newcomer).public().clone();
-    let admit = Change::Admit {
-        deployment: 0,
-        bidders: vec![Bidder {
-            party: newcomer,
-            key,
-            quota,
-        }],
-    };
-    bench.ledger.apply(&motion(&bench.ledger, admit)).unwrap();
-    let last_resort = Series {
-        is_last_resort: true,
-        ..Series::default()
-    };
-    let sheet = summary(&bench, newcomer.number, None, true, last_resort);
-    // Its bids, and the loads that may rest for one posting a window.
-    assert_eq!(fill(&mut Usage::default(), &sheet, &bench), 4 + 16);
 }
 
 fn summary(

@@ -30,9 +30,10 @@ pub fn by_number(
     let listing = deployment.auctions(round);
     let auctions = look_up(deployment, round, &wanted);
     let epoch = deployment.epoch_of(round);
+    let ceiling = deployment.ceiling(asker.party, round);
     let mut strict_quota = deployment.strict_quota(asker.party, round);
     if let Some(quota) = &mut strict_quota
-        && let Some(ceiling) = deployment.ceiling(asker.party, round)
+        && let Some(ceiling) = ceiling
     {
         quota.sheets = ceiling.sheets;
     }
@@ -40,6 +41,7 @@ pub fn by_number(
         round,
         wanted,
         epoch,
+        ceiling,
         strict_quota,
         listed: listing.len() as u32,
         auctions,

@@ -153,6 +153,7 @@ impl Process {
             me: self.me.clone(),
             now: self.now,
             wall_clock: Time::NEVER,
+            exchange_time: Time::NEVER,
             round_trip: Duration::ZERO,
             random: Rng::from_seed(self.history.0),
             effects: Vec::new(),

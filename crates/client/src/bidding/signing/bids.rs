@@ -3,6 +3,7 @@
 use super::signer::{Signer, Value, WindowKeys};
 use crate::{
     bidding::context::Rejection,
+    orders::is_made_up,
     sheet::{Origin, SheetWithValues},
 };
 use bulkhead_primitives::Window;
@@ -44,7 +45,11 @@ pub(in crate::bidding) fn sign(
     // The sort is stable, so of two orders for one slot the later gets the higher version.
     drafts.sort_by_cached_key(slot_of);
 
-    let mut piles: BTreeMap<usize, Vec<Row>> = BTreeMap::new();
+    // A withdrawal must not be refused with a bid for which the quota has no room. So withdrawals go apart, and first.
+    // A plan counts as a whole, and a workload's sheets stay as it has cut them.
+    let is_played = drafts.iter().all(|(_, it)| !it.needs_version) && is_made_up(&signer.me.key);
+    let goes_apart = kept_serials.is_none() && !is_played;
+    let mut piles: BTreeMap<(bool, usize), Vec<Row>> = BTreeMap::new();
     // The rows for one slot.
     let mut neighbours = Vec::new();
     for of_slot in drafts.chunk_by(|one, other| slot_of(one) == slot_of(other)) {
@@ -62,7 +67,8 @@ pub(in crate::bidding) fn sign(
                 pile = 0;
             }
             previous = Some(row.bid.version);
-            piles.entry(pile).or_default().push(row);
+            let is_with_bids = !(goes_apart && row.bid.withdrawn);
+            piles.entry((is_with_bids, pile)).or_default().push(row);
         }
     }
 
