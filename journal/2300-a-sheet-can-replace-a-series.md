@@ -82,6 +82,8 @@ The capacity pays for neither of the last two, as it did not for sweeps or the l
 
 ## Repeated withdrawals (finding 2400)
 
+[A later design](2540-one-account-of-room.md) has ended this.
+
 A trial as a user sent one withdrawal of 20 bids four times, under a quota of 40. The repeats took all rows of last resort, so the next withdrawal was refused and its bids won.
 Counting those rows for each sheet alone would have let a party make a worker hold 31 quotas of them. So the client saves them instead. It leaves out a row that repeats a saved withdrawal of the same range, and gives a request that withdraws no known bid only the rows that no known bid can need.
 Such a request may therefore be refused. Requests that mix standing bids with many empty slots can still use the rows up, and then only a floor is taken.

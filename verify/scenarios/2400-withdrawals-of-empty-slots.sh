@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# A carrier with `--bids 4` bids four times. Two requests, which name mostly empty slots, use up its rows for withdrawals and
-# those of last resort. It then withdraws two of its bids.
-# Open: a withdrawal of saved bids was refused for want of quota
+# A carrier with `--bids 4` bids four times. It then sends many quotas of withdrawals of empty slots, and one withdrawal
+# fifty times. Its other bids can still be withdrawn at once.
 . "$(dirname "$0")/lib.sh"
 site
 printf '%s\n' auction,shipper,miles {0..10},shipper-0,100 >auctions.csv
@@ -22,18 +21,14 @@ send() {
     for auction in "${@:2}"; do rows+=",{\"auction\": $auction, $1}"; done
     ask rounds/0/bids/offers -d "[${rows:1}]" | grep '"status":"saved"'
 }
-is_decided() { ask rounds/0/bids >bids.json && ! grep -q '"status":"pending"' bids.json; }
 WITHDRAW='"withdraw": true'
 
 eventually 60 ask rounds/0/bids || exit 2
 send "\"value\": $OFFER" 0 1 2 3 || exit 2
 send "$WITHDRAW" 4 5 6 7 || exit 2
 send "$WITHDRAW" 0 8 9 10 || exit 2
-send "$WITHDRAW" 1 2 && exit 0
-
-# It stays pending for as long as the round is open.
-$B admin close lane --round 0 >/dev/null || exit 2
-eventually 60 is_decided || exit 2
-grep -o '"reason":"[^"]*past its quota of 4 withdrawals[^"]*"' bids.json || exit 2
-bug "a withdrawal of saved bids was refused for want of quota"
+for _ in {1..50}; do
+    send "$WITHDRAW" 0 4 5 6 7 >/dev/null || { bug "a repeated withdrawal was not saved"; break; }
+done
+send "$WITHDRAW" 1 2 || bug "a withdrawal of saved bids was refused for want of quota"
 exit $STATUS
