@@ -61,6 +61,7 @@ pub mod resumption;
 pub mod room;
 pub mod roster;
 pub mod rules;
+pub mod schedules;
 pub mod seal;
 pub mod series;
 pub mod shards;

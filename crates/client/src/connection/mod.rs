@@ -423,7 +423,7 @@ mod tests {
     use super::*;
     use futures::FutureExt;
 
-    /// A list of so many auctions without parameters, which take two bytes each on the wire and 32
+    /// A list of so many auctions without parameters, which take three bytes each on the wire and 48
     /// in memory.
     fn listing(auctions: usize) -> Vec<u8> {
         let empty = Reply::Auctions {
@@ -438,7 +438,7 @@ mod tests {
         let mut frame = codec::encode(&empty).to_vec();
         frame.pop();
         frame.extend(codec::encode(&auctions));
-        frame.resize(frame.len() + 2 * auctions, 0);
+        frame.resize(frame.len() + 3 * auctions, 0);
         frame
     }
 

@@ -154,6 +154,7 @@ pub async fn leave_no_spare_sheet(exchange: &Exchange, quota: Quota) {
         let limit = Change::Limit {
             deployment: 0,
             capacity,
+            roles: Vec::new(),
             quotas: Vec::new(),
         };
         exchange.admin.change(limit).await.unwrap();

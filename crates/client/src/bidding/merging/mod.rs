@@ -196,7 +196,7 @@ fn moment(window: Window, calendar: &Calendar, context: &Context) -> Moment {
         now: context.now,
         close,
         left: close.since(context.exchange_time),
-        period: calendar.schedule.period,
+        period: calendar.schedules.of(window.round).period,
         round_trip: context.round_trip,
     }
 }
