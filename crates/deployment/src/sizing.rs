@@ -126,15 +126,16 @@ pub fn capacity(
         .saturating_add(MEMORY_A_WITHDRAWAL_BYTES);
     let listing_bytes =
         MEMORY_AN_AUCTION_BYTES + MEMORY_A_PARAMETER_BYTES * schema.parameters as u64;
+    // Loads are held within one quota, however many a round may run. They may take half of a listing's margin.
+    let loads_bytes = loads::memory_bytes(program) / CountedQuotas::of(schema).auctions;
+    let listing_bytes = listing_bytes.max(listing_bytes / 2 + loads_bytes);
     // Bids and auctions can both be at their limits, so what an auction gives without bids is
     // priced twice as high.
     let auction_bytes = results
         .bytes_an_auction
         .saturating_mul(2 * MEMORY_A_RESULT_BYTE)
         .saturating_add(listing_bytes)
-        .saturating_add(bid_bytes.saturating_mul(loads::terms_rows(schema)))
-        // Loads are held within one quota, however many a round may run.
-        .saturating_add(loads::memory_bytes(program) / CountedQuotas::of(schema).auctions);
+        .saturating_add(bid_bytes.saturating_mul(loads::terms_rows(schema)));
     // All stages of a round are open together.
     let stages_with_bids: BTreeSet<_> = schema.inputs.iter().map(|input| input.stage).collect();
     let divisible_bytes = memory_bytes
@@ -276,7 +277,8 @@ fn default_quota(program: &Program, capacity: Capacity, role: u8, members: &[u64
     let mut postings = 0;
     if posts {
         let mut auctions = capacity.auctions.saturating_mul(clearing_shards) / parts;
-        if program.form.state_key.is_some() {
+        let could_run_out = program.form.state_keys_for(u64::MAX) > capacity.auctions / 2 / planned;
+        if program.form.state_key.is_some() && could_run_out {
             auctions = auctions.min(capacity.auctions / STATE_KEYS_A_POSTING / planned);
         }
         postings = (auctions - auctions.div_ceil(4)).clamp(1, POSTINGS_MAX);

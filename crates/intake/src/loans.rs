@@ -54,7 +54,7 @@ pub struct Loans {
 #[derive(Default, Clone, Copy)]
 struct Balance {
     used: u32,
-    /// By the sheets that disown the round's own key. A thief may have used up the rest.
+    /// By the sheets that stay once the round's own key is disowned. A thief may have used up the rest.
     used_anew: u32,
     /// What it has of the pool, used or not.
     granted: u32,
@@ -62,8 +62,8 @@ struct Balance {
 
 impl Balance {
     /// Gives how much the party then needs of the pool.
-    fn charge(&mut self, sheet: &Summary, amount: u32, quota: Quota, kind: usize) -> u32 {
-        let used = if sheet.outline.disowns_first_key() {
+    fn charge(&mut self, is_anew: bool, amount: u32, quota: Quota, kind: usize) -> u32 {
+        let used = if is_anew {
             &mut self.used_anew
         } else {
             &mut self.used
@@ -113,9 +113,13 @@ impl Loans {
     /// Counts the sheet if its party's quota, its lease and the pool have room for it. A sheet within the
     /// first two always has.
     pub fn lend(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) -> bool {
+        self.lend_as(sheet.outline.disowns_first_key(), sheet, bids, quota)
+    }
+
+    fn lend_as(&mut self, is_anew: bool, sheet: &Summary, bids: &[Bid], quota: Quota) -> bool {
         let has_room = amounts(sheet).all(|(kind, amount)| {
             let mut balance = self.balance(sheet.party, kind);
-            let wanted = balance.charge(sheet, amount, quota, kind);
+            let wanted = balance.charge(is_anew, amount, quota, kind);
             self.can_grant(kind, balance.granted, wanted)
         });
         // The budget of an auction rests on this.
@@ -125,17 +129,17 @@ impl Loans {
                 self.slots_lent.get(&auction).unwrap_or(&0) + more <= self.pool.slots
             });
         if has_room && has_slots {
-            self.count(sheet, bids, quota);
+            self.count(is_anew, sheet, bids, quota);
         }
         has_room && has_slots
     }
 
     /// Counts the sheet, room or not.
-    fn count(&mut self, sheet: &Summary, bids: &[Bid], quota: Quota) {
+    fn count(&mut self, is_anew: bool, sheet: &Summary, bids: &[Bid], quota: Quota) {
         let party = sheet.party;
         for (kind, amount) in amounts(sheet) {
             let balance = of_kind(self.borrowers.entry(party).or_default(), kind);
-            let wanted = balance.charge(sheet, amount, quota, kind);
+            let wanted = balance.charge(is_anew, amount, quota, kind);
             self.grant(party, kind, wanted);
         }
         for (auction, slots, more) in Vec::from_iter(self.further_slots(party, bids, quota)) {
@@ -255,7 +259,8 @@ impl Intake {
         if let Some(leases) = self.leases.take() {
             loans.renew(leases, quota_of);
         }
-        loans.lend(sheet, &whole.header.bids, quota)
+        let is_anew = !self.book.usage.shares_first_quota(sheet);
+        loans.lend_as(is_anew, sheet, &whole.header.bids, quota)
     }
 
     /// Or each restart would lend the whole pool again.
@@ -266,7 +271,8 @@ impl Intake {
             if let Some(quota) = quota_of(sheet.party())
                 && !sheet.summary().only_withdraws()
             {
-                loans.count(sheet.summary(), &sheet.read().ok()?.header.bids, quota);
+                let is_anew = !self.book.usage.shares_first_quota(sheet.summary());
+                loans.count(is_anew, sheet.summary(), &sheet.read().ok()?.header.bids, quota);
             }
         }
         Some(loans)

@@ -1,6 +1,7 @@
 //! The shape of a program's inputs: all that it takes to check a sheet without knowing the program.
 
 use crate::{load::TERMS_BYTES_MAX, sheet::Bid};
+use crate::load::STATE_KEYS_A_POSTING;
 use bulkhead_primitives::Party;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,16 @@ pub struct KeyWord {
 }
 
 impl InputSchema {
+    /// How many keys of persistent state a party may bring into being, over all rounds, with this quota of postings.
+    pub fn state_keys_for(&self, postings: u64) -> u64 {
+        let of_poster = self.poster.as_ref().map(|it| it.word);
+        let words = self.state_key.iter().flatten();
+        // A load names its own poster, so that word is the same in all of them.
+        let chosen = words.filter(|it| Some(it.index) != of_poster);
+        let possible = chosen.fold(1, |keys: u64, it| keys.saturating_mul(it.max.saturating_add(1)));
+        postings.saturating_mul(STATE_KEYS_A_POSTING).min(possible)
+    }
+
     /// The parties among an auction's parameters.
     pub fn parties<'a>(&'a self, parameters: &'a [u64]) -> impl Iterator<Item = Party> + 'a {
         self.party_words

@@ -173,7 +173,12 @@ impl Outline {
 
     /// Whether it replaces all sheets of the round's own key, whose quota it then need not share.
     pub fn disowns_first_key(&self) -> bool {
-        self.disowns && self.earlier_signers == 0
+        self.disowns && !self.is_signed_again()
+    }
+
+    /// Whether an earlier key has signed it first. It goes if that one is disowned.
+    pub fn is_signed_again(&self) -> bool {
+        self.earlier_signers > 0
     }
 }
 

@@ -16,6 +16,7 @@ enum Safeguard {
     DrawsApart,
     SharesBudgetUntilDisowned,
     EachSheetDisowns,
+    RemembersDisowning,
     ChargesLaterKeysAlways,
     WaitsForSeals,
 }
@@ -127,10 +128,13 @@ impl Disowning {
         Some(next)
     }
 
-    fn has_room(&self, state: &State, sheet: &Sheet) -> bool {
+    /// An operator may have missed the sheet that has disowned.
+    fn has_room(&self, state: &State, sheet: &Sheet, has_missed_it: bool) -> bool {
+        let remembers = self.has(Safeguard::RemembersDisowning) && !has_missed_it;
+        let is_anew = sheet.disowns || (sheet.is_of_later_key && state.is_disowned() && remembers);
         let mut bids = state.saved().filter(|it| it.version.is_some());
         let takes_its_room = |other: &Sheet| {
-            let share_first_quota = !sheet.disowns && !other.disowns;
+            let share_first_quota = !is_anew && !other.disowns;
             let share_second_quota = match self.has(Safeguard::ChargesLaterKeysAlways) {
                 true => sheet.is_of_later_key && other.is_of_later_key,
                 false => sheet.disowns && other.disowns,
@@ -143,7 +147,7 @@ impl Disowning {
     /// Whether the owner's next bid would be signed and taken.
     fn can_bid(&self, state: &State) -> bool {
         let next = self.bid(state, SHEETS_MAX);
-        next.is_some_and(|it| self.has_room(&it, &it.sheets[state.sheets.len()]))
+        next.is_some_and(|it| self.has_room(&it, &it.sheets[state.sheets.len()], true))
     }
 }
 
@@ -217,7 +221,7 @@ impl Model for Disowning {
             }
             Step::Save(index) => {
                 let sheet = state.sheets[index];
-                if sheet.fate != Fate::Hidden || !self.has_room(state, &sheet) {
+                if sheet.fate != Fate::Hidden || !self.has_room(state, &sheet, false) {
                     return None;
                 }
                 next.sheets[index].fate = Fate::Saved;
@@ -253,6 +257,13 @@ impl Model for Disowning {
                 let has_bid = |it: &Sheet| it.is_of_later_key && it.version.is_some();
                 !state.is_disowned() || state.sheets.iter().any(has_bid) || model.can_bid(state)
             }),
+            Property::always("a bid that waited is taken", |model: &Self, state: &State| {
+                let has_bid = |it: &&Sheet| it.is_of_later_key && it.version.is_some();
+                let mut bids = state.sheets.iter().filter(has_bid);
+                !state.is_disowned()
+                    || state.saved().any(|it| has_bid(&it))
+                    || bids.all(|it| model.has_room(state, it, false))
+            }),
             Property::sometimes("a struck bid is saved again", |_, state: &State| {
                 let mut struck = state.sheets.iter().filter(|it| it.fate == Fate::Struck);
                 struck.any(|old| {
@@ -281,6 +292,7 @@ fn each_safeguard_is_needed() {
             "an honest party is not named",
         ),
         (Safeguard::EachSheetDisowns, "the owner can bid"),
+        (Safeguard::RemembersDisowning, "a bid that waited is taken"),
         (Safeguard::ChargesLaterKeysAlways, "a hard limit holds"),
         (Safeguard::WaitsForSeals, "an honest party is not named"),
     ] {

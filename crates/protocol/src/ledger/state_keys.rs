@@ -2,7 +2,7 @@
 //!
 //! State is never deleted, and every window carries all of it on. So the capacity bounds the keys of
 //! a deployment's whole life, whether administrators list them or parties post them. Room is kept for
-//! [`STATE_KEYS_A_POSTING`] keys for each posting of a party's quota.
+//! [`STATE_KEYS_A_POSTING`] keys for each posting of a party's quota, or for all that it could name if those are fewer.
 //!
 //! A revocation or a lower quota frees that room at once, although the party may have saved postings.
 //! Those are listed all the same. The capacity pays for [`QUOTAS_MAX`] times its auctions wherever parties
@@ -108,7 +108,7 @@ impl Deployment {
             return 0;
         }
         let listed = self.state_keys.listed.len() as u64;
-        let allowance = |quota: Quota| quota.postings.saturating_mul(STATE_KEYS_A_POSTING);
+        let allowance = |quota: Quota| form.state_keys_for(quota.postings);
         let mut keys = u128::from(listed);
         for (&(kind, quota), &count) in census {
             if kind.may_post(form) {
@@ -125,12 +125,11 @@ impl Deployment {
 
     fn state_keys_left(&self, party: Party, round: u64) -> u64 {
         let quota = self.admission(party).and_then(|it| it.quota(round));
-        let quota = quota.filter(|_| self.program_of(round).form.may_post(party));
+        let form = &self.program_of(round).form;
+        let quota = quota.filter(|_| form.may_post(party));
         let postings = quota.map_or(0, |quota| quota.postings);
         let posted = self.state_keys.posted.get(&party).copied().unwrap_or(0);
-        postings
-            .saturating_mul(STATE_KEYS_A_POSTING)
-            .saturating_sub(posted)
+        form.state_keys_for(postings).saturating_sub(posted)
     }
 
     /// The room that is neither taken nor kept for a poster.
@@ -151,10 +150,10 @@ impl Deployment {
         let opened = self.first_in_backlog().round..self.first_future_round();
         let unlisted = opened.filter(|round| !self.has_loads_for(round + 1));
         let posters = unlisted.flat_map(|round| self.posters(round));
-        let postings = posters.map(|((_, quota), count)| quota.postings.saturating_mul(count));
-        postings
-            .fold(0, u64::saturating_add)
-            .saturating_mul(QUOTAS_MAX)
+        let possible = self.program.form.state_keys_for(u64::MAX);
+        let of_each = |quota: Quota| quota.postings.saturating_mul(QUOTAS_MAX).min(possible);
+        let keys = posters.map(|((_, quota), count)| of_each(quota).saturating_mul(count));
+        keys.fold(0, u64::saturating_add)
     }
 
     /// Two auctions of a round with one key would both start from its state, and each leave

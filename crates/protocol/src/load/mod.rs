@@ -34,8 +34,8 @@ pub const PARAMETER_WORDS_MAX: usize = 4096;
 /// page, and any page fits an operator's share of a block.
 pub const TERMS_BYTES_MAX: usize = 16 << 10;
 pub const REFERENCE_BYTES_MAX: usize = 64;
-/// A party may hold so many loads that [rest](Load::rests) for each posting of its quota.
-pub const LOADS_A_POSTING: u64 = 16;
+/// A party may hold so many loads that [rest](Load::rests) for each posting that the capacity counts for it.
+pub const LOADS_A_POSTING: u64 = 4;
 /// A party may bring so many keys of persistent state into being, over all rounds, for each posting
 /// of its quota.
 pub const STATE_KEYS_A_POSTING: u64 = 16;

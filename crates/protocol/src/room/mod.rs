@@ -132,7 +132,7 @@ impl Room {
             return fits.then_some(()).ok_or(no_room_to_withdraw);
         }
 
-        if !sheet.outline.disowns_first_key() {
+        if used.shares_first_quota(sheet) {
             used.quota.fits(sheet, self.ceiling)?;
         }
         // A later key's rows take the second quota even before it disowns, or two quotas of them could count.
@@ -173,6 +173,8 @@ pub struct Used {
 #[derive(Debug, Default, Clone)]
 struct OfLaterKeys {
     second_quota: Tally,
+    /// Whether one of their sheets has disowned the round's own key.
+    have_disowned: bool,
     by_key: BTreeMap<KeyBytes, OfKey>,
 }
 
@@ -194,6 +196,7 @@ impl Used {
                 if places {
                     later.second_quota.add_placed(sheet);
                 }
+                later.have_disowned |= sheet.outline.disowns_first_key();
                 later.by_key.entry(**key).or_default()
             }
         };
@@ -203,9 +206,17 @@ impl Used {
             return;
         }
         self.withdrawals.add_withdrawals(sheet);
-        if places && !sheet.outline.disowns_first_key() {
+        if places && self.shares_first_quota(sheet) {
             self.quota.add_placed(sheet);
         }
+    }
+
+    /// Whether the sheet must fit beside those of the round's own key, which may be a thief's. A later key's need not
+    /// once it has disowned those, even if it was signed before.
+    pub fn shares_first_quota(&self, sheet: &Summary) -> bool {
+        let have_disowned = self.later.as_ref().is_some_and(|it| it.have_disowned);
+        let outlasts_it = sheet.later_key.is_some() && !sheet.outline.is_signed_again();
+        !(sheet.outline.disowns_first_key() || (have_disowned && outlasts_it))
     }
 
     /// How many of the shard's spare sheets its withdrawals are worth.

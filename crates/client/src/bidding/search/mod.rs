@@ -323,7 +323,7 @@ fn post(first_call: Option<CallId>) -> Call {
         window: WINDOW,
         epoch: 0,
         // A cancellation has nothing to encrypt.
-        pad_keys: Arc::new(pad_keys.try_into().unwrap()),
+        pad_keys: Arc::new(vec![golden::sample(); 4].try_into().unwrap()),
     };
     Call::Submit(Arc::new(Submission {
         kept_serials: None,

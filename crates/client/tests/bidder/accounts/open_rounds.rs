@@ -328,9 +328,8 @@ fn a_disowning_gives_the_other_devices_a_quota_too() {
     });
 }
 
-/// Finding 2404, open.
+/// Finding 2404.
 #[test]
-#[should_panic(expected = "it is still held to the thief's quota")]
 fn a_bid_that_waited_for_quota_is_saved_after_a_disowning() {
     test(|exchange| async move {
         let record = after_a_thief_has_bid(&exchange).await;

@@ -20,7 +20,7 @@ impl Deployment {
     /// How many loads that rest a party may always hold, by its quota of this round.
     pub fn own_loads_max(&self, party: Party, round: u64) -> u64 {
         let quota = self.admission(party).and_then(|it| it.quota(round));
-        LOADS_A_POSTING.saturating_mul(quota.map_or(0, |quota| quota.postings))
+        LOADS_A_POSTING.saturating_mul(quota.map_or(0, |it| self.counted_postings(it, round)))
     }
 
     /// The same, with all that it could borrow.

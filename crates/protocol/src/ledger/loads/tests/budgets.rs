@@ -408,7 +408,6 @@ fn a_snapshot_with_postings_that_no_log_leads_to_is_refused() {
 
 /// The key is only the poster, so five parties can bring five keys in all.
 #[test]
-#[should_panic(expected = "room is kept for keys that cannot exist")]
 fn a_poster_reserves_no_more_keys_than_it_can_bring() {
     let keys = ALL_POSTINGS * STATE_KEYS_A_POSTING;
     let mut ledger = postable_with(1, Some(&[0]), QUOTA, |it| it.capacity.auctions = keys);

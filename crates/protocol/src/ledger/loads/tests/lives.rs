@@ -389,10 +389,10 @@ fn borrowers_together_hold_no_more_loads_than_the_pool_pays_for() {
     let held = |number| deployment(&market.0).live_loads(party(number)).len() as u64;
     assert_eq!(
         [0, 3, 4].map(held),
-        [2, 2, 1].map(|it| it * LOADS_A_POSTING)
+        [4, 4, 3].map(|it| it * LOADS_A_POSTING)
     );
     let most = deployment(&market.0).cancellations_max(party(0), market.round());
-    assert_eq!(most, 2 * LOADS_A_POSTING);
+    assert_eq!(most, 4 * LOADS_A_POSTING);
 }
 
 #[test]
