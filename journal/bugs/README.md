@@ -435,7 +435,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1477](1477-cheaters-slow-the-log.md) | Cheaters can slow the log and the fetching of books (finding 1477, open) |
 | [1479](1479-an-idle-bidder-and-a-power-cut.md) | An idle bidder is slow to notice a power cut (finding 1479) |
 | [1480](1480-links-on-tcp.md) | Links that cannot use UDP are slow under loss (finding 1480, open) |
-| [1482](1482-sixteen-keys-for-each-posting.md) | Each posting reserves keys that cannot exist (finding 1482, open) |
+| [1482](1482-sixteen-keys-for-each-posting.md) | Each posting reserves keys that cannot exist (finding 1482) |
 | [1483](1483-what-cannot-be-proved.md) | Some awards and all postings have no proof (finding 1483, open) |
 | [1484](1484-a-loads-row-had-dead-buttons.md) | A load's row had buttons that were always refused |
 | [1485](1485-messages-misled-a-newcomer.md) | Messages misled a newcomer |

@@ -272,7 +272,12 @@ impl Intake {
                 && !sheet.summary().only_withdraws()
             {
                 let is_anew = !self.book.usage.shares_first_quota(sheet.summary());
-                loans.count(is_anew, sheet.summary(), &sheet.read().ok()?.header.bids, quota);
+                loans.count(
+                    is_anew,
+                    sheet.summary(),
+                    &sheet.read().ok()?.header.bids,
+                    quota,
+                );
             }
         }
         Some(loans)

@@ -1,7 +1,7 @@
 //! The shape of a program's inputs: all that it takes to check a sheet without knowing the program.
 
-use crate::{load::TERMS_BYTES_MAX, sheet::Bid};
 use crate::load::STATE_KEYS_A_POSTING;
+use crate::{load::TERMS_BYTES_MAX, sheet::Bid};
 use bulkhead_primitives::Party;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,9 @@ impl InputSchema {
         let words = self.state_key.iter().flatten();
         // A load names its own poster, so that word is the same in all of them.
         let chosen = words.filter(|it| Some(it.index) != of_poster);
-        let possible = chosen.fold(1, |keys: u64, it| keys.saturating_mul(it.max.saturating_add(1)));
+        let possible = chosen.fold(1, |keys: u64, it| {
+            keys.saturating_mul(it.max.saturating_add(1))
+        });
         postings.saturating_mul(STATE_KEYS_A_POSTING).min(possible)
     }
 

@@ -257,13 +257,16 @@ impl Model for Disowning {
                 let has_bid = |it: &Sheet| it.is_of_later_key && it.version.is_some();
                 !state.is_disowned() || state.sheets.iter().any(has_bid) || model.can_bid(state)
             }),
-            Property::always("a bid that waited is taken", |model: &Self, state: &State| {
-                let has_bid = |it: &&Sheet| it.is_of_later_key && it.version.is_some();
-                let mut bids = state.sheets.iter().filter(has_bid);
-                !state.is_disowned()
-                    || state.saved().any(|it| has_bid(&it))
-                    || bids.all(|it| model.has_room(state, it, false))
-            }),
+            Property::always(
+                "a bid that waited is taken",
+                |model: &Self, state: &State| {
+                    let has_bid = |it: &&Sheet| it.is_of_later_key && it.version.is_some();
+                    let mut bids = state.sheets.iter().filter(has_bid);
+                    !state.is_disowned()
+                        || state.saved().any(|it| has_bid(&it))
+                        || bids.all(|it| model.has_room(state, it, false))
+                },
+            ),
             Property::sometimes("a struck bid is saved again", |_, state: &State| {
                 let mut struck = state.sheets.iter().filter(|it| it.fate == Fate::Struck);
                 struck.any(|old| {

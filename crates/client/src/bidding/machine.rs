@@ -238,7 +238,8 @@ impl Bidding {
             sheets = merger.followed.len(),
             "the operators have no other room"
         );
-        self.merging.note_signed(merger, merged.id, calendar, context);
+        self.merging
+            .note_signed(merger, merged.id, calendar, context);
         let rivalry = merger.is_outranked.then_some(Rivalry::Shown);
         self.send_successor(merged, rivalry, &merger.followed, context);
     }

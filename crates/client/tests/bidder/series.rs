@@ -147,21 +147,21 @@ fn a_plan_keeps_those_that_it_has_seen_and_sends_none_twice() {
 
 /// The shipper takes all that the smallest capacity has.
 pub async fn leave_no_spare_sheet(exchange: &Exchange, quota: Quota) {
-        let capacity = Some(Capacity {
-            sheets: 2 * quota.all_sheets(),
-            ..Capacity::UNLIMITED
-        });
-        let limit = Change::Limit {
-            deployment: 0,
-            capacity,
-            roles: Vec::new(),
-            quotas: Vec::new(),
-        };
-        exchange.admin.change(limit).await.unwrap();
-        let shipper = exchange.client(SHIPPER).await;
-        for _ in 1..quota.sheets {
-            assert_saved(shipper.withdraw_all(0).await).await;
-        }
+    let capacity = Some(Capacity {
+        sheets: 2 * quota.all_sheets(),
+        ..Capacity::UNLIMITED
+    });
+    let limit = Change::Limit {
+        deployment: 0,
+        capacity,
+        roles: Vec::new(),
+        quotas: Vec::new(),
+    };
+    exchange.admin.change(limit).await.unwrap();
+    let shipper = exchange.client(SHIPPER).await;
+    for _ in 1..quota.sheets {
+        assert_saved(shipper.withdraw_all(0).await).await;
+    }
 }
 
 /// The carrier has bid for every load in its only sheet, and the shard has no spare sheet.

@@ -7,9 +7,19 @@ use crate::{
     set_reserves, test_with,
 };
 use bulkhead_client::{Client, Error, Fate, Order, Post, Ticket};
-use bulkhead_protocol::{bidder::Reply, limits::{LAST_RESORT_SHEETS, Quota}};
+use bulkhead_protocol::{
+    bidder::Reply,
+    limits::{LAST_RESORT_SHEETS, Quota},
+};
 use futures::future::join_all;
-use std::{ops::Range, sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}}, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 const MANY: u64 = 2 * LAST_RESORT_SHEETS;
 

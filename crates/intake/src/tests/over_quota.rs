@@ -2,10 +2,7 @@
 //! ones recover.
 
 use super::*;
-use crate::{
-    Summary,
-    quota::Usage,
-};
+use crate::{Summary, quota::Usage};
 use bulkhead_protocol::{
     fixtures::{QUOTA, bidder_key, header, motion},
     limits::Quota,
@@ -126,12 +123,20 @@ fn parties_that_send_each_operator_other_sheets_cost_another_party_none_of_its_q
 }
 
 /// Sends one sheet with so many bids in each of these auctions.
-fn refusal_of_bids(bench: &mut Bench, first_version: u64, bids_by_auction: &[(u32, u64)]) -> Option<Refusal> {
+fn refusal_of_bids(
+    bench: &mut Bench,
+    first_version: u64,
+    bids_by_auction: &[(u32, u64)],
+) -> Option<Refusal> {
     let mut header = header(SHARD, party(0), 0);
     let bid = header.bids.remove(0);
     for &(auction, bids) in bids_by_auction {
         let versions = first_version..first_version + bids;
-        header.bids.extend(versions.map(|version| Bid { auction, version, ..bid }));
+        header.bids.extend(versions.map(|version| Bid {
+            auction,
+            version,
+            ..bid
+        }));
     }
     let sealed = b"bits".repeat(header.bids.len()).into();
     let genesis = bench.ledger.roster().genesis();
@@ -155,7 +160,10 @@ fn a_party_has_its_quota_of_bids_in_each_clearing_shard_and_no_more_in_any() {
     let over = Some(Refusal::OverBidQuota(QUOTA.bids));
     // Shard 0 clears auctions 0 and 2, and shard 1 auctions 1 and 3.
     assert_eq!(refusal_of_bids(bench, 0, &[(1, 1), (3, QUOTA.bids)]), over);
-    assert_eq!(refusal_of_bids(bench, 100, &[(0, QUOTA.bids - 1), (1, QUOTA.bids)]), None);
+    assert_eq!(
+        refusal_of_bids(bench, 100, &[(0, QUOTA.bids - 1), (1, QUOTA.bids)]),
+        None
+    );
     assert_eq!(refusal_of_bids(bench, 200, &[(2, 1), (3, 1)]), over);
     assert_eq!(refusal_of_bids(bench, 300, &[(2, 1)]), None);
 }
@@ -210,9 +218,7 @@ fn postings_count_against_a_quota_of_their_own() {
     let mut usage = Usage::default();
     let mut summary = Summary::of(&bench.sheet(0, 0), 1);
     summary.postings = QUOTA.postings as u32;
-    let check = |usage: &Usage, summary: &Summary| {
-        usage.check_receipt(summary, &bench.ledger)
-    };
+    let check = |usage: &Usage, summary: &Summary| usage.check_receipt(summary, &bench.ledger);
     assert_eq!(check(&usage, &summary), Ok(()));
     usage.add(&summary);
     summary.postings = 1;

@@ -274,8 +274,15 @@ fn however_its_keys_disown_one_quota_of_a_partys_bids_counts() {
         ..Series::default()
     };
     usage.add(&summary(&bench, 0, Some(1), true, disowning));
-    let signed_before = [bid(Some(1), false, 1), bid(Some(1), false, 0), bid(Some(1), true, 0)];
-    assert_eq!(signed_before.map(|it| fill(&mut usage, &it, &bench)), [0, quota, 0]);
+    let signed_before = [
+        bid(Some(1), false, 1),
+        bid(Some(1), false, 0),
+        bid(Some(1), true, 0),
+    ];
+    assert_eq!(
+        signed_before.map(|it| fill(&mut usage, &it, &bench)),
+        [0, quota, 0]
+    );
     let without_one = [bid(Some(1), false, 0), bid(Some(1), true, 0)];
     assert_eq!(
         taken(&without_one),

@@ -121,7 +121,12 @@ fn a_book_has_room_for_all_that_its_operators_take_in_any_order() {
         cancellations: 70,
         ..withdrawals(&[3])
     };
-    for sheet in [posting, cancelling, last_resort(0, &[70]), last_resort(1, &[])] {
+    for sheet in [
+        posting,
+        cancelling,
+        last_resort(0, &[70]),
+        last_resort(1, &[]),
+    ] {
         let count = fill(room(), &mut used, &sheet);
         taken.extend(std::iter::repeat_n(sheet, 7 * count as usize));
     }

@@ -74,7 +74,11 @@ impl Request<'_> {
 
 impl Merger {
     /// All that fits one sheet of `rows_max` rows. Rows and tombstones cannot share one.
-    pub(super) fn of(requests: &[Request], rows_max: usize, has_merged_a_floor: bool) -> Option<Self> {
+    pub(super) fn of(
+        requests: &[Request],
+        rows_max: usize,
+        has_merged_a_floor: bool,
+    ) -> Option<Self> {
         let first = requests.first()?.sheet;
         let empty = |urgency| Self {
             window: first.window(),
@@ -119,7 +123,8 @@ impl Merger {
             if subject == Subject::Floor || self.subjects.contains(&subject) {
                 continue;
             }
-            if self.subjects.len() >= rows_max || weight >= ROWS_MAX || (!is_live && free_rows == 0) {
+            if self.subjects.len() >= rows_max || weight >= ROWS_MAX || (!is_live && free_rows == 0)
+            {
                 self.is_full = is_live;
                 break;
             }
@@ -135,7 +140,8 @@ impl Merger {
             if request.has_floor() {
                 self.series.floor = self.series.floor.max(request.series().floor);
             }
-            let is_taken = |(_, it): &(_, Subject)| *it == Subject::Floor || self.subjects.contains(it);
+            let is_taken =
+                |(_, it): &(_, Subject)| *it == Subject::Floor || self.subjects.contains(it);
             if !request.is_undecided && request.rows.iter().all(is_taken) {
                 self.followed.push(request.sheet.id);
                 self.is_outranked |= request.is_outranked;

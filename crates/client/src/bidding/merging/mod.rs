@@ -168,7 +168,13 @@ impl Merging {
         Some(Step::Call(Call::TakeBack(window, known)))
     }
 
-    pub fn note_signed(&mut self, merger: &Merger, merged: SheetId, calendar: &Calendar, context: &Context) {
+    pub fn note_signed(
+        &mut self,
+        merger: &Merger,
+        merged: SheetId,
+        calendar: &Calendar,
+        context: &Context,
+    ) {
         let backlog = self.windows.entry(merger.window).or_default();
         backlog.last = Some(Merged {
             id: merged,
@@ -247,7 +253,11 @@ impl Backlog {
         let resorts = signed.last_resorts.iter().map(|it| &it.sheet.header);
         let resorts = Vec::from_iter(resorts.filter(|it| me.has_signed(it)));
         let has_merged_a_floor = resorts.iter().any(|it| it.series().floor > 0);
-        let merger = Merger::of(&requests, self.rows_max.unwrap_or(ROWS_MAX), has_merged_a_floor);
+        let merger = Merger::of(
+            &requests,
+            self.rows_max.unwrap_or(ROWS_MAX),
+            has_merged_a_floor,
+        );
         for (sheet, _) in &done[first_done..] {
             self.waiting.remove(&sheet.id);
         }

@@ -63,11 +63,17 @@ impl<'a> Judge<'a> {
     }
 
     /// For a row of this sheet, or for its floor.
-    pub fn remainder(&mut self, sheet: &SheetWithValues, subject: Subject, version: u64) -> Remainder {
+    pub fn remainder(
+        &mut self,
+        sheet: &SheetWithValues,
+        subject: Subject,
+        version: u64,
+    ) -> Remainder {
         let highest = self.highest(subject);
         let prospect = self.fates.prospect(&sheet.id);
         // A merged row gets a new version, which must not undo what the party has said since. A floor stays as it is.
-        let is_later = |it: &Mention| it.version > version || (it.withdraws && it.version == version);
+        let is_later =
+            |it: &Mention| it.version > version || (it.withdraws && it.version == version);
         if let Some(later) = highest.counting.filter(is_later) {
             return match prospect {
                 _ if later.withdraws || self.fates.is_ours(&later.sheet) => {
@@ -114,7 +120,8 @@ impl<'a> Judge<'a> {
             return true;
         };
         let input = self.form.inputs.get(usize::from(input));
-        self.form.may_post(self.party) && input.is_some_and(|it| it.may_come_from_poster(self.party))
+        self.form.may_post(self.party)
+            && input.is_some_and(|it| it.may_come_from_poster(self.party))
     }
 
     fn highest(&mut self, subject: Subject) -> Highest {

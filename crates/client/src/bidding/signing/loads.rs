@@ -60,7 +60,10 @@ pub(in crate::bidding) fn sign(
     // A cancellation must not be refused with a posting for which the quota has no room.
     let rows = new_rows(signer, keys, posts)?.into_iter();
     let (cancellations, postings) = rows.partition(|it| it.row.offer.is_none());
-    for rows in [cancellations, postings].into_iter().flat_map(cut_into_sheets) {
+    for rows in [cancellations, postings]
+        .into_iter()
+        .flat_map(cut_into_sheets)
+    {
         let mut header = signer.header(keys.window, keys.epoch);
         header.loads = rows.iter().map(|row| row.row.clone()).collect();
         let values = rows.iter().flat_map(|row| row.terms).map(Some);
