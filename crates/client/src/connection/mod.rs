@@ -271,7 +271,9 @@ impl Connection {
                     if partial_bytes > earlier_bytes {
                         silences = 0;
                     }
-                    if silences == SILENCES_MAX {
+                    // A link that was idle is a silence ahead, and a call would only add to the overload.
+                    let is_overloaded = link.sender.is_acknowledged() && self.rpc.is_overloaded();
+                    if silences >= SILENCES_MAX + u32::from(is_overloaded) {
                         *self.home.remembered.lock() = None;
                         return None;
                     }
