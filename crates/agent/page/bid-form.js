@@ -5,7 +5,8 @@
 
 import { stringify } from "./api.js";
 import { Fields, fieldsOf, inWords, isPrice } from "./fields.js";
-import { make, withCode } from "./parts.js";
+import { doubtOfFit } from "./mismatches.js";
+import { fill, make, withCode } from "./parts.js";
 import { checkPrices, giveNotice } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
 
@@ -27,6 +28,7 @@ export class BidForm {
   #fields;
   /** @type {HTMLInputElement} */
   #slot;
+  #misfit = make("p.wait.misfit", { role: "status", hidden: true });
   #outcome = outcomeBox();
   /**
    * The party's, for this input and auction. Null until they are first given.
@@ -62,11 +64,12 @@ export class BidForm {
     /** @type {HTMLElement} */
     this.element = make(
       "form.stack.writes",
-      { onsubmit },
+      { onsubmit, oninput: () => this.#checkFit() },
       make("div.row", make("h3.grow", inWords(input.name)), this.#copyButton()),
       input.description && make("p.faint", input.description),
       make("div.fields", this.#fields.labels, input.slots > 1 && slot),
       exposure(input),
+      this.#misfit,
       make("button.primary", input.readers ? "Sign and send" : "Seal and send"),
       this.#outcome,
     );
@@ -81,6 +84,7 @@ export class BidForm {
     if (this.#held === null) this.#slot.valueAsNumber = held.find((bid) => !bid.withdrawn)?.slot ?? 0;
     this.#held = held;
     this.#showSlot();
+    this.#checkFit();
   }
 
   /** @param {Bid} bid */
@@ -88,6 +92,7 @@ export class BidForm {
     this.#slot.valueAsNumber = bid.slot;
     this.#fields.value = bid.value;
     this.#shown = bid;
+    this.#checkFit();
     this.#fields.focus();
   }
 
@@ -103,6 +108,12 @@ export class BidForm {
     this.#fields.fillUntouched(bid?.value);
   }
 
+  #checkFit() {
+    const { program, input, auction } = this.#options;
+    const doubt = doubtOfFit(program, input, { value: this.#fields.value, parameters: auction.parameters });
+    if (doubt !== this.#misfit.textContent) fill(this.#misfit, doubt).hidden = !doubt;
+  }
+
   /** What goes with a price, such as a trailer, is often the same from one bid to the next. */
   #copyButton() {
     const { input, lastSent } = this.#options;
@@ -110,6 +121,7 @@ export class BidForm {
     if (!lastSent.has(input.name) || !input.schema.properties || rest.length === 0) return null;
     const onclick = () => {
       for (const [name] of rest) this.#fields.enter(name, lastSent.get(input.name)[name]);
+      this.#checkFit();
       this.#fields.focus();
     };
     return make("button.link", { type: "button", title: "All but a price", onclick }, "Copy from my last bid");

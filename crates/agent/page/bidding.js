@@ -4,7 +4,8 @@ import { call } from "./api.js";
 import { BidForm, exposure } from "./bid-form.js";
 import { announceSetbacks } from "./failures.js";
 import { fieldsOf, inWords } from "./fields.js";
-import { covers } from "./limits.js";
+import { covers, describeScope } from "./limits.js";
+import { doubtsOfFit } from "./mismatches.js";
 import { doubtsOfRows } from "./outliers.js";
 import {
   BRIEF_FIELDS_MAX,
@@ -60,10 +61,7 @@ export class Bidding {
   #hasCheckFailed = false;
   #isConnected = true;
   #earlierBids = [];
-  // By this machine's clock, when this tab first saw the open round.
   #chosen = null;
-  // The auction to choose once it is listed.
-  #awaited = null;
   // The chosen auction's forms, by input.
   #forms = new Map();
   #heading = make("div");
@@ -94,7 +92,7 @@ export class Bidding {
     });
     const mine = program.inputs.filter((input) => input.mine && !input.of_group && !isAnswer(program, input));
     this.#uploads = new Map(mine.map((input) => [input, this.#upload(input)]));
-    fill(this.#listing.tools, this.#search.element);
+    fill(this.#listing.tools, this.#search.element, this.#search.following.doubt);
     this.#panel.onkeydown = ({ key }) => {
       if (key === "Escape") this.#backToRow();
     };
@@ -132,13 +130,6 @@ export class Bidding {
       const [results] = bids.length > 0 ? await get("results") : [];
       this.#earlierBids = this.#earlierBids.concat(this.#pricedBids(bids, results?.auctions ?? []));
     }
-  }
-
-  // Opens the forms of one of the open round's auctions, once it is listed.
-  turnTo({ round, auction }) {
-    const listed = round === this.#window.round && this.auctions.find((it) => it.auction === auction);
-    this.#awaited = listed ? null : { round, auction };
-    if (listed) this.#choose(listed);
   }
 
   // At once, even while `follow` waits for the agent: the clock must not show one round above another's auctions.
@@ -197,7 +188,7 @@ export class Bidding {
     if (isWell && time) return make("p.faint", { id: "checked" }, `Checked with the operators at ${time}`);
     // This lasts a moment in each round. If it took more room, the rows would then jump under the pointer.
     if (isWell) return make("p.wait", { id: "checked" }, "Not checked with the operators yet.");
-    const doubt = "Another folder of yours may have bid, and there may be more auctions.";
+    const doubt = "Another device of yours may have bid, and there may be more auctions.";
     return make("p.wait", { id: "checked" }, `Not checked with the operators ${time ? `since ${time}` : "yet"}. ${doubt}`);
   }
 
@@ -221,7 +212,6 @@ export class Bidding {
     this.#search.limits.offer(auctions);
     this.#openGroups();
     this.#draw();
-    if (this.#awaited) this.turnTo(this.#awaited);
     if (!(await learnListedNames(round)) || this.#auctions !== auctions) return;
     this.#search.limits.offer(auctions);
     this.#draw();
@@ -317,6 +307,7 @@ export class Bidding {
   }
 
   #draw() {
+    this.#search.following.compare(this.#auctions);
     const open = this.#openToUs();
     const limits = this.#search.limits.value;
     const auctions = open.filter((it) => covers(this.#program, { limits }, it.parameters));
@@ -337,13 +328,13 @@ export class Bidding {
     const inputs = this.#inputs.filter((input) => !input.of_group);
     const fields = inputs.length === 1 ? fieldsOf(inputs[0]).map(([name]) => name) : [];
     const shown = fields.length > BRIEF_FIELDS_MAX ? fields[0] : fields.join(" · ");
-    const none = open.length > 0 ? "No auction matches." : "No auction is open to you yet.";
+    const none = open.length > 0 ? `No auction matches your filters: ${describeScope(this.#program, { limits })}.` : "No auction is open to you yet.";
     this.#listing.show({
       headings: ["Auction", ...headings, ["Your bid ", make("small", shown)]],
       keys: [({ auction }) => auction, ...keys],
       items: auctions,
       row: (auction) => this.#row(auction),
-      words: ({ auction, parameters }) => [auction, ...Object.values(parameters)],
+      words: ({ auction, parameters, reference }) => [auction, reference ?? "", ...Object.values(parameters)],
       isChosen: ({ auction }) => !!this.#bidsIn(auction),
       none: this.#auctions ? none : "Asking the operators…",
     });
@@ -385,12 +376,15 @@ export class Bidding {
     this.#forms = new Map(this.#inputsOf(auction).map((input) => [input.name, this.#form(auction, input)]));
     const fact = ([name, value]) => make("div", make("dt", inWords(name)), make("dd", show(value)));
     const parameters = make("dl.facts", Object.entries(this.#parametersOf(auction)).map(fact));
+    if (auction.load != null) parameters.append(fact(["load no.", String(auction.load)]));
+    const hasTerms = auction.reference != null && this.#inputsOf(auction).some((it) => it.with_posting);
+    const own = hasTerms && make("p.faint", "“My loads” shows what you have sealed with it. What you send here replaces that.");
     const forms = [...this.#forms.values()].map((form) => form.element);
     fill(this.#held);
     const back = make("button.link.back", { onclick: () => this.#backToRow() }, "Back to the list");
     const reference = auction.reference != null && make("span.faint", `, your reference ${auction.reference}`);
     const title = make("div.row", make("h2.grow", `Auction ${auction.auction}`, reference), back);
-    fill(this.#panel, make("div", title, parameters), this.#held, forms);
+    fill(this.#panel, make("div", title, parameters), own, this.#held, forms);
     this.#draw();
     [...this.#forms.values()][0]?.focus();
     this.#panel.scrollIntoView({ block: "nearest" });
@@ -439,7 +433,6 @@ export class Bidding {
       noun: "bid",
       pathOf: (round) => `rounds/${round}/bids/${input.name}`,
       review: (rows) => this.#review(input, rows),
-      doubts: () => ({ revive: true }),
       mayGo: giveNotice,
     });
   }
@@ -465,6 +458,7 @@ export class Bidding {
         replaced > 0 && `It replaces ${count(replaced, "bid")} that you have made.`,
         withdrawn > 0 && `It withdraws ${count(withdrawn, "bid")}.`,
         ...doubtsOfRows(this.#program, input, bids.filter((it) => it.parameters), this.otherBids(input)),
+        ...doubtsOfFit(this.#program, input, bids.filter((it) => it.parameters)),
       ],
     };
   }

@@ -3,7 +3,7 @@
 /** @import { Bid, OfferedAuction, Program, Schema, Status } from "./types.js" */
 
 import { call } from "./api.js";
-import { Listing, cellsOf, columnsOf, count, fill, make, receipts, refill, showBid, withSchemas } from "./parts.js";
+import { Listing, cellsOf, columnsOf, count, fill, make, receipts, refill, showBid, timeLeft, withSchemas } from "./parts.js";
 import { learnNames, showProfile } from "./profiles.js";
 import { ask } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
@@ -21,7 +21,7 @@ const OTHERS = { yes: "Stand by", no: "Pass", said: ["Passed", "Standing by"], s
 function describeAnswer({ answer }, words) {
   if (!answer || (answer.withdrawn && answer.status === "saved")) return words.silent;
   if (answer.status !== "saved") return answer.status === "pending" ? "Your answer is not saved yet" : "Answer again";
-  return answer.value == null ? "Answered on another device" : words.said[Number(answer.value)];
+  return answer.value == null ? "Answered on another device, which alone shows how. To be sure, answer here" : words.said[Number(answer.value)];
 }
 
 export class Confirming {
@@ -29,6 +29,9 @@ export class Confirming {
   #needed;
   #notice;
   #noticeWords = make("strong");
+  /** The page's own clock scrolls out of sight, and the notice does not. */
+  #clock = make("span", { role: "timer" });
+  #open = make("button.link");
   /**
    * The round that takes answers now.
    * @type {number | null}
@@ -54,7 +57,8 @@ export class Confirming {
     this.#program = program;
     this.#needed = needed;
     this.#notice = notice;
-    fill(notice, this.#noticeWords, " ", make("button.link", { onclick: onOpen }, "Confirm or drop"));
+    this.#open.onclick = onOpen;
+    fill(notice, this.#noticeWords, " ", this.#clock, " ", this.#open);
     fill(this.#listing.tools, this.#forAll);
     fill(element, make("div.card", this.#listing.element, this.#outcome));
     this.#draw();
@@ -63,6 +67,8 @@ export class Confirming {
   /** @param {Status} status */
   keepUp({ window }) {
     const round = window && window.stage === this.#program.confirming_stage ? window.round : null;
+    const left = window?.closes_in_ms;
+    fill(this.#clock, left != null && `${timeLeft(Math.ceil(left / 1000))} left.`);
     if (round === this.#round) return;
     this.#round = round;
     this.#offers = null;
@@ -92,13 +98,14 @@ export class Confirming {
   }
 
   /**
-   * @param {OfferedAuction[]} ours
+   * @param {OfferedAuction[]} offers All are offered to this party, or all to others.
    * @param {OfferedAuction[]} due Those of them that have no answer.
    */
-  #warning(ours, due) {
-    const dropped = `${count(due.length, "auction")} offered to you will be dropped at the close`;
-    if (due.length > 0) return `${dropped}, unless you confirm.`;
-    const unsaved = ours.filter((it) => it.answer?.status !== "saved").length;
+  #warning(offers, due) {
+    const auctions = count(due.length, "auction");
+    if (due.some((it) => this.#isOurs(it))) return `${auctions} offered to you will be dropped at the close, unless you confirm.`;
+    if (due.length > 0) return `${auctions} offered to others may still go to you, if you stand by before the close.`;
+    const unsaved = offers.filter((it) => it.answer?.status !== "saved").length;
     return unsaved > 0 ? `Not saved yet: ${count(unsaved, "answer")}.` : "You have answered every offer.";
   }
 
@@ -107,15 +114,16 @@ export class Confirming {
     const open = offers.filter((it) => !it.answer || it.answer.withdrawn || it.answer.status === "refused");
     const due = open.filter((it) => this.#isOurs(it));
     const ours = offers.filter((it) => this.#isOurs(it));
+    const others = open.filter((it) => !this.#isOurs(it));
     // It stays after the last answer, or the rows would jump under the pointer.
-    fill(this.#noticeWords, this.#warning(ours, due));
-    this.#notice.hidden = ours.length === 0;
+    fill(this.#noticeWords, ours.length > 0 ? this.#warning(ours, due) : this.#warning(offers, others));
+    fill(this.#open, ours.length > 0 ? "Confirm or drop" : "Stand by or pass");
+    this.#notice.hidden = offers.length === 0;
     fill(
       this.#heading,
       make("h2", this.#offers ? `${count(ours.length, "auction")} offered to you` : "Offered to you"),
       make("p.faint", "No answer is a drop. Stand by on the others, and you may get one that is dropped."),
     );
-    const others = open.filter((it) => !this.#isOurs(it));
     refill(this.#forAll, offers.length > 0 ? [this.#all(OURS, due), this.#all(OTHERS, others)] : []);
     const { headings, keys } = columnsOf(this.#program.parameters);
     const waiting = this.#round === null ? "Offers come a moment after the bidding closes." : "Waiting for the offers…";

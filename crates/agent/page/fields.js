@@ -61,6 +61,12 @@ export function read(text, schema) {
 export const write = (value) => (value == null ? "" : typeof value === "string" ? value : stringify(value));
 
 /**
+ * As a `datetime-local` box holds it.
+ * @param {Date} date
+ */
+export const localTime = (date) => new Date(date.getTime() - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
+
+/**
  * An amount as it was typed or listed, for comparing only: it may lose digits.
  * @param {Value} value
  */

@@ -4,7 +4,7 @@
 
 import { call, stringify } from "./api.js";
 import { inWords } from "./fields.js";
-import { brief, cellsOf, columnsOf, count, fill, make, nameOf, refill, sentence, show, withUnits } from "./parts.js";
+import { breakable, brief, cellsOf, columnsOf, count, fill, make, nameOf, refill, sentence, show, withUnits } from "./parts.js";
 import { ask } from "./questions.js";
 import { outcomeBox, saveFile, send } from "./sending.js";
 
@@ -14,14 +14,14 @@ const STATES = {
   waiting: ["good", "Saved, and waiting for its round"],
   open: ["good", "Open"],
   awarded: ["good", "Awarded"],
-  expired: ["faint", "Expired"],
+  expired: ["faint", "Expired unsold"],
   cancelled: ["faint", "Cancelled"],
   refused: ["bad", "Refused"],
   ran: ["faint", "It has run"],
   unknown: ["bad", "It may be awarded: look among your awards"],
   draft: ["bad", "A draft, until you resume it"],
 };
-const WHY_DRAFTS = "An earlier release left them in this folder.";
+const WHY_DRAFTS = "An earlier release left them on this device.";
 
 /** @param {api.Load} load */
 export const isLive = ({ state }) => state === "waiting" || state === "open";
@@ -32,28 +32,43 @@ export const pathOfLoad = (reference) => `loads/${encodeURIComponent(reference)}
 /**
  * Whether a change, which counts from the next round on, would still reach one of its auctions.
  * @param {api.Load} load
- * @param {number} openRound
+ * @param {api.Window | null} window The open one.
  */
-export const canChange = (load, openRound) =>
-  isLive(load) && !load.cancel_requested && (load.span.last_round ?? Infinity) > openRound;
+export const canChange = (load, window) =>
+  isLive(load) && !load.cancel_requested && (load.span.last_round ?? Infinity) > (window?.round ?? Infinity);
+
+/**
+ * Whether it has an auction that takes bids now.
+ * @param {api.Load} load
+ * @param {api.Window | null} window The open one.
+ */
+export const takesBids = (load, window) => isLive(load) && window?.stage === 0 && load.run?.round === window.round;
+
+/**
+ * `terms`, or whatever else the rule has a poster seal with its load.
+ * @param {api.Input[]} inputs
+ */
+export const namesOf = (inputs) => inputs.map((it) => inWords(it.name)).join(" and ");
 
 /**
  * What a row's buttons lead to.
  * @typedef {object} Actions
  * @property {(load: api.Load) => void} change
+ * @property {(load: api.Load) => void} amend
  * @property {(load: api.Load) => void} postAgain
  * @property {(load: api.Load) => void} cancelling
- * @property {(run: api.Run) => void} showAuction
  */
 
 export class Loads {
   #program;
+  /** Those that are saved with a load. */
+  #inputs;
   #actions;
   /** @type {api.Status | undefined} */
   #status;
   #heading = make("h2.grow");
   #drafts = make("p.bad", { hidden: true });
-  #doubt = make("p.wait", { hidden: true }, "Not checked with the operators. Another folder of yours may have posted.");
+  #doubt = make("p.wait", { hidden: true }, "Not checked with the operators. Another device of yours may have posted.");
   #search = make("input", { type: "search", placeholder: "Search", ariaLabel: "Search loads" });
   #state = make(
     "select",
@@ -84,12 +99,14 @@ export class Loads {
    */
   constructor(program, actions) {
     this.#program = program;
+    this.#inputs = program.inputs.filter((input) => input.with_posting);
     this.#actions = actions;
     this.#search.oninput = this.#state.onchange = () => (this.#pages = []);
     const onclick = () => saveFile(`loads.csv?${this.#query()}`, `loads-${program.party}.csv`);
     const exporting = make("button", { onclick }, "Export loads");
     const tools = make("div.row", this.#heading, make("label", this.#state), this.#search, exporting);
-    const headings = ["Ref.", ...columnsOf(program.posted_parameters).headings, "Until", "Status"];
+    const terms = this.#inputs.map((input) => inWords(input.name));
+    const headings = ["Ref.", ...columnsOf(program.posted_parameters).headings, ...terms, "Until", "Status"];
     this.#headings = headings.map((it) => make("th", it));
     const table = make("div.scroll", make("table", make("thead", make("tr", this.#headings)), this.#rows));
     const advice = "The exchange runs a saved load until it is awarded, cancelled or expired. You may go offline.";
@@ -154,13 +171,19 @@ export class Loads {
 
   /** @param {api.Load} load */
   #row(load) {
-    const { reference, deployment, parameters, span } = load;
-    const until = span.expires ? new Date(span.expires).toLocaleString() : `round\u00a0${span.last_round}`;
+    const { reference, id, deployment, parameters, span } = load;
+    const expiry = span.expires && new Date(span.expires).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+    const until = [expiry && make("div", expiry), span.last_round !== null && make("div", `round\u00a0${span.last_round}`)];
     // An earlier version of the rule may have had other parameters.
     const isCurrent = deployment === this.#program.deployment;
-    const name = [make("b", reference), !isCurrent && make("div.faint", `${deployment}: ${show(parameters)}`)];
-    const contents = [name, ...cellsOf(isCurrent ? parameters : null, this.#program.posted_parameters), until];
-    const cells = contents.map((it) => make("td", it));
+    const name = [
+      make("b", breakable(reference)),
+      id !== null && make("div.faint", { title: "The number by which carriers know it" }, `no.\u00a0${id}`),
+      !isCurrent && make("div.faint", `${deployment}: ${show(parameters)}`),
+    ];
+    const details = cellsOf(isCurrent ? parameters : null, this.#program.posted_parameters);
+    const terms = this.#inputs.map((input) => isCurrent && termsOf(load, input));
+    const cells = [name, ...details, ...terms, until].map((it) => make("td", it));
     const buttons = make("div.row", this.#buttons(load, isCurrent));
     cells.push(make("td.fate", this.#fate(load), isCurrent && this.#lastRun(load), buttons));
     cells.forEach((cell, column) => (cell.dataset.label = this.#headings[column].textContent));
@@ -169,23 +192,23 @@ export class Loads {
 
   /** @param {api.Load} load */
   #fate(load) {
-    const { state, run, reason, pending, cancel_requested: isCancelled } = load;
-    if (isCancelled && isLive(load))
-      return make("div.wait", `To be cancelled, unless it is awarded first${pending ? ". That is not saved yet" : ""}`);
+    const { state, run, reason, pending, cancel_requested: isCancelled, change_requested: isChanged } = load;
+    if (isCancelled && isLive(load)) {
+      const when = state === "open" ? ", unless it is awarded first" : " when the next round opens";
+      return make("div.wait", `To be cancelled${when}${pending ? ". That is not saved yet" : ""}`);
+    }
     if (pending) return make("div.wait", "Not saved yet");
     if (state === "open" && run) {
-      const isAhead = run.round > (this.#status?.window?.round ?? Infinity);
-      if (isAhead) return make("div.wait", `Listed as auction ${run.auction}, after this window`);
-      return this.#takesBids(run) ? make("div.good", `Open as auction ${run.auction}`) : make("div.wait", "Bidding has closed");
+      const change = isChanged && make("div.wait", "That auction has it as it was. Your change counts from the next round on.");
+      if (takesBids(load, this.#window)) return [make("div.good", `Open as auction ${run.auction}`), change];
+      return [make("div.wait", "Bidding has closed"), change];
     }
     const [tone, words] = STATES[state];
     return [make(`div.${tone}`, words), reason && make("div.faint", sentence(reason))];
   }
 
-  /** @param {api.Run} run */
-  #takesBids({ round }) {
-    const window = this.#status?.window;
-    return window?.round === round && window.stage === 0;
+  get #window() {
+    return this.#status?.window ?? null;
   }
 
   /** @param {api.Load} load */
@@ -217,27 +240,43 @@ export class Loads {
     const cancel = button("Cancel", () => this.#cancel(load));
     if (load.state === "draft") return [button("Resume", () => this.#resume([load])), cancel];
     const mayPost = isCurrent && load.parameters !== null && this.#status?.posting_round != null;
-    if (!isLive(load) || load.cancel_requested) return mayPost && button("Post again", () => this.#actions.postAgain(load));
-    const { run } = load;
-    const inputs = this.#program.inputs.filter((it) => it.with_posting).map((it) => inWords(it.name));
-    const mayAmend = run !== null && this.#takesBids(run) && inputs.length > 0;
-    const mayChange = mayPost && canChange(load, this.#status?.window?.round ?? Infinity);
+    const mayAmend = takesBids(load, this.#window) && this.#inputs.length > 0;
+    const sealed = this.#inputs.filter(({ name }) => name in load.inputs);
+    const withdraw = mayAmend && sealed.length > 0 && button(`Withdraw ${namesOf(sealed)}`, () => this.#withdraw(load, sealed));
+    if (!isLive(load) || load.cancel_requested) return [withdraw, mayPost && button("Post again", () => this.#actions.postAgain(load))];
     return [
-      mayAmend && button(`Amend ${inputs.join(" and ")}`, () => this.#actions.showAuction(run)),
-      mayChange && button("Change", () => this.#actions.change(load)),
+      mayAmend && button(`Amend ${namesOf(this.#inputs)}`, () => this.#actions.amend(load)),
+      withdraw,
+      mayPost && canChange(load, this.#window) && button("Change", () => this.#actions.change(load)),
       cancel,
     ];
   }
 
   /** @param {api.Load} load */
   async #cancel(load) {
-    const { reference, parameters } = load;
-    const advice = "It may still be awarded until it shows as cancelled, which is when the next round opens.";
+    const { reference, parameters, state } = load;
+    const risk = state === "open" ? "Its open auction may still award it. " : "";
+    const advice = `${risk}It is free once it shows as cancelled, which is when the next round opens.`;
     const paragraphs = [brief(parameters, this.#program.posted_parameters), advice];
     if (!(await ask(`Cancel load ${reference}?`, paragraphs, "Cancel the load"))) return;
     this.#actions.cancelling(load);
     const what = `The cancellation of your load ${reference}`;
     await send({ what, outcome: this.#outcome, method: "DELETE", path: pathOfLoad(reference) });
+  }
+
+  /**
+   * Unlike a cancellation, this counts in the open auction.
+   * @param {api.Load} load
+   * @param {api.Input[]} inputs
+   */
+  async #withdraw({ reference, run }, inputs) {
+    const which = `the ${namesOf(inputs)} of load ${reference}`;
+    const paragraphs = [...inputs.map((it) => it.description), "That counts at once, and in its later auctions too."];
+    if (!run || !(await ask(`Withdraw ${which}?`, paragraphs, "Withdraw"))) return;
+    for (const { name } of inputs) {
+      const path = `rounds/${run.round}/bids/${name}/${run.auction}/0`;
+      send({ what: `The withdrawal of ${which}`, outcome: this.#outcome, method: "DELETE", path });
+    }
   }
 
   /** @param {number} limit */
@@ -250,9 +289,20 @@ export class Loads {
   /** @param {api.Load[]} loads */
   async #resume(loads) {
     const which = loads.length === 1 ? `load ${loads[0].reference}` : count(loads.length, "load");
-    const advice = "If you have restored this folder, or use another device, resume only what still needs a truck.";
+    const advice = "If you have restored a backup, or use another device, resume only what still needs a truck.";
     if (!(await ask(`Resume ${which}?`, [WHY_DRAFTS, advice], "Resume"))) return;
     const body = stringify(loads.map((it) => it.reference));
     await send({ what: `Resuming ${which}`, outcome: this.#outcome, method: "POST", path: "loads/resume", body });
   }
+}
+
+/**
+ * @param {api.Load} load
+ * @param {api.Input} input
+ */
+function termsOf(load, { name, schema }) {
+  if (!(name in load.inputs)) return isLive(load) && make("span.wait", "none");
+  if (load.inputs[name] === null) return make("span.faint", "sealed on another device");
+  const value = withUnits(load.inputs[name], schema);
+  return Object.values(typeof value === "object" ? value : [value]).map((it) => make("div", show(it)));
 }

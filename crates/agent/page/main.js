@@ -5,8 +5,9 @@ import { Awards } from "./awards.js";
 import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
 import { Confirming } from "./confirming.js";
+import { News } from "./news.js";
 import { OwnAccount } from "./own-account.js";
-import { fill, isAnswer, make, names, pips, roundName } from "./parts.js";
+import { fill, isAnswer, make, names, pips, roundName, timeLeft } from "./parts.js";
 import { Posting } from "./posting.js";
 import { loadPreferences, recall, remember } from "./preferences.js";
 import { Results } from "./results.js";
@@ -51,6 +52,7 @@ async function start(needed, colleague) {
   views = [
     ...tradingViews(needed),
     new Unsaved(byId("unsaved"), program),
+    new News(byId("since")),
     new Results(byId("results"), program, needed, onNews),
     new Awards(byId("awards"), program),
     new OwnAccount(byId("account"), tabOf("account")),
@@ -81,11 +83,7 @@ function tradingViews(needed) {
   const mayStand = standingInputs(program).length > 0;
   const board = new Bidding(byId("bidding"), program, needed, mayStand && beginStanding);
   standing = mayStand && new Standing(byId("standing"), program, board);
-  const showAuction = (auction) => {
-    showView("bidding");
-    board.turnTo(auction);
-  };
-  const posting = program.posted_parameters && new Posting(byId("posting"), program, showAuction);
+  const posting = program.posted_parameters && new Posting(byId("posting"), program);
   const confirming =
     program.inputs.some((input) => input.mine && isAnswer(program, input)) &&
     new Confirming(byId("confirming"), byId("unconfirmed"), program, needed, () => showView("confirming"));
@@ -122,8 +120,8 @@ function showStatus(status) {
     revoked: ["The operators have revoked this party.", "It can no longer bid or post. Ask the exchange why."],
   };
   const removal = [
-    "A device was removed from this account.",
-    `What it has saved stands until you change it. Look through your bids, answers and postings up to round ${status.key_from_round}.`,
+    "This account has new keys, since a device was removed or the recovery code was replaced.",
+    `What was saved before stands until you change it. If somebody else could act for you, look through your bids, answers and loads up to round ${status.key_from_round}.`,
   ];
   if (window?.round < status.key_from_round) troubles.connected = removal;
   showTrouble(...(troubles[cluster] ?? []));
@@ -145,10 +143,8 @@ function showStatus(status) {
 function showCountdown() {
   if (closesAt == null) return fill(byId("countdown"), closesAt === null && "by hand");
   const left = Math.max(0, Math.ceil((closesAt - performance.now()) / 1000));
-  const [hours, minutes, seconds] = [Math.floor(left / 3600), Math.floor(left / 60) % 60, left % 60];
-  const clock = [...(hours ? [hours] : []), minutes, seconds];
   byId("countdown").classList.toggle("wait", left <= URGENT_SECONDS);
-  fill(byId("countdown"), clock.map((part, place) => String(part).padStart(place ? 2 : 1, "0")).join(":"));
+  fill(byId("countdown"), timeLeft(left));
 }
 
 // Nothing here waits for more than the status, so that trouble is shown even while other requests hang.
@@ -180,7 +176,9 @@ async function look() {
     } else {
       showTrouble(
         `The agent ${isRemote ? "" : "on this machine "}does not answer.`,
-        "Saved bids stay saved. Start it again to go on.",
+        isRemote
+          ? "Saved bids stay saved. This page goes on once the agent's owner has started it again."
+          : "Saved bids stay saved. Each start of the agent prints a new address: open that, and close this tab.",
       );
     }
   }

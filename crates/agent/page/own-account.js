@@ -4,6 +4,7 @@
 
 import { call } from "./api.js";
 import { count, fill, make, sentence } from "./parts.js";
+import { recall, remember } from "./preferences.js";
 import { ask } from "./questions.js";
 import { card } from "./rule.js";
 import { outcomeBox, send } from "./sending.js";
@@ -14,6 +15,9 @@ const CAPTIONS = /** @type {const} */ ([
   ["email", "E-mail"],
 ]);
 const RESTART = "Your agent then starts afresh. If you run it yourself, open the new address that it prints.";
+
+// The path of the last change that was made. New keys have a phone's page load anew, which must still say so.
+const DONE = "account change";
 
 export class OwnAccount {
   #element;
@@ -38,7 +42,7 @@ export class OwnAccount {
       this.#devices,
       make("p.faint", "To add a device, give the recovery code on that one."),
     ]);
-    const renewal = this.#form("replace-code", "Replace the code", (_, outcome) => this.#renewal(outcome), [
+    const renewal = this.#form("replace-code", "Replace the code", (_, outcome, code) => this.#renewal(outcome, code), [
       make("p.faint", "Do this if somebody else may have seen it. Afterwards, remove any device that you do not know."),
     ]);
     const profile = card("Your profile", this.#identity, contact);
@@ -48,23 +52,28 @@ export class OwnAccount {
   /**
    * @param {string} path
    * @param {string} action
-   * @param {(typed: FormData, outcome: HTMLElement) => Promise<object | null>} read Gives the request, unless the user goes back.
+   * @param {(typed: FormData, outcome: HTMLElement, code: string) => Promise<object | null>} read Gives the request, if one is to go.
    * @param {HTMLElement[]} parts
    */
   #form(path, action, read, parts) {
     // It has no name and is no password, so that the browser does not offer to keep it on the device.
     const code = make("input", { required: true, autocomplete: "off", spellcheck: false });
     const outcome = outcomeBox();
+    const done = make("p.good", "It is done.");
+    if (recall(DONE) === path) fill(outcome, done);
     const onsubmit = async (/** @type {Event} */ event) => {
       event.preventDefault();
-      const request = await read(new FormData(form), outcome);
-      if (!request) return fill(outcome, make("p.wait", "Nothing was changed."));
+      remember(DONE, null);
+      fill(outcome);
+      const request = await read(new FormData(form), outcome, code.value);
+      if (!request) return outcome.append(make("p.wait", "Nothing was changed."));
       const body = JSON.stringify({ ...request, recovery_code: code.value });
       const account = await send({ what: "The change to your account", outcome, method: "POST", path: `account/${path}`, body });
       if (!account) return;
       code.value = "";
       this.#draw(account);
-      fill(outcome, make("p.good", "It is done."));
+      remember(DONE, path);
+      fill(outcome, done);
     };
     const secret = make("div.fields", make("label.wide", "Recovery code", code));
     const form = make("form.stack", { onsubmit, ariaLabel: action }, parts, secret, make("button.primary", action), outcome);
@@ -86,9 +95,11 @@ export class OwnAccount {
   /**
    * No code may come into force that its owner has not seen.
    * @param {HTMLElement} outcome
+   * @param {string} code The old one. If it is wrong, no new one is shown.
    */
-  async #renewal(outcome) {
-    const drawn = await send({ what: "The change to your account", outcome, method: "POST", path: "account/new-code" });
+  async #renewal(outcome, code) {
+    const body = JSON.stringify({ recovery_code: code });
+    const drawn = await send({ what: "The change to your account", outcome, method: "POST", path: "account/new-code", body });
     if (!drawn) return null;
     const words = [
       make("code", drawn.new_recovery_code),
@@ -101,6 +112,7 @@ export class OwnAccount {
   /** @param {Status} status */
   async follow({ colleague, has_account: hasAccount }) {
     this.#tab.hidden = colleague !== null || !hasAccount;
+    if (this.#element.hidden && recall(DONE)) remember(DONE, null);
     if (this.#element.hidden || this.#tab.hidden) this.#isDrawn = false;
     else if (!this.#isDrawn) {
       const account = await call("account").catch(({ error }) => void fill(this.#identity, make("p.bad", sentence(error))));

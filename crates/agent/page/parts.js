@@ -1,8 +1,12 @@
 // What the views have in common. Text only ever becomes text nodes, so nothing from outside is read as HTML.
 
+import { inPlainWords } from "./wording.js";
+
 const ROWS_IN_A_PAGE = 14;
 // A bid with more has only its first in a table.
 export const BRIEF_FIELDS_MAX = 3;
+// A longer word may be broken, lest it push the other columns out of sight.
+const LONG_WORD = /\S{16}/;
 const collator = new Intl.Collator("en", { numeric: true });
 const digits = new Intl.NumberFormat("en");
 
@@ -38,10 +42,21 @@ function takeClicks(kept, fresh) {
 }
 
 export const count = (number, noun) => `${digits.format(number)} ${noun}${number === 1 ? "" : "s"}`;
-export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
-export const withCode = (text) => text.split("`").map((piece, place) => (place % 2 ? make("code", piece) : piece));
+export const sentence = (text) => `${inPlainWords(text).replace(/^./, (first) => first.toUpperCase())}.`;
+export const withCode = (text) =>
+  inPlainWords(text)
+    .split("`")
+    .map((piece, place) => (place % 2 ? make("code", piece) : piece));
+export const breakable = (text) => (LONG_WORD.test(text) ? make("span.long", text) : text);
 export const roundName = (program, { round, stage }) =>
   `Round ${round}${program.stages.length > 1 ? `, ${program.stages[stage]}` : ""}`;
+
+// `1:05`, or `2:01:05`.
+export function timeLeft(seconds) {
+  const hours = Math.floor(seconds / 3600);
+  const clock = [...(hours ? [hours] : []), Math.floor(seconds / 60) % 60, seconds % 60];
+  return clock.map((part, place) => String(part).padStart(place ? 2 : 1, "0")).join(":");
+}
 
 // Whether an input is the one that confirms or drops, which has a view of its own.
 export const isAnswer = (program, input) => program.confirming_stage !== null && input.name === "confirm";
@@ -121,7 +136,7 @@ export function columnsOf({ properties }) {
 export function cellsOf(parameters, { properties }) {
   return Object.entries(properties).map(([name, schema]) => {
     const text = show(withUnits(parameters?.[name], { ...schema, "x-unit": "", "x-currency-sign": undefined }));
-    return text && schema.format === "date" ? make("time", text) : text;
+    return text && schema.format === "date" ? make("time", text) : breakable(text);
   });
 }
 
@@ -132,7 +147,7 @@ export const brief = (record, schema) => show(Object.values(withUnits(record, sc
 export function showBid({ withdrawn, status, value: raw, schema }, isBrief = false) {
   const value = withUnits(raw, schema);
   if (withdrawn) return { pending: "not withdrawn yet", refused: "not withdrawn" }[status] ?? "withdrawn";
-  if (value === null) return "no value on this disk";
+  if (value === null) return "sealed on another device";
   if (!isBrief || typeof value !== "object") return show(value);
   const fields = Object.values(value);
   return show(fields.length > BRIEF_FIELDS_MAX ? fields[0] : fields);

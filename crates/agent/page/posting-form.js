@@ -1,24 +1,29 @@
 // The form for one load. It asks before it replaces another, or tenders a reference a second time.
 
-/** @import { Input, Load, LoadContent, LoadList, Priced, Problem, Program, RecordSchema } from "./types.js" */
+/** @import { Change } from "./sending.js" */
+/** @import { Input, Load, Priced, Problem, Program, RecordSchema, Window } from "./types.js" */
 
 import { call, stringify } from "./api.js";
+import { announce } from "./failures.js";
 import { Fields, inWords } from "./fields.js";
-import { canChange, isLive, pathOfLoad } from "./loads.js";
-import { brief, fill, make } from "./parts.js";
+import { canChange, isLive, namesOf, pathOfLoad, takesBids } from "./loads.js";
+import { brief, fill, make, sentence, withCode } from "./parts.js";
 import { ask, checkPrices } from "./questions.js";
-import { outcomeBox, send } from "./sending.js";
+import { WRONG_VALUE, outcomeBox, send } from "./sending.js";
 import { SpanFields } from "./span-fields.js";
+import { whileUnanswered } from "./unsent.js";
 
 const NOT_FOUND = 404;
+const LOST_ENDS = /the operators have lost how your loads ended in round \d+/;
 
 /**
- * The last load under a reference, as far as the folder knows.
+ * The last load under a reference.
  * @param {string} reference
+ * @param {{unchecked: boolean}} options Whether this device's word will do.
  * @returns {Promise<Load | null>}
  */
-const lookUp = (reference) =>
-  call(`${pathOfLoad(reference)}?unchecked=true`).catch((/** @type {Problem} */ problem) => {
+const lookUp = (reference, { unchecked }) =>
+  call(`${pathOfLoad(reference)}?unchecked=${unchecked}`).catch((/** @type {Problem} */ problem) => {
     if (problem.status !== NOT_FOUND) throw problem;
     return null;
   });
@@ -45,14 +50,22 @@ function questionAbout(load) {
   return null;
 }
 
+/** @param {Load | null} load */
+function whyUnchangeable(load) {
+  if (load?.state === "awarded") return "has been awarded meanwhile";
+  if (load?.state === "cancelled" || load?.cancel_requested) return "has been cancelled meanwhile";
+  return "has no further round, and can no longer be changed";
+}
+
 export class PostingForm {
   #program;
   #others;
-  #onSent;
   /** @type {number | null} */
   #round = null;
   /** @type {Load | null} */
   #changing = null;
+  /** Whether only its terms are changing. */
+  #isAmending = false;
   /** The party's highest reference, once the list has come. */
   #highest = "";
   #title = make("h2");
@@ -66,6 +79,7 @@ export class PostingForm {
    */
   #promised = null;
   #parameters;
+  #details = make("div.stack");
   #terms;
   #span = new SpanFields(() => this.#label());
   #button = make("button.primary");
@@ -75,12 +89,10 @@ export class PostingForm {
    * @param {Program & {posted_parameters: RecordSchema}} program
    * @param {Input[]} inputs Those that are saved with a load.
    * @param {(input: Input) => Priced[]} others The values to compare a price with.
-   * @param {(loads: LoadContent[]) => void} onSent
    */
-  constructor(program, inputs, others, onSent) {
+  constructor(program, inputs, others) {
     this.#program = program;
     this.#others = others;
-    this.#onSent = onSent;
     this.#parameters = new Fields(program.posted_parameters);
     this.#terms = inputs.map((input) => ({ input, fields: new Fields(input.schema, { isOptional: true }) }));
     const sections = this.#terms.map(({ input: { name, readers, description }, fields }) => [
@@ -88,7 +100,8 @@ export class PostingForm {
       description && make("p.faint", description),
       make("div.fields", fields.labels),
     ]);
-    const reference = make("label", "reference", this.#reference, make("small", "Your own name for it, such as PO-4711."));
+    const reference = make("label", "reference", this.#reference, make("small", "Your own name for it, such as PO-4711. Only you see it."));
+    fill(this.#details, make("h3", "details", make("small.faint", " (public)")), make("div.fields", this.#parameters.labels, reference));
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
       this.#post();
@@ -98,8 +111,7 @@ export class PostingForm {
       "form.card.stack.writes",
       { id: "posting-form", autocomplete: "off", onsubmit },
       this.#title,
-      make("h3", "details", make("small.faint", " (public)")),
-      make("div.fields", this.#parameters.labels, reference),
+      this.#details,
       sections,
       this.#span.element,
       make("div.row", this.#button, make("button", { type: "button", onclick: () => this.#reset() }, "Clear")),
@@ -110,48 +122,63 @@ export class PostingForm {
   /** @param {number | null} round The first in which a new load can run, or null if none can. */
   open(round) {
     this.#round = round;
-    this.element.hidden = round === null;
     this.#label();
   }
 
   /**
    * Follows what files, other pages and colleagues have done. The form must undo none of it.
-   * @param {number} openRound
+   * @param {Window | null} window The open one.
+   * @param {string} highest The party's highest reference.
    */
-  async refresh(openRound) {
-    /** @type {LoadList} */
-    const { loads } = await call("loads?limit=1&unchecked=true");
-    this.#highest = loads[0]?.reference ?? "0";
+  async refresh(window, highest) {
+    this.#highest = highest;
     // A filled form keeps its own reference, so that sending it again never posts a second load.
     const isFree = this.#reference.value === this.#suggested && (this.#suggested === "" || this.#parameters.isEmpty);
     if (isFree && this.#changing === null) this.#suggest();
 
     const promised = this.#promised;
-    const posted = promised && (await lookUp(promised.reference));
+    const posted = promised && (await lookUp(promised.reference, { unchecked: true }));
     if (promised && (!posted || !isLive(posted) || posted.cancel_requested)) promised.words.remove();
 
     const changing = this.#changing;
-    const load = changing && (await lookUp(changing.reference));
+    const load = changing && (await lookUp(changing.reference, { unchecked: true }));
     if (changing === null || changing !== this.#changing) return;
-    if (load && canChange(load, openRound)) return this.#parameters.fillUntouched(load.parameters);
-    const isCancelled = load?.cancel_requested || load?.state === "cancelled";
+    const canAmend = this.#isAmending && load && !load.cancel_requested && takesBids(load, window);
+    if (load && (canAmend || canChange(load, window))) {
+      this.#parameters.fillUntouched(load.parameters);
+      for (const { input, fields } of this.#terms) fields.fillUntouched(load.inputs[input.name]);
+      return this.#span.follow(this.#spanOf(load));
+    }
     this.#reset();
-    const why = isCancelled ? "has been cancelled meanwhile" : "has no further round, and can no longer be changed";
-    fill(this.#outcome, make("p.wait", `Load ${changing.reference} ${why}.`));
+    fill(this.#outcome, make("p.wait", `Load ${changing.reference} ${whyUnchangeable(load)}.`));
   }
 
   /** @param {Load} load */
   change(load) {
     this.copy(load);
     this.#changing = load;
+    this.#span.show(this.#spanOf(load));
+    if (load.state !== "open") return;
+    const advice = `A change counts from the next round on. Auction ${load.run?.auction} stays as it is, and may award the load.`;
+    this.#outcome.append(make("p.wait", advice));
+  }
+
+  /** @param {Load} load Only its terms are to change, which its open auction takes at once. */
+  amend(load) {
+    this.copy(load);
+    this.#changing = load;
+    this.#isAmending = true;
     this.#label();
+    this.#terms[0].fields.focus();
   }
 
   /** @param {Load} load */
   copy(load) {
     this.#reset(load);
     this.#parameters.focus();
-    if (this.#terms.length > 0) fill(this.#outcome, make("p.wait", "What was sealed is not shown. Give it again."));
+    const unknown = this.#terms.map((it) => it.input).filter(({ name }) => load.inputs[name] === null);
+    if (unknown.length === 0) return;
+    fill(this.#outcome, make("p.wait", `Only the device that sealed its ${namesOf(unknown)} can show that. Fill it in again.`));
   }
 
   /** @param {string} reference Of one that is being cancelled, and that a change must not bring back. */
@@ -162,11 +189,12 @@ export class PostingForm {
   /** @param {Load} [load] What to fill the form with. */
   #reset(load) {
     this.#changing = null;
+    this.#isAmending = false;
     this.#suggest();
     if (load) this.#reference.value = load.reference;
     this.#parameters.value = load?.parameters;
-    for (const { fields } of this.#terms) fields.value = undefined;
-    this.#span.clear();
+    for (const { input, fields } of this.#terms) fields.value = load?.inputs[input.name];
+    this.#span.show(null);
     fill(this.#outcome);
     this.#label();
   }
@@ -177,12 +205,16 @@ export class PostingForm {
 
   #label() {
     const changing = this.#changing;
-    fill(this.#title, changing ? `Change load ${changing.reference}` : "Post a load");
-    const { expires, first_round: round = this.#round } = this.#span.query;
-    const posting = expires ? "Post until it is awarded" : `Post for round ${round}`;
+    const names = namesOf(this.#terms.map((it) => it.input));
+    const posting = this.#span.repeats ? "Post until it is awarded" : `Post for round ${this.#span.query.first_round ?? this.#round}`;
+    const changed = this.#isAmending ? `Amend the ${names} of load` : "Change load";
+    fill(this.#title, changing ? `${changed} ${changing.reference}` : "Post a load");
     fill(this.#button, changing ? "Send the change" : posting);
-    this.#span.element.hidden = changing !== null;
+    this.#details.hidden = this.#span.element.hidden = this.#isAmending;
     this.#reference.readOnly = changing !== null;
+    // A retiring rule takes no more loads, but its last auctions still take terms.
+    this.element.hidden = this.#round === null && !this.#isAmending && !this.#promised?.words.isConnected;
+    this.#button.toggleAttribute("disabled", this.#round === null && !this.#isAmending);
   }
 
   #content() {
@@ -208,52 +240,87 @@ export class PostingForm {
   }
 
   /**
-   * The query that posts under a reference, or null if the user does not mean to.
+   * What the query needs to post under a reference, or null if nothing is to be sent.
    * @param {string} reference
+   * @returns {Promise<{again?: number} | null>}
    */
   async #checkReference(reference) {
+    let last;
     this.#isLookingUp = true;
-    // Without the agent, the request itself fails and says so.
-    const last = await lookUp(reference).catch(() => null);
-    this.#isLookingUp = false;
+    try {
+      // Another device may have used the reference.
+      last = await whileUnanswered(`Your load ${reference}`, lookUp(reference, { unchecked: false }));
+    } catch (problem) {
+      const { status, error } = /** @type {Problem} */ (problem);
+      const reason = status ? sentence(error) : "The agent does not answer.";
+      fill(this.#outcome, make("p.bad", "Nothing was sent. ", withCode(reason)));
+      if (status !== WRONG_VALUE) announce(`Your load ${reference} was not sent. ${reason}`);
+      return null;
+    } finally {
+      this.#isLookingUp = false;
+    }
     const question = last && questionAbout(last);
-    if (!last || !question) return this.#span.query;
+    if (!last || !question) return {};
     const details = `Load ${reference}: ${brief(last.parameters, this.#program.posted_parameters)}`;
-    if (!(await ask(question[0], [details], question[1]))) return null;
+    if (!(await ask(question[0], [details], question[1]))) return this.#goBack();
     // The id names this very load, so the answer does not cover a later award.
-    return isLive(last) ? this.#span.query : { ...this.#span.query, again: last.id ?? 0 };
+    return isLive(last) ? {} : { again: last.id ?? 0 };
+  }
+
+  #goBack() {
+    fill(this.#outcome, make("p.wait", "Nothing was sent."));
+    return null;
   }
 
   /**
-   * A changed load keeps its rounds.
+   * After a disaster at the exchange, only the poster can know whether a reference is free.
+   * @param {Change} change
+   * @param {Problem} problem
+   */
+  #askAfterLoss(change, { error }) {
+    const [loss] = LOST_ENDS.exec(error) ?? [];
+    if (!loss) return null;
+    const query = { ...change.query, again: 0 };
+    const asking = ask("Are you sure that this load has no truck?", [sentence(loss)], "Post it");
+    return asking.then((isSure) => (isSure ? send({ ...change, query }) : this.#goBack()));
+  }
+
+  /**
+   * A changed load keeps the rounds that are left to it.
    * @param {Load} load
    */
   #spanOf({ span }) {
     const isAhead = (span.first_round ?? 0) >= (this.#round ?? 0);
-    const kept = Object.entries({ ...span, first_round: isAhead ? span.first_round : null });
-    return Object.fromEntries(kept.flatMap(([name, value]) => (value === null ? [] : [[name, value]])));
+    return { ...span, first_round: isAhead ? span.first_round : null };
   }
 
   async #post() {
     if (this.#isLookingUp) return;
     const reference = this.#reference.value.trim();
     const content = this.#content();
-    const body = stringify(content);
-    const changing = this.#changing;
+    const span = this.#span.query;
+    const isNew = this.#changing === null;
+    const isAmending = this.#isAmending;
+    if (isAmending && this.#terms.every((it) => it.fields.isEmpty))
+      return void fill(this.#outcome, make("p.bad", "Nothing was sent, because the boxes are empty."));
     if (!(await this.#checkTerms(content))) return;
-    const query = changing ? this.#spanOf(changing) : await this.#checkReference(reference);
-    if (!query) return void fill(this.#outcome, make("p.wait", "Nothing was sent."));
-    const what = `Your load ${reference}`;
-    const sent = await send({ what, outcome: this.#outcome, method: "PUT", path: pathOfLoad(reference), query, body });
+    const consent = isNew ? await this.#checkReference(reference) : {};
+    if (!consent) return;
+    const path = pathOfLoad(reference);
+    const request = isAmending
+      ? { path: `${path}/terms`, body: stringify(content.inputs) }
+      : { path, body: stringify(content), query: { ...span, ...consent } };
+    const change = { what: `Your load ${reference}`, outcome: this.#outcome, method: "PUT", ...request };
+    const sent = await send({ ...change, recover: (problem) => this.#askAfterLoss(change, problem) });
     if (!sent) return;
-    this.#onSent([content]);
     if (reference === this.#suggested) this.#highest = reference;
     // The user may have begun the next one.
-    if (stringify(this.#content()) === body) this.#reset();
+    if (stringify(this.#content()) === stringify(content)) this.#reset();
     const saved = make("p.good", `Load ${reference} is saved. You may go offline.`);
     const pending = make("p.wait", `Load ${reference} is not saved yet. Keep your agent running until it is.`);
     this.#promised = { reference, words: sent.status === "saved" ? saved : pending };
     fill(this.#outcome, this.#promised.words);
+    this.#label();
     this.#outcome.scrollIntoView({ block: "nearest" });
   }
 }

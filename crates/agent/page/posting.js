@@ -8,12 +8,11 @@ import { Loads } from "./loads.js";
 import { doubtsOfRows } from "./outliers.js";
 import { brief, count, fill, make, show, withUnits } from "./parts.js";
 import { PostingForm } from "./posting-form.js";
-import { SpanFields } from "./span-fields.js";
 import { Upload } from "./upload.js";
 
 // Another folder of the party may post without the agent hearing of it.
 const RECHECK_MS = 15_000;
-const SENT_REMEMBERED = 200;
+const SAMPLES = 50;
 
 export class Posting {
   #program;
@@ -25,10 +24,10 @@ export class Posting {
    */
   #round;
   /**
-   * What this page has posted, to compare prices with. No list of the agent's has a load's terms.
-   * @type {api.LoadContent[]}
+   * Some of the party's loads, to compare prices with.
+   * @type {api.Load[]}
    */
-  #sent = [];
+  #samples = [];
   #shown = "";
   #isRefreshing = false;
   #checked = "";
@@ -41,30 +40,25 @@ export class Posting {
   /**
    * @param {HTMLElement} element
    * @param {api.Program & {posted_parameters: api.RecordSchema}} program
-   * @param {(run: api.Run) => void} showAuction
    */
-  constructor(element, program, showAuction) {
+  constructor(element, program) {
     this.#program = program;
     this.#inputs = program.inputs.filter((input) => input.with_posting);
-    /** @param {api.LoadContent[]} loads */
-    const onSent = (loads) => void (this.#sent = [...loads, ...this.#sent].slice(0, SENT_REMEMBERED));
-    this.#form = new PostingForm(program, this.#inputs, (input) => priced(this.#sent, input), onSent);
+    this.#form = new PostingForm(program, this.#inputs, (input) => priced(this.#samples, input));
     this.#upload = new Upload({
       heading: "Upload loads",
       advice: "A CSV file with a row for each load.",
       template: program.posting_csv_template ?? "",
       fileName: "loads.csv",
       noun: "load",
-      span: new SpanFields(),
       pathOf: () => "loads",
       review: (rows) => this.#review(rows),
-      onSent,
     });
     this.#loads = new Loads(program, {
       change: (load) => this.#form.change(load),
+      amend: (load) => this.#form.amend(load),
       postAgain: (load) => this.#form.copy(load),
       cancelling: (load) => this.#form.forget(load.reference),
-      showAuction,
     });
     const list = this.#loads.element;
     // On a narrow screen the forms come first.
@@ -89,7 +83,10 @@ export class Posting {
     this.#isRefreshing = true;
     try {
       await this.#loads.refresh(status);
-      await this.#form.refresh(window?.round ?? Infinity);
+      /** @type {api.LoadList} */
+      const { loads } = await call(`loads?limit=${SAMPLES}&unchecked=true`);
+      this.#samples = loads.filter((it) => it.deployment === this.#program.deployment);
+      await this.#form.refresh(window, loads[0]?.reference ?? "0");
       this.#shown = wanted;
     } catch (problem) {
       // A failed request is made again at the next look.
@@ -122,7 +119,7 @@ export class Posting {
       const lack = `It has ${count(without.length, "load")} without ${inWords(input.name)}`;
       return [
         without.length > 0 && `${lack}, the first on line ${without[0].row}.`,
-        ...doubtsOfRows(this.#program, input, priced(posts, input), priced(this.#sent, input)),
+        ...doubtsOfRows(this.#program, input, priced(posts, input), priced(this.#samples, input)),
       ];
     });
     return {

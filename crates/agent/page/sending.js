@@ -9,7 +9,7 @@ import { ask } from "./questions.js";
 import { whileUnanswered } from "./unsent.js";
 
 const COMPLAINTS_SHOWN = 200;
-const WRONG_VALUE = 422;
+export const WRONG_VALUE = 422;
 
 /**
  * @typedef {object} Change
@@ -19,6 +19,7 @@ const WRONG_VALUE = 422;
  * @property {string} path
  * @property {Record<string, string | number | boolean>} [query]
  * @property {string | File} [body] JSON, or a spreadsheet.
+ * @property {(problem: Problem) => Promise<Value> | null} [recover] Takes over the refusals that its caller can answer.
  */
 
 /**
@@ -54,7 +55,8 @@ export async function send(change) {
     waiting.remove();
     if (underWay === change) underWay = null;
   }
-  return problem.confirm ? confirm(change, problem, problem.confirm) : report(change, problem);
+  if (problem.confirm) return confirm(change, problem, problem.confirm);
+  return change.recover?.(problem) ?? report(change, problem);
 }
 
 /**

@@ -3,8 +3,9 @@
 /** @import { Board, Input, Program, Scope, StandingBid, StandingTerms, StandingTrial } from "./types.js" */
 
 import { stringify } from "./api.js";
-import { Fields, fieldsOf, inWords, isNumber, isPrice } from "./fields.js";
+import { Fields, fieldsOf, inWords, isNumber, isPrice, localTime } from "./fields.js";
 import { LimitControls, covers, describeScope } from "./limits.js";
+import { doubtsOfFit } from "./mismatches.js";
 import { doubts } from "./outliers.js";
 import { brief, count, fill, isAnswer, make, required, show, withUnits } from "./parts.js";
 import { SHAM_POSTINGS, ask, giveNotice } from "./questions.js";
@@ -12,6 +13,7 @@ import { outcomeBox, send } from "./sending.js";
 
 const USUAL_TERM_MS = 7 * 24 * 3_600_000;
 const EXAMPLES_SHOWN = 2;
+const WINS_MAX = 2 ** 32 - 1;
 // The choice that a number is no rate. No parameter can have this name.
 const FLAT = "-";
 
@@ -26,12 +28,6 @@ export const standingInputs = (program) =>
 
 /** @param {string} name */
 export const pathOf = (name) => `standing-bids/${encodeURIComponent(name)}`;
-
-/**
- * As a `datetime-local` box holds it.
- * @param {Date} date
- */
-const localTime = (date) => new Date(date.getTime() - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
 
 /**
  * `linehaul $1.85 × distance · transit 24 hours`.
@@ -60,7 +56,7 @@ export class StandingForm {
   #changing = null;
   #title = make("h2");
   #name = make("input", { name: "title", required: true, pattern: ".*[^\\s.].*", autocomplete: "off" });
-  #cap = make("input", { name: "cap", type: "number", min: 1, required: true });
+  #cap = make("input", { name: "cap", type: "number", min: 1, max: WINS_MAX, required: true });
   #expiry = make("input", { name: "expiry", type: "datetime-local", required: true });
   #kind;
   #wonBy;
@@ -281,10 +277,15 @@ export class StandingForm {
     const shown = examples.slice(0, EXAMPLES_SHOWN);
     const others = this.#board.otherBids(input);
     const now = matches > 0 ? `It covers ${count(matches, "open auction")}.` : "It covers no auction that is open now.";
+    const covered = this.#board.auctions.filter((it) => covers(program, terms, it.parameters));
+    // A rate is not what would be bid.
+    const value = input.schema.properties && Object.fromEntries(Object.entries(terms.value).filter(([it]) => !(it in terms.times)));
+    const misfits = doubtsOfFit(program, input, covered.map(({ parameters }) => ({ value, parameters })));
     const paragraphs = [
       make("b", describeValue(program, terms)),
       where ? `Where: ${where}.` : make("b.wait", "It has no limits, so it bids in any auction."),
       `${now} It bids until it has won ${count(terms.wins_max, "auction")}.`,
+      misfits.length > 0 && make("b.wait", `${misfits.join(" ")} Those would use up its cap too, so narrow its limits.`),
       ...shown.map((it) =>
         make(
           "div.held",

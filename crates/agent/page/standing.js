@@ -37,7 +37,7 @@ export class Standing {
     this.#form = new StandingForm(program, board, () => (this.#lookAt = 0));
     const rules =
       "Your agent places these in every round, as long as it runs. It holds no more bids than you may still win, " +
-      "and leaves alone any auction in which you have bid by hand.";
+      "and leaves alone any auction in which you have bid by hand. They are kept on this device only.";
     const heading = make("div", make("h2", "Your standing bids"), make("p.faint", rules));
     fill(element, this.#form.element, make("div.card.stack.first", heading, this.#list, this.#outcome));
   }

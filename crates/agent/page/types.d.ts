@@ -64,7 +64,7 @@ export interface Window {
 
 export interface Status {
   cluster: string;
-  window: Window | null;
+  window: (Window & { closes_in_ms: number | null }) | null;
   posting_round: number | null;
   latest_results: Window | null;
   last_round: number | null;
@@ -154,16 +154,26 @@ export interface Run {
   auction: number;
 }
 
+export interface Span {
+  first_round: number | null;
+  every: number | null;
+  last_round: number | null;
+  expires: string | null;
+}
+
 export interface Load {
   reference: string;
   id: number | null;
   deployment: string;
   parameters: Values | null;
-  span: { first_round: number | null; every: number | null; last_round: number | null; expires: string | null };
+  /** By name. One that was sealed on another device is null. */
+  inputs: Values;
+  span: Span;
   state: "draft" | "waiting" | "open" | "awarded" | "expired" | "cancelled" | "refused" | "ran" | "unknown";
   reason: string | null;
   run: Run | null;
   cancel_requested: boolean;
+  change_requested: boolean;
   pending: boolean;
 }
 
@@ -190,10 +200,17 @@ export interface Award extends Auction {
   time: string;
   deployment: string;
   round: number;
-  reference: number | string | null;
+  reference: string | null;
   outputs: Values;
   units: Record<string, string>;
   profiles?: Record<string, Profile>;
+}
+
+/** Its data is an award or a load. */
+export interface FeedEvent {
+  id: number;
+  type: string;
+  data: { reference?: string | null; round?: number; auction?: number; reason?: string | null };
 }
 
 export interface Profile {
@@ -269,5 +286,6 @@ export interface KeptSearch {
 
 export interface Preferences {
   hasReadNotice?: boolean;
+  seenEvent?: number;
   searches?: KeptSearch[];
 }

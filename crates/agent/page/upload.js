@@ -5,6 +5,7 @@
 import { count, fill, make, show, withCode } from "./parts.js";
 import { ask } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
+import { SpanFields } from "./span-fields.js";
 
 const SAMPLES_SHOWN = 3;
 
@@ -26,8 +27,6 @@ const SAMPLES_SHOWN = 3;
  * @property {"bid" | "load"} noun
  * @property {(round: number) => string} pathOf
  * @property {(rows: Value[]) => Review} review
- * @property {import("./span-fields.js").SpanFields} [span] With it the rows are loads, which are for no round in particular.
- * @property {(rows: Value[]) => void} [onSent]
  * @property {() => Promise<boolean>} [mayGo] Asked first.
  */
 
@@ -39,6 +38,8 @@ export class Upload {
   #file = make("input", { type: "file", accept: ".csv,.tsv,.txt", required: true, ariaLabel: "CSV file" });
   #button = make("button");
   #outcome = outcomeBox();
+  /** Only loads have one, since they are for no round in particular. */
+  #span;
 
   /** @param {UploadOptions} options */
   constructor(options) {
@@ -48,7 +49,7 @@ export class Upload {
       event.preventDefault();
       this.#submit();
     };
-    options.span?.element.addEventListener("input", () => this.#label());
+    this.#span = options.noun === "load" ? new SpanFields(() => this.#label()) : null;
     const href = `data:text/csv;charset=utf-8,${encodeURIComponent(template)}`;
     const link = make("a", { href, download: fileName }, "Download an empty one");
     const words = make("div", make("h2", heading), make("p.faint", advice, " ", link, "."));
@@ -59,20 +60,22 @@ export class Upload {
       words,
       warning,
       this.#file,
-      options.span?.element,
+      this.#span?.element,
       this.#button,
       this.#outcome,
     );
   }
 
   /**
-   * A file that was chosen for one round is not sent to the next. Complaints stay, since they are still to be mended.
+   * Bids that were chosen for one round are not sent to the next. Complaints stay, since they are still to be mended.
    * @param {number | null} round Null if none takes such a file now.
    */
   open(round) {
     const chosen = this.#file.files?.[0];
-    if (chosen) fill(this.#outcome, make("p.wait", `${chosen.name} was not sent before the close.`));
-    this.#file.value = "";
+    if (chosen && !this.#span) {
+      fill(this.#outcome, make("p.wait", `${chosen.name} was not sent before the close.`));
+      this.#file.value = "";
+    }
     this.#round = round;
     this.#label();
     this.#file.hidden = this.#button.hidden = round === null;
@@ -80,25 +83,25 @@ export class Upload {
   }
 
   #label() {
-    const { expires, first_round: round = this.#round } = this.#options.span?.query ?? {};
-    fill(this.#button, expires ? "Post until they are awarded" : `Send to round ${round}`);
+    const round = this.#span?.query.first_round ?? this.#round;
+    fill(this.#button, this.#span?.repeats ? "Post until they are awarded" : `Send to round ${round}`);
   }
 
   async #submit() {
-    const { noun, pathOf, mayGo, onSent } = this.#options;
+    const { noun, pathOf, mayGo } = this.#options;
     const round = this.#round;
     const file = this.#file.files?.[0];
     if (round === null || !file || (mayGo && !(await mayGo()))) return;
     // A browser will not send a file that was mended after it was chosen.
     this.#file.value = "";
     const outcome = this.#outcome;
-    const span = this.#options.span?.query;
+    const span = this.#span?.query;
     const path = pathOf(round);
     const what = span ? "Your upload of loads" : `Your upload to round ${round}`;
     const change = { what, outcome, method: "POST", path, body: file };
     const reading = await send({ ...change, query: span ? { ...span, unusual: true, dry_run: true } : { dry_run: true } });
     if (!reading) return;
-    if (round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
+    if (!span && round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
     const review = this.#options.review(reading.rows);
     if (!(await this.#confirm(round, review, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
     const given = review.revived?.length ? { revive: true } : null;
@@ -106,9 +109,9 @@ export class Upload {
     if (!sent) return;
     const rows = reading.rows.length;
     if (!span) return fill(outcome, `${count(rows, noun)} signed for round ${round}. The table shows what is saved.`);
-    onSent?.(reading.rows);
-    this.#options.span?.clear();
-    const ended = sent.ended.length > 0 && make("p.wait", `It passed over ${count(sent.ended.length, "load")} that had ended.`);
+    this.#span?.show(null);
+    const named = `${sent.ended.slice(0, SAMPLES_SHOWN).join(", ")}${sent.ended.length > SAMPLES_SHOWN ? " and more" : ""}`;
+    const ended = sent.ended.length > 0 && make("p.wait", `It passed over ${count(sent.ended.length, "load")} that had ended: ${named}.`);
     const words = `${show(sent.saved)} of ${count(sent.postings, "row")} saved, with ${count(sent.new, "new load")}.`;
     fill(outcome, make(sent.status === "saved" ? "p.good" : "p.wait", words), ended);
   }
@@ -123,12 +126,12 @@ export class Upload {
     const shown = samples.slice(0, SAMPLES_SHOWN).map(describe);
     const paragraphs = [
       ...warnings.map((it) => it && make("b.wait", it)),
+      ...notes.map((it) => make("span.wait", withCode(it))),
       ...shown.map(([subject, words]) => make("div.held", make("p.faint", subject), make("p", words))),
       samples.length > shown.length && `… and ${show(samples.length - shown.length)} more.`,
-      ...notes.map((it) => make("span.faint", withCode(it))),
     ];
-    const { expires, first_round: first = round } = this.#options.span?.query ?? {};
-    const question = expires
+    const first = this.#span?.query.first_round ?? round;
+    const question = this.#span?.repeats
       ? `Post ${count(rows.length, "load")} until awarded?`
       : `Send ${count(rows.length, this.#options.noun)} to round ${first}?`;
     if (!(await ask(question, paragraphs, "Send the file"))) return false;

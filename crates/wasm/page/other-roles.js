@@ -24,7 +24,7 @@ export async function watchRole(role, agent) {
   };
   const bar = /** @type {HTMLElement} */ (document.getElementById("unsaved"));
   const notice = make("div.elsewhere", { role: "status", hidden: true });
-  bar.after(notice);
+  document.getElementById("failures")?.before(notice);
   const link = make("a", { href: `?${new URLSearchParams({ role })}` }, "Answer now");
   let program, unsaved, told;
   for (;;) {

@@ -34,6 +34,12 @@ struct DeviceRemoval {
     devices: Vec<String>,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct PresentCode {
+    recovery_code: String,
+}
+
 #[derive(Serialize, ToSchema)]
 struct NewCode {
     new_recovery_code: String,
@@ -151,14 +157,21 @@ async fn remove_devices(
 /// Draw a new recovery code
 ///
 /// This changes nothing, so that the code can be written down before it is in force. The agent does not keep it.
-#[utoipa::path(post, path = "/v1/account/new-code", responses(
+/// If the present code is given, that is checked first.
+#[utoipa::path(post, path = "/v1/account/new-code", request_body = Option<PresentCode>, responses(
     (status = OK, description = "Another one each time", body = NewCode),
+    (status = UNPROCESSABLE_ENTITY, description = "The present code is wrong", body = Problem),
 ))]
 async fn draw_code(
     State(context): State<Arc<AgentContext>>,
     Extension(caller): Extension<Caller>,
+    body: Bytes,
 ) -> Result<Json<NewCode>, Problem> {
-    context.account_for(&caller)?;
+    let account = context.account_for(&caller)?;
+    if !body.is_empty() {
+        let PresentCode { recovery_code } = read(&body)?;
+        account.check_code(&recovery_code).await?;
+    }
     let new_recovery_code = RecoveryCode::generate(&mut context.host.rng()).to_string();
     Ok(Json(NewCode { new_recovery_code }))
 }

@@ -129,6 +129,13 @@ impl OwnAccount {
         Ok(())
     }
 
+    pub async fn check_code(&self, code: &str) -> Result<(), Problem> {
+        let code: RecoveryCode = code.parse().map_err(refusal)?;
+        let record = self.view().await?.record;
+        let keys = AccountKeys::open(&record, &code.key());
+        keys.map(drop).ok_or_else(|| refusal(AccountError::NotOurs))
+    }
+
     pub async fn change(
         &self,
         code: &str,

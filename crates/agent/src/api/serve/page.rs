@@ -40,6 +40,8 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("limits.js"),
     page_file!("loads.js"),
     page_file!("main.js"),
+    page_file!("mismatches.js"),
+    page_file!("news.js"),
     page_file!("outliers.js"),
     page_file!("own-account.js"),
     page_file!("parts.js"),
@@ -59,6 +61,7 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("unsaved.js"),
     page_file!("unsent.js"),
     page_file!("upload.js"),
+    page_file!("wording.js"),
 ];
 
 /// The owner's page, for the bidder's folder.
