@@ -77,6 +77,8 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     await desk.locator("nav").waitFor();
   }
   const asOwner = (...request) => askAgent(home, ...request);
+  // Ids have gaps. This gives that of the first award, the second, and so on.
+  const idOfAward = async (place) => (await asOwner("awards")).at(-place).id;
   const ownerGets = async (method, path, options) =>
     (await overSocket(home, method, `/v1/${path}`, options)).destroy().statusCode;
   // For the generated client.
@@ -133,7 +135,7 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     const download = desk.waitForEvent("download");
     await press(desk, "Export to CSV");
     const file = readFileSync(await (await download).path(), "utf8");
-    assert.match(file, /outputs.price\n1,20\d\d-\S+Z,haul,0,0,0,101,carrier-0,9223372036854775909\n$/);
+    assert.match(file, new RegExp(`outputs.price\n${await idOfAward(1)},20\\d\\d-\\S+Z,haul,0,0,0,101,carrier-0,9223372036854775909\n$`));
     assert.deepEqual(await asOwner("awards?to=2020-01-01"), []);
   });
 
@@ -146,8 +148,9 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     await see(desk, "#colleagues .held", "can only look");
     await picture(desk, "colleagues");
     trader = (await asOwner("tokens", "POST", { name: "dispatch", read_only: false })).token;
-    const file = readdirSync(home, { recursive: true }).find((name) => name.endsWith("tokens.json"));
-    assert.ok(!readFileSync(join(home, file), "utf8").includes(trader));
+    const files = readdirSync(home, { recursive: true, withFileTypes: true }).filter((it) => it.isFile());
+    const stored = Buffer.concat(files.map((it) => readFileSync(join(it.parentPath, it.name))));
+    assert.ok(stored.includes('"dispatch"') && !stored.includes(trader));
     const { token, origin } = agentOf(agent.address);
 
     // A caller that never begins its handshake holds up nobody.
@@ -184,16 +187,18 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
   await context.test("tokens and the stream outlast a crash, and a revocation ends both", async () => {
     const tablet = await openPage(browser, `${site}/#${trader}`, mistakes);
     await see(tablet, "#tally", "1 saved");
+    const fifteenth = await idOfAward(15);
     await agent.stop("SIGKILL");
     await admin("close", "haul");
     await restart();
-    const resumed = await overTls(reader, "GET", "/v1/awards/stream", { headers: { "Last-Event-ID": "15" } });
+    const resumed = await overTls(reader, "GET", "/v1/awards/stream", { headers: { "Last-Event-ID": fifteenth } });
     const prices = (await events(resumed, 2)).map((award) => [award.id, award.outputs.price]);
     assert.deepEqual(prices, [
-      [16, "9223372036854775924"],
-      [17, 7],
+      [await idOfAward(16), "9223372036854775924"],
+      [await idOfAward(17), 7],
     ]);
-    assert.equal(await ownerGets("GET", "awards/stream?after=18"), 422);
+    assert.equal(await ownerGets("GET", "awards/stream?after=17"), 422, "an earlier release's id is taken");
+    assert.equal(await ownerGets("GET", `awards/stream?after=${2 ** 52}`), 422, "an id of a round to come is taken");
     await see(phone, "#awards td", "round 1");
     // A page that stayed open can send to the new agent.
     await see(tablet, "#window", "Round 2");
@@ -246,7 +251,7 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     await restart();
     assert.equal((await asOwner("status")).deployment, "haul-2");
     await admin("close", "haul");
-    const awards = await events(await overTls(trader, "GET", "/v1/awards/stream?after=17"), 2);
+    const awards = await events(await overTls(trader, "GET", `/v1/awards/stream?after=${await idOfAward(17)}`), 2);
     assert.deepEqual(
       awards.map((it) => [it.deployment, it.outputs.price]),
       [
@@ -256,11 +261,11 @@ test("a party's account", { timeout: 3 * PATIENCE_MS }, async (context) => {
     );
     await press(desk, "Awards");
     const download = desk.waitForEvent("download");
-    await press(desk, "Save the proof of award 16");
+    await press(desk, `Save the proof of award ${await idOfAward(16)}`);
     const verify = ["verify", await (await download).path(), "--cluster", join(folder, "cluster.toml")];
     assert.match((await run(verify)).stdout, /9223372036854775924/);
     await picture(desk, "awards-of-two-versions");
-    for (const [id, round] of Object.entries({ "1-0@0": 2, "3-0@0": 4 })) {
+    for (const [id, round] of Object.entries({ "1-0": 2, "3-0": 4 })) {
       const headers = { "Last-Event-ID": id };
       const [results] = await events(await overTls(trader, "GET", "/v1/results", { headers }), 1);
       assert.equal(results.round, round);

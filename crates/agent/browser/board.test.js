@@ -159,11 +159,12 @@ test("a shipper's day, from the form to the backup", async (context) => {
   await press("Cancel the load");
   await see("#posting tbody", "To be cancelled");
   await press("Change 1");
-  await type("#posting-form", { reserve: "$2,400", max_transit: "36\n" });
+  assert.equal(await page.inputValue("#posting-form [name=max_transit]"), "36");
+  await type("#posting-form", { reserve: "$2,400\n" });
   await see("dialog", "Your reserve is $2,400.00. Your others come to about");
   await press("Send it anyway");
   await see("#posting .outcome", "Load 1 is saved");
-  await see("#posting tbody tr", /Norfolk, VA.*Saved/);
+  await see("#posting tbody tr", /Norfolk, VA.*\$2,400\.00.*Saved/);
   await fitsAPhone(visit, "postings");
 
   // A change that is too late does not become a second load.
@@ -187,7 +188,7 @@ test("a shipper's day, from the form to the backup", async (context) => {
   assert.match(file, new RegExp(`,shipper-0,Alderwick Paper,.*,carrier-\\d,${carrier},`));
   await press("My loads");
   await press("Post again 3");
-  await type("#posting-form", { reserve: "1500", max_transit: "24\n" });
+  await type("#posting-form", { reserve: "1500\n" });
   await see("#posting .outcome", "Load 3 is saved");
 });
 
@@ -248,7 +249,6 @@ test("a shipper with many loads posts on a phone", async (context) => {
   };
   await enter("#posting-form", { ...load, weight: 42_000, reserve: "$1,900", max_transit: 36 });
   await button("Post for round 2").click();
-  await answer("Yes, send it");
   await see("#posting-form .outcome", "Load 31 is saved");
   assert.ok(await isInSight(page.locator("#posting-form .outcome")));
   await button("Cancel 24").click();
@@ -319,20 +319,29 @@ test("a carrier follows one origin, and keeps sight of its bid elsewhere", async
   const offer = { linehaul: "2400", fuel: "0.40", transit: 12, trailer: "Van", payload: 45000, available: "2020-01-01" };
   await ask(`rounds/1/bids/offers/${elsewhere.auction}/0`, "PUT", offer);
 
-  const follow = async (fields) => {
-    await page.getByRole("button", { name: "Choose what to follow" }).click();
+  const submit = async (fields) => {
     for (const [name, text] of Object.entries(fields)) await page.locator(`dialog [name=${name}]`).fill(text);
     await picture("following");
     await page.getByRole("button", { name: "Follow these" }).click();
   };
-  await follow({ equipment: "Barge" });
-  await see("#alerts", /What you follow is unchanged: in `equipment`/);
-  await follow({ origin: ` ${origin}\n\n<b>Nowhere</b>` });
+  const follow = async (fields) => {
+    await page.getByRole("button", { name: "Choose what to follow" }).click();
+    await submit(fields);
+  };
+  // A refusal keeps what was typed, and a name is found without its capitals and commas.
+  await follow({ equipment: "Barge", origin: ` ${origin.toLowerCase().replace(",", "")}\n\n<b>Nowhere</b>` });
+  await see("dialog", /What you follow is unchanged: in equipment/);
+  await submit({ equipment: "" });
   await see("#following", `origin is ${origin} or <b>Nowhere</b>`);
   // The round's first auction takes the inputs of its group.
   const kept = all.filter((it) => it.parameters.origin === origin || it === elsewhere || it.auction === 0);
   assert.deepEqual(await ask("rounds/1/auctions"), kept);
   await see("#bidding h2", new RegExp(`^${kept.length} open auctions`));
+  assert.ok(await page.locator(".unfollowed").isHidden());
+  await follow({ origin: "Nowhere" });
+  await see(".unfollowed", "origin is Nowhere. No such auction is open.");
   await follow({ origin: "" });
   await see("#bidding h2", new RegExp(`^${all.length} open auctions`));
+  await page.locator("#bidding").getByLabel("origin contains").fill("Dallas TX");
+  await see("#bidding", "No auction matches your filters: origin has “Dallas TX”.");
 });

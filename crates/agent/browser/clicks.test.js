@@ -79,6 +79,25 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     assert.deepEqual([value.trailer, value.transit], ["Flatbed", 30]);
   });
 
+  test("a bid that does not fit its load is doubted, in the form, in a file and in a standing bid", async (context) => {
+    const { page, see, ask, enter, answer, button, tab, offerFile } = await carrier(context);
+    const loads = await ask("rounds/1/auctions");
+    const { auction, parameters } = loads.find((it) => it.parameters.equipment === "Flatbed");
+    await button(`Auction ${auction}`).click();
+    await enter("#panel", { ...VAN, payload: 9, available: "2199-01-01" });
+    await see(".misfit", /unable to win: “trailer” differs from the equipment, Flatbed; “payload” is less.*“available” is after/);
+    await enter("#panel", { ...FLATBED, payload: parameters.weight, available: parameters.pickup });
+    await page.locator(".misfit").first().waitFor({ state: "hidden" });
+    await offerFile([OFFERS, offerRow(auction, 2400)]);
+    await see("dialog", "1 bid may be unable to win: “trailer” differs from the equipment.");
+    await answer("Go back");
+    await tab("Standing bids");
+    await enter("#standing", { title: "All", ...FLATBED, "linehaul is": "in all" });
+    await button("Keep this standing bid").click();
+    const others = loads.filter((it) => it.parameters.equipment !== "Flatbed").length;
+    await see("dialog", new RegExp(`${others} bids may be unable to win: “trailer”.*use up its cap`));
+  });
+
   test("a withdrawal is sent while an amendment is under way, and outranks it", async (context) => {
     const { page, bid, see, button, ask } = await carrier(context);
     // Also whatever the page might ask in order to judge the price.
@@ -407,13 +426,14 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
   test("an open change undoes neither a colleague's amendment nor a cancellation", async (context) => {
     const { page, see, ask, enter, button } = await shipper(context);
     await button("Change 1").click();
-    // The colleague's terms cannot be put back to ones that the form has kept.
-    assert.equal(await page.inputValue("#posting-form [name=reserve]"), "");
-    await enter("#posting-form", { weight: 20_000, ...TERMS });
-    await ask("loads/1", "PUT", { parameters: { ...LOAD, distance: 500 }, inputs: { terms: TERMS } });
-    await until("the form follows", async () => (await page.inputValue("#posting-form [name=distance]")) === "500");
+    await enter("#posting-form", { weight: 20_000 });
+    const theirs = { parameters: { ...LOAD, distance: 500 }, inputs: { terms: { ...TERMS, reserve: "1800" } } };
+    await ask("loads/1?last_round=7", "PUT", theirs);
+    await until("the form follows", async () => (await page.inputValue("#posting-form [name=reserve]")) === "1800.00");
     await button("Send the change").click();
-    await see("#posting tbody tr", /500.*20,000.*Saved/);
+    await see("#posting tbody tr", /500.*20,000.*\$1,800\.00.*Saved/);
+    const { inputs, span } = await ask("loads/1?inputs=true");
+    assert.deepEqual([inputs.terms.reserve, span.last_round], ["1800.00", 7]);
 
     await see("#posting-form", "Post a load");
     await button("Change 1").click();
@@ -442,7 +462,7 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     const { page, see, ask, answer, enter, button } = await shipper(context);
     await holdRequests(page, /"PUT"/);
     await button("Change 1").click();
-    await enter("#posting-form", { weight: 20_000, ...TERMS });
+    await enter("#posting-form", { weight: 20_000 });
     await button("Send the change").click();
     await page.waitForFunction(() => window.held > 0);
     await button("Cancel 1").click();
@@ -490,19 +510,27 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     assert.match(readFileSync(await (await downloading).path(), "utf8"), /reference.*,7001,/s);
   });
 
-  test("live terms are amended and withdrawn under Auctions", async (context) => {
+  test("live terms are shown, amended and withdrawn, here or under Auctions", async (context) => {
     const visit = await shipper(context);
-    const { see, bid, tab, button, answer, picture } = visit;
+    const { page, see, ask, bid, tab, enter, button, answer, picture } = visit;
+    const terms = (hasText) => see("#posting td[data-label=terms]", hasText);
     await closeRound(visit, 1);
     await button("Amend terms 1").click();
-    await see("#panel", "your reference 1");
+    await terms("$2,000.0048 hours");
+    assert.equal(await page.inputValue("#posting-form [name=reserve]"), "2000.00");
     await picture("terms");
-    await bid(null, { ...TERMS, reserve: "2100" });
-    await answer("Yes, send it");
-    await see("#panel .held", /reserve \$2,100\.00 · max.transit 48 hours.*saved/);
-    await button("Withdraw").click();
-    await see("#panel .held", /withdrawn.*saved/);
+    await enter("#posting-form", { reserve: "2100" });
+    await button("Send the change").click();
+    await terms("$2,100.0048 hours");
+    await tab("Auctions");
+    await button(`Auction ${(await ask("loads/1")).run.auction}`).click();
+    await see("#panel", /your reference 1.*reserve \$2,100\.00 · max.transit 48 hours.*saved/);
+    await bid(null, { reserve: "2200" });
     await tab("My loads");
+    await terms("$2,200.0048 hours");
+    await button("Withdraw terms 1").click();
+    await answer("Withdraw");
+    await terms("none");
     await closeRound(visit, 2);
     await see("#posting tbody tr", "winner none");
   });
@@ -520,21 +548,19 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
   });
 
   test("a cancellation is asked about, keeps its row, and can be undone", async (context) => {
-    const { page, see, ask, answer, enter, button } = await shipper(context);
+    const { page, see, ask, answer, button } = await shipper(context);
     await button("Cancel 1").click();
     await answer("Go back");
     assert.equal((await ask("loads/1")).cancel_requested, false);
     await button("Cancel 1").click();
     await answer("Cancel the load");
-    await see("#posting tbody", /awarded first\s*Post again/);
+    await see("#posting tbody", /next round opens\s*Post again/);
     await page.reload();
-    await see("#posting tbody tr", /Dallas, TX.*To be cancelled/);
+    await see("#posting tbody tr", /Dallas, TX.*\$2,000\.00.*To be cancelled/);
     await button("Post again 1").click();
-    await enter("#posting-form", TERMS);
     await button("Post for round 2").click();
-    await answer("Yes, send it");
     await answer("Bring it back");
-    await see("#posting tbody tr", /Dallas, TX.*Saved/);
+    await see("#posting tbody tr", /Dallas, TX.*\$2,000\.00.*Saved/);
   });
 
   test("half of the terms, a past pickup and no miles are not posted unasked", async (context) => {
@@ -570,7 +596,6 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await see("#posting h2", "1 load");
     await enter("#posting-form", { ...LOAD, ...TERMS, origin: markup, reference: `${markup}/2` });
     await button("Post for round 2").click();
-    await visit.answer("Yes, send it");
     await see("#posting tbody", markup);
     await see("#posting-form .outcome", "is saved");
     await closeRound(visit, 1);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { PHONE, visitAgain } from "./visit.js";
+import { PHONE, isInSight, visitAgain } from "./visit.js";
 
 const TRUCK = { fuel: 0, transit: 1, payload: 45_000, available: "2020-01-01" };
 
@@ -27,6 +27,10 @@ test("confirming and dropping", async (context) => {
   await page.setViewportSize(PHONE);
   await picture("confirming-phone", true);
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  const isCutOff = (cells) => cells.some((it) => it.scrollHeight > it.clientHeight);
+  assert.ok(!(await page.locator("#confirming td").evaluateAll(isCutOff)), "an answer or its mark is cut off");
+  await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+  assert.ok(await isInSight(page.locator("#unconfirmed [role=timer]")), "the clock has scrolled out of sight");
   await button("Confirm: all 2 unanswered").click();
   await answer("Confirm");
   await see("#unconfirmed", "You have answered every offer.");
@@ -39,6 +43,18 @@ test("confirming and dropping", async (context) => {
   assert.deepEqual((await ask("awards")).map((it) => it.auction), [4, 3, 1]);
   const [, verdicts] = await ask("rounds/1/results");
   assert.equal(verdicts.auctions.find((it) => it.auction === 2).public.dropped, "carrier-0");
+});
+
+test("a carrier that is offered nothing is told that it can stand by", async (context) => {
+  const { see, button, close, ask } = await visitAgain(context, "--confirm", "--auctions", "20");
+  const loads = await ask("rounds/1/auctions");
+  const bid = ({ auction, parameters }) => ({ auction, value: { linehaul: 99_000, trailer: parameters.equipment, ...TRUCK } });
+  await ask("rounds/1/bids/offers", "POST", loads.slice(0, 1).map(bid));
+  await close();
+  await see("#unconfirmed", "1 auction offered to others may still go to you");
+  await button("Stand by or pass").click();
+  await button("Stand by 0").click();
+  await see("#unconfirmed", "You have answered every offer.");
 });
 
 test("a shipper sees to whom its load is offered, and what it wrote stays text", async (context) => {

@@ -4,13 +4,13 @@ import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { askAgent, handsOn, openPage, run, start, until, visitAgain } from "./visit.js";
+import { askAgent, handsOn, isInSight, openPage, run, start, until, visitAgain } from "./visit.js";
 
 test("a shipper's load runs again until it is cancelled", async (context) => {
   const visit = await visitAgain(context, "--auctions", "5", "--as", "shipper-0");
   const { page, see, enter, button, answer, close, upload, picture } = visit;
   await see("#posting-form", "Post for round 2");
-  const lane = { origin: "<img src=x>", destination: "Laredo", distance: 430, pickup: "2099-03-02" };
+  const lane = { origin: "<img src=x>", destination: "W".repeat(24), distance: 430, pickup: "2099-03-02" };
   await enter("#posting-form", { ...lane, reference: "PO-4711", equipment: "Van", weight: 18000, reserve: 1, max_transit: 24 });
   await page.getByLabel("repeat until").first().fill("2099-03-01T12:00");
   await picture("load-form", true);
@@ -33,7 +33,9 @@ test("a shipper's load runs again until it is cancelled", async (context) => {
   await button("Cancel 2").click();
   await answer("Cancel the load");
   await see("#posting .fate", "To be cancelled");
+  await page.evaluate(() => scrollTo(0, 0));
   await picture("loads");
+  assert.ok(await isInSight(page.locator("#posting .fate").first()), "the status is out of sight");
   await close();
   await see("#posting .fate", /^Cancelled/);
   await see("#posting tbody tr", /PO-4711.*Open as auction/);
@@ -70,7 +72,7 @@ test("another device does not call a load cancelled while its auction is open", 
     await ask("loads/cancel", "POST", [7]);
     const { page, see, tab } = handsOn(await openPage(browser, agents[1].address, mistakes));
     await tab("My loads");
-    await see("#posting .fate", "To be cancelled, unless it is awarded first");
+    await see("#posting tbody tr", /not known on this device.*To be cancelled, unless it is awarded first/);
     await close();
     await see("#posting .fate", /^Cancelled/);
     await page.close();

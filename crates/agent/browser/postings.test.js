@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { run, until, visitAgain } from "./visit.js";
+import { holdRequests, run, until, visitAgain } from "./visit.js";
 
 const LANE = { origin: "Dallas", destination: "Laredo", distance: 430, pickup: "2099-03-02", equipment: "Van", weight: 18000 };
 const COLUMNS = `reference,${Object.keys(LANE)},terms.reserve,terms.max_transit`;
@@ -23,6 +23,7 @@ async function shipper(context, ...options) {
     repeatUntil: page.getByLabel("repeat until"),
     suggests: (reference) =>
       until(`the form suggests ${reference}`, async () => (await page.inputValue("[name=reference]")) === reference),
+    countAwards: async () => (await ask("awards")).filter((it) => it.reference !== null).length,
     async open(round) {
       await close();
       await see("#window", `Round ${round}`);
@@ -56,32 +57,36 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     await see("#posting .fate", /^Awarded.*carrier-900/);
   });
 
-  // Finding 2105.
-  test("a file that is sent again in the auction brings back nothing, and has nothing awarded twice", async (context) => {
-    const { ask, see, button, answer, upload, open, cheapCarrier } = await shipper(context);
+  test("a file that is sent again in the auction, and after it, has nothing awarded twice", async (context) => {
+    const { ask, see, button, answer, upload, open, cheapCarrier, countAwards } = await shipper(context);
     const win = await cheapCarrier();
-    const file = [COLUMNS, rowOf(1), rowOf(2)];
+    const file = [COLUMNS, rowOf("PO-1"), rowOf("PO-2")];
     await upload(file);
-    await button("Cancel 2").click();
+    await button("Cancel PO-2").click();
     await answer("Cancel the load");
-    await see("#posting .fate", /awarded first\s*Post again/);
+    await see("#posting .fate", /next round opens\s*Post again/);
     await open(2);
-    await win(1);
+    await win("PO-1");
     await upload(file);
-    await see("#posting .outcome", "It passed over 1 load that had ended.");
+    await see("#posting .outcome", "It passed over 1 load that had ended: PO-2.");
     await open(3);
     await see("#posting .fate", /^Awarded/);
+    await see("#since", "1 posting refused: load PO-1.");
+    await upload(file);
+    await see("#posting .outcome", "It passed over 2 loads that had ended");
+    for (const round of [3, 4]) {
+      assert.ok((await ask(`rounds/${round}/auctions`)).every((it) => it.reference == null), "it is in auction again");
+      await open(round + 1);
+    }
     assert.deepEqual((await ask("loads")).counts, { awarded: 1, cancelled: 1 });
-    assert.ok((await ask("rounds/3/auctions")).every((it) => it.reference == null));
+    assert.equal(await countAwards(), 1);
   });
 
-  // Finding 2104.
   test("a cancelled load is posted again on a question, and once that is won, only on a graver one", async (context) => {
-    const { ask, see, enter, button, answer, open, cheapCarrier } = await shipper(context);
+    const { ask, see, button, answer, open, cheapCarrier } = await shipper(context);
     const win = await cheapCarrier();
     const postAgain = async (round) => {
       await button("Post again 7").click();
-      await enter("#posting-form", TERMS);
       await button(`Post for round ${round}`).click();
     };
     await ask("loads", "POST", [postingOf(7)]);
@@ -89,7 +94,6 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     await open(2);
     await see("#posting .fate", /^Cancelled/);
     await postAgain(3);
-    await answer("Yes, send it");
     await answer("Bring it back");
     await see("#posting-form", "Load 7 is saved");
     await open(3);
@@ -102,18 +106,98 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     assert.equal((await ask("loads/7")).state, "awarded");
     await button("Post for round 5").click();
     await answer("Tender it again");
-    await see("#posting .fate", /^Saved/);
+    await see("#posting tbody tr", /\$5\.00.*Saved/);
+  });
+
+  test("a yes to bringing a load back does not cover an award that came while the question was open", async (context) => {
+    const { ask, see, button, answer, open, cheapCarrier } = await shipper(context);
+    const win = await cheapCarrier();
+    await ask("loads", "POST", [postingOf(7)]);
+    await ask("loads/7", "DELETE");
+    await open(2);
+    await see("#posting .fate", /^Cancelled/);
+    await button("Post again 7").click();
+    await button("Post for round 3").click();
+    await see("dialog", "Bring it back?");
+    await ask(`loads?again=${(await ask("loads/7")).id ?? 0}`, "POST", [postingOf(7)]);
+    await open(3);
+    await win(7);
+    await open(4);
+    await see("#posting .fate", /^Awarded/);
+    await answer("Bring it back");
+    await see("#failures", /Nothing was sent: load 7 has been awarded; to tender it again, press “Post again”/);
+    assert.deepEqual(await ask("rounds/4/loads"), []);
+  });
+
+  test("a lasting load keeps its amended terms through a restart, and its change does not pass for open", async (context) => {
+    const { page, ask, see, enter, button, open, restart } = await shipper(context);
+    const row = (hasText) => see("#posting tbody tr", hasText);
+    await ask("loads?last_round=9&every=1", "POST", [postingOf("PO-4711"), postingOf("PO-4712")]);
+    await open(2);
+    await button("Amend terms PO-4711").click();
+    await enter("#posting-form", { reserve: 6 });
+    await button("Send the change").click();
+    await row(/PO-4711.*\$6\.00/);
+    await open(3);
+    await restart();
+    await open(4);
+    await row(/PO-4711.*\$6\.00.*Open as auction/);
+    await row(/PO-4712.*\$5\.00/);
+    await button("Change PO-4711").click();
+    await enter("#posting-form", { weight: 20_000 });
+    await page.locator("#posting-form").getByLabel("to round").fill("12");
+    await button("Send the change").click();
+    await row(/PO-4711.*20,000.*\$6\.00.*Your change counts from the next round on.*round\s12/);
+    await open(5);
+    await page.getByText("Your change counts").waitFor({ state: "hidden" });
+    await row(/PO-4711.*20,000.*\$6\.00.*Open as auction.*round\s12/);
+    assert.ok(!JSON.stringify(await ask("events")).includes("reserve"), "an event has a load's terms");
+  });
+
+  test("whoever comes back is told what was awarded and what went unsold, until it says that it has seen it", async (context) => {
+    const { page, ask, see, button, open, close, cheapCarrier, address } = await shipper(context);
+    const win = await cheapCarrier();
+    await ask("loads", "POST", [postingOf("PO-1"), postingOf("PO-2")]);
+    await open(2);
+    await page.goto("about:blank");
+    await win("PO-1");
+    for (let round = 2; round < 10; round += 1) await close();
+    await page.goto(address);
+    await see("#since", "1 award: load PO-1.1 load expired unsold: load PO-2.");
+    await see("#posting tbody tr", /PO-2.*\$5\.00.*Expired unsold/);
+    await button("Seen").click();
+    await until("that is kept", async () => (await ask("preferences")).seenEvent > 0);
+    await page.goto("about:blank");
+    await page.goto(address);
+    await see("#posting h2", "2 loads");
+    assert.ok(await page.locator("#since").isHidden());
+  });
+
+  test("after the exchange has lost how loads ended, the form asks and does not speak of flags", async (context) => {
+    const { page, see, enter, button, answer } = await shipper(context);
+    // The refusal of a wrong value stands in for that one, which takes a disaster at a moment that no test can pick.
+    await page.evaluate(() => {
+      const { parse } = JSON;
+      const error = "nothing was sent: the operators have lost how your loads ended in round 4; if 1 was not awarded or cancelled then, give `again=0`";
+      JSON.parse = (text, ...rest) => (/"error".*distance/.test(text) ? { error } : parse(text, ...rest));
+    });
+    await holdRequests(page, /"PUT".*again=0/);
+    await enter("#posting-form", { ...LANE, ...TERMS, distance: 99_999 });
+    await button("Post for round 2").click();
+    await answer("Yes, send it");
+    await see("dialog", /no truck\?The operators have lost how your loads ended in round 4\.Go back/);
+    await answer("Post it");
+    await page.waitForFunction(() => window.held > 0);
   });
 
   test("the form forgets what is over", async (context) => {
-    const { page, ask, see, enter, button, answer, repeatUntil, suggests } = await shipper(context);
+    const { page, ask, see, enter, button, repeatUntil, suggests } = await shipper(context);
     await ask("loads?first_round=8&last_round=9", "POST", [postingOf(499)]);
     await suggests("500");
     await repeatUntil.first().fill(UNTIL);
     await button("Clear").click();
     await enter("#posting-form", { ...LANE, ...TERMS });
     await button("Post for round 2").click();
-    await answer("Yes, send it");
     await see("#posting-form", "Load 500 is saved");
     await ask("loads/500", "DELETE");
     await page.getByText("Load 500 is saved").waitFor({ state: "hidden" });
@@ -145,7 +229,21 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     await answer("Yes, send it");
     await see("#posting .fate", /^Saved, and waiting/);
     await close();
-    await see("#posting .fate", /^Open as auction \d+Amend termsCancel$/);
+    await see("#posting .fate", /^Open as auction \d+Amend termsWithdraw termsCancel$/);
+  });
+
+  test("a load that is cancelled while its round confirms says so at once, and has ended at the next close", async (context) => {
+    const { page, ask, see, button, answer, close } = await shipper(context, "--confirm");
+    await ask("loads?last_round=9", "POST", [postingOf(1)]);
+    for (let window = 0; window < 3; window += 1) await close();
+    await see("#window", /Round 2, confirm/);
+    await see("#posting .fate", /^Bidding has closed/);
+    assert.deepEqual(await page.locator("#posting .fate button").allTextContents(), ["Change", "Cancel"]);
+    await button("Cancel 1").click();
+    await answer("Cancel the load");
+    await see("#posting .fate", "To be cancelled");
+    await close();
+    await see("#posting .fate", /^Cancelled/);
   });
 
   test("a carrier is asked before a file undoes a withdrawal, and a dropped load is not among its gains", async (context) => {
@@ -169,6 +267,7 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     await ask("rounds/1/drop", "POST", [1]);
     await close();
     await tab("Results");
+    await see("#since", "1 offer dropped: auction 1 of round 1.");
     await see(".tiles", "1with you as winner");
     assert.deepEqual(await page.locator("#results td:nth-last-child(3)").allTextContents(), ["$1.00", "$1.00"]);
     await page.getByLabel("Only where I got something").check();

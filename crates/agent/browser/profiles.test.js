@@ -42,7 +42,7 @@ test("profiles on the board", { timeout: 3 * PATIENCE_MS }, async (context) => {
   const page = await openPage(browser, running.at(-1).address, mistakes);
   const { see, picture, button, enter, answer } = handsOn(page);
   await see("#identity", "You are Ortiz (carrier-100001)");
-  await see("#trouble", "Look through your bids, answers and postings up to round 3.");
+  await see("#trouble", "look through your bids, answers and loads up to round 3.");
   await see("#bidding td", COMPANY);
   await picture("profiles-board");
   assert.equal((await askAgent(join(cwd, "laptop"), "rounds/1/bids")).length, 1);
@@ -84,6 +84,9 @@ test("profiles on the board", { timeout: 3 * PATIENCE_MS }, async (context) => {
   await submit("Save the contact", code.toUpperCase());
   await see("#account .good", "It is done.");
   assert.equal((await askAgent(home, "account")).profile.contact, "=Ana <b>");
+  await submit("Replace the code", millsCode);
+  await see("[aria-label^=Replace] .bad", "not this account's recovery code");
+  assert.equal(await page.locator("dialog").count(), 0, "a new code is shown for a wrong one");
   await page.getByLabel("<i>tablet").check();
   await picture("account-phone", true);
   await page.setViewportSize(DESKTOP);

@@ -196,6 +196,7 @@ export async function visitAnew(context, ...options) {
   await page.goto(address);
   await page.locator("nav").waitFor();
 
+  const rule = await page.textContent("h1");
   const home = () => join(fileURLToPath(demo.address), "..");
   const admin = (...words) => run(["admin", "--cluster", join(folder, "cluster.toml"), ...words]);
   return {
@@ -208,7 +209,7 @@ export async function visitAnew(context, ...options) {
     demo: demo.child,
     admin,
     ask: (...request) => askAgent(home(), ...request),
-    close: async () => admin("close", await page.textContent("h1")),
+    close: () => admin("close", rule),
     rivalsHaveBid: (round) =>
       until(`the others bid in round ${round}`, () => demo.said.includes(`The others have bid in round ${round}.`)),
     // With other options, if any are given.

@@ -4,14 +4,16 @@
 
 import { call, stringify } from "./api.js";
 import { inWords } from "./fields.js";
-import { breakable, brief, cellsOf, columnsOf, count, fill, make, nameOf, refill, sentence, show, withUnits } from "./parts.js";
+import { brief, cellsOf, columnsOf, count, fill, make, nameOf, refill, sentence, show, withUnits } from "./parts.js";
 import { ask } from "./questions.js";
 import { outcomeBox, saveFile, send } from "./sending.js";
 
 const ROWS_IN_A_PAGE = 14;
+// One of so many letters stays on one line.
+const SHORT_REFERENCE = 12;
 
 const STATES = {
-  waiting: ["good", "Saved, and waiting for its round"],
+  waiting: ["good", "Saved, and waiting"],
   open: ["good", "Open"],
   awarded: ["good", "Awarded"],
   expired: ["faint", "Expired unsold"],
@@ -106,11 +108,11 @@ export class Loads {
     const exporting = make("button", { onclick }, "Export loads");
     const tools = make("div.row", this.#heading, make("label", this.#state), this.#search, exporting);
     const terms = this.#inputs.map((input) => inWords(input.name));
-    const headings = ["Ref.", ...columnsOf(program.posted_parameters).headings, ...terms, "Until", "Status"];
+    const headings = ["Ref.", ...columnsOf(program.posted_parameters).headings, ...terms, "Status"];
     this.#headings = headings.map((it) => make("th", it));
     const table = make("div.scroll", make("table", make("thead", make("tr", this.#headings)), this.#rows));
     const advice = "The exchange runs a saved load until it is awarded, cancelled or expired. You may go offline.";
-    const foot = make("div.row", make("span.faint.grow", advice), this.#previous, this.#next);
+    const foot = make("div.row", make("span.faint.advice", advice), this.#previous, this.#next);
     const notes = [this.#doubt, this.#drafts, this.#outcome];
     /** @type {HTMLElement} */
     this.element = make("div.card", make("div.listing", tools, notes, table, this.#none, foot));
@@ -137,7 +139,7 @@ export class Loads {
    */
   async refresh(status) {
     /** @type {api.LoadList} */
-    const { loads: found, counts } = await call(`loads?${this.wanted}&unchecked=true`);
+    const { loads: found, counts } = await call(`loads?${this.wanted}&unchecked=true&inputs=true`);
     const loads = found.slice(0, ROWS_IN_A_PAGE);
     await this.#fetchResults(loads, status.latest_results);
     this.#status = status;
@@ -171,21 +173,19 @@ export class Loads {
 
   /** @param {api.Load} load */
   #row(load) {
-    const { reference, id, deployment, parameters, span } = load;
-    const expiry = span.expires && new Date(span.expires).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-    const until = [expiry && make("div", expiry), span.last_round !== null && make("div", `round\u00a0${span.last_round}`)];
+    const { reference, id, deployment, parameters } = load;
     // An earlier version of the rule may have had other parameters.
     const isCurrent = deployment === this.#program.deployment;
     const name = [
-      make("b", breakable(reference)),
+      make(reference.length > SHORT_REFERENCE ? "b.long" : "b.whole", reference),
       id !== null && make("div.faint", { title: "The number by which carriers know it" }, `no.\u00a0${id}`),
       !isCurrent && make("div.faint", `${deployment}: ${show(parameters)}`),
     ];
     const details = cellsOf(isCurrent ? parameters : null, this.#program.posted_parameters);
     const terms = this.#inputs.map((input) => isCurrent && termsOf(load, input));
-    const cells = [name, ...details, ...terms, until].map((it) => make("td", it));
+    const cells = [name, ...details, ...terms].map((it) => make("td", it));
     const buttons = make("div.row", this.#buttons(load, isCurrent));
-    cells.push(make("td.fate", this.#fate(load), isCurrent && this.#lastRun(load), buttons));
+    cells.push(make("td.fate", this.#fate(load), this.#rounds(load), isCurrent && this.#lastRun(load), buttons));
     cells.forEach((cell, column) => (cell.dataset.label = this.#headings[column].textContent));
     return make("tr", cells);
   }
@@ -205,6 +205,20 @@ export class Loads {
     }
     const [tone, words] = STATES[state];
     return [make(`div.${tone}`, words), reason && make("div.faint", sentence(reason))];
+  }
+
+  /**
+   * Those that a live load still has before it.
+   * @param {api.Load} load
+   */
+  #rounds(load) {
+    const { first_round: first, last_round: last, expires } = load.span;
+    if (!canChange(load, this.#window)) return false;
+    if (first === last) return make("div.faint", `It runs once, in round ${first}.`);
+    const time = expires && new Date(expires).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+    const ends = [time, last !== null && `round\u00a0${last}`].filter(Boolean).join(" or ");
+    const start = load.run === null ? `from round\u00a0${first} ` : "";
+    return make("div.faint", `It runs ${start}until ${ends || "it is awarded"}.`);
   }
 
   get #window() {
@@ -302,7 +316,7 @@ export class Loads {
  */
 function termsOf(load, { name, schema }) {
   if (!(name in load.inputs)) return isLive(load) && make("span.wait", "none");
-  if (load.inputs[name] === null) return make("span.faint", "sealed on another device");
+  if (load.inputs[name] === null) return make("span.faint", "not known on this device");
   const value = withUnits(load.inputs[name], schema);
   return Object.values(typeof value === "object" ? value : [value]).map((it) => make("div", show(it)));
 }

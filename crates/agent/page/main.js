@@ -133,7 +133,8 @@ function showStatus(status) {
   if (window && program) {
     closesAt = window.closes_in_ms === null ? null : performance.now() + window.closes_in_ms;
     const moved = window.close_moved_ms > 0 ? ", extended after an outage," : "";
-    fill(byId("window"), `${roundName(program, window)}${moved} closes`, closesAt !== null && " in");
+    const last = window.round === lastRound ? ", the last," : "";
+    fill(byId("window"), `${roundName(program, window)}${moved || last} closes`, closesAt !== null && " in");
   } else if (!window && lastRound !== null) {
     closesAt = undefined;
     fill(byId("window"), `Retired after round ${lastRound}`);

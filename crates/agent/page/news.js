@@ -16,10 +16,10 @@ const LOADS_NAMED = 3;
  */
 const KINDS = {
   "award.made": ["good", "award", ""],
-  "award.dropped": ["bad", "offer", " dropped, since no confirmation came"],
+  "award.dropped": ["bad", "offer", " dropped"],
   "award.unknown": ["bad", "offer", " whose outcome the exchange has lost"],
   "load.expired": ["wait", "load", " expired unsold"],
-  "load.refused": ["bad", "load", " not posted or changed"],
+  "load.refused": ["bad", "posting", " refused"],
   "load.unknown": ["bad", "load", " whose end is not known"],
 };
 
@@ -81,7 +81,7 @@ function describe(type, events) {
   if (events.length === 0) return false;
   const [tone, noun, fate] = KINDS[type];
   const latest = events.slice(-LOADS_NAMED).map(({ data }) => data);
-  const names = latest.map(({ reference, round, auction }) => reference ?? `auction ${auction} of round ${round}`);
+  const names = latest.map(({ reference, round, auction }) => (reference ? `load ${reference}` : `auction ${auction} of round ${round}`));
   const more = events.length > names.length ? " and more" : "";
   const reason = type === "load.refused" && latest.at(-1)?.reason;
   return make(`div.${tone}`, `${count(events.length, noun)}${fate}: ${names.join(", ")}${more}.`, reason && ` ${sentence(reason)}`);

@@ -47,7 +47,7 @@ export const withCode = (text) =>
   inPlainWords(text)
     .split("`")
     .map((piece, place) => (place % 2 ? make("code", piece) : piece));
-export const breakable = (text) => (LONG_WORD.test(text) ? make("span.long", text) : text);
+const breakable = (text) => (LONG_WORD.test(text) ? make("span.long", text) : text);
 export const roundName = (program, { round, stage }) =>
   `Round ${round}${program.stages.length > 1 ? `, ${program.stages[stage]}` : ""}`;
 

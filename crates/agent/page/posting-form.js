@@ -23,7 +23,7 @@ const LOST_ENDS = /the operators have lost how your loads ended in round \d+/;
  * @returns {Promise<Load | null>}
  */
 const lookUp = (reference, { unchecked }) =>
-  call(`${pathOfLoad(reference)}?unchecked=${unchecked}`).catch((/** @type {Problem} */ problem) => {
+  call(`${pathOfLoad(reference)}?unchecked=${unchecked}&inputs=true`).catch((/** @type {Problem} */ problem) => {
     if (problem.status !== NOT_FOUND) throw problem;
     return null;
   });

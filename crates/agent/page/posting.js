@@ -12,7 +12,7 @@ import { Upload } from "./upload.js";
 
 // Another folder of the party may post without the agent hearing of it.
 const RECHECK_MS = 15_000;
-const SAMPLES = 50;
+const SAMPLES = 15;
 
 export class Posting {
   #program;
@@ -84,7 +84,7 @@ export class Posting {
     try {
       await this.#loads.refresh(status);
       /** @type {api.LoadList} */
-      const { loads } = await call(`loads?limit=${SAMPLES}&unchecked=true`);
+      const { loads } = await call(`loads?limit=${SAMPLES}&unchecked=true&inputs=true`);
       this.#samples = loads.filter((it) => it.deployment === this.#program.deployment);
       await this.#form.refresh(window, loads[0]?.reference ?? "0");
       this.#shown = wanted;

@@ -6,7 +6,7 @@ import { localTime } from "./fields.js";
 import { make } from "./parts.js";
 
 /** @returns {HTMLInputElement} */
-const numberBox = () => make("input", { pattern: "[0-9]{1,9}", inputMode: "numeric", title: "A whole number" });
+const numberBox = () => make("input", { pattern: "[1-9][0-9]{0,8}", inputMode: "numeric", title: "A whole number, from 1 on" });
 
 export class SpanFields {
   /** @type {HTMLInputElement} */

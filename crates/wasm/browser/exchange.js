@@ -51,8 +51,8 @@ async function startNginx(cwd, workers) {
 }
 
 // `loads` are rows of the listing. With `misleads`, the proxy takes calls for the last operator to the first.
-// `prepare` may put a cluster into the folder, which is then started in place of a new one.
-export async function openExchange(context, rule, loads, { prepare, prefix = "bulkhead-phone-", misleads = false } = {}) {
+// `prepare` may put a cluster into the folder, which is then started in place of a new one. `source` is then its rule.
+export async function openExchange(context, rule, loads, { prepare, prefix = "bulkhead-phone-", misleads = false, source } = {}) {
   const cwd = mkdtempSync(join(tmpdir(), prefix));
   const endings = [() => rmSync(cwd, { recursive: true })];
   context.after(async () => {
@@ -60,7 +60,7 @@ export async function openExchange(context, rule, loads, { prepare, prefix = "bu
   });
   writeFileSync(join(cwd, "loads.csv"), ["shipper,origin,destination,distance,pickup,equipment,weight", ...loads].join("\n"));
   await prepare?.(cwd);
-  const running = await start(["up", "cluster", join(root, `examples/${rule}.bh`), "--auctions", "loads.csv", "--workers", "2"], { cwd });
+  const running = await start(["up", "cluster", join(root, source ?? `examples/${rule}.bh`), "--auctions", "loads.csv", "--workers", "2"], { cwd });
   endings.push(() => running.stop());
   const type = async (line, ...more) => (await run([...line.split(" "), ...more], { cwd })).stdout;
   const withCode = (code, line, ...more) => {

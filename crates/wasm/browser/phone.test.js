@@ -160,7 +160,7 @@ test("a carrier with only a phone", { timeout: 5 * PATIENCE_MS }, async (context
     await addDevice(tab, code.toUpperCase(), "phone again");
     await tab.button("Open the board").click();
     await tab.see("#tally", "2 saved, 1 withdrawn");
-    await holds(0, /no value on this disk.*saved/);
+    await holds(0, /sealed on another device.*saved/);
     await firstBid(tab, 0, 2406);
     await tab.see("#panel .held", /\$2,406\.00.*saved/);
     await tab.bid(3, { linehaul: 1900, ...TRUCK });
@@ -182,7 +182,7 @@ test("a carrier with only a phone", { timeout: 5 * PATIENCE_MS }, async (context
     await tab.tab("Awards");
     await tab.see("#awards tr", /round 0, no\.\s3.*\$2,000\.00/);
     await fits(tab, "awards");
-    const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.button("Save the proof of award 1").click()]);
+    const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.button(/^Save the proof of award/).click()]);
     await type(`verify ${await download.path()} --cluster cluster/cluster.toml`);
     await tab.page.reload();
     await tab.see("#awards tr", /round 0, no\.\s3/);
@@ -191,7 +191,7 @@ test("a carrier with only a phone", { timeout: 5 * PATIENCE_MS }, async (context
   await step("fetches the account's new keys, and says so once it is removed itself", async () => {
     await exchange.withCode(code, `account office add-device office ${exchange.joining}`);
     await exchange.withCode(code, "account office remove-device phone");
-    await tab.see("#trouble", "A device was removed");
+    await tab.see("#trouble", "a device was removed");
     await tab.see("#awards tr", /round 0, no\.\s3/);
     await exchange.withCode(code, "account office remove-device", "phone again");
     await tab.see("#screen h2", "This device has been removed");

@@ -44,6 +44,8 @@ test("a broker confirms and drops, finds its award after an absence, posts, remo
   await button("Post for round 4").click();
   await answer("Yes, send it");
   await see("#posting .outcome", "Load 1 is saved");
+  await page.reload();
+  await see("#posting tbody tr", /Reno.*\$1,500\.00.*Saved/);
 
   await tab("Account");
   await page.locator("#account").getByLabel("first").check();
@@ -57,7 +59,10 @@ test("a broker confirms and drops, finds its award after an absence, posts, remo
   await page.getByRole("form", { name: "Replace the code" }).getByLabel("Recovery code").fill(code);
   await button("Replace the code").click();
   const newCode = await page.locator("dialog code").textContent();
+  const reloaded = page.waitForEvent("load");
   await answer("I have written it down");
+  await reloaded;
+  await see("[aria-label^=Replace] .good", "It is done.");
   const add = (typed, home) => exchange.withCode(typed, `account ${home} add-device ${home} ${exchange.joining}`);
   await until("the new code opens the account", () => add(newCode, "laptop").then(() => true, () => false));
   await assert.rejects(add(code, "thief"), /has been replaced/);

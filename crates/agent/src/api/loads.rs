@@ -5,6 +5,7 @@ use crate::{
     driver::{
         AgentContext, Bidder, ListSource,
         loads::{Posted, SignedRow},
+        terms::Terms,
     },
     model::{
         bids::BidStatus,
@@ -103,12 +104,40 @@ struct LoadSearch {
     /// Give what the folder has at once, without asking the operators.
     #[serde(default)]
     unchecked: bool,
+    /// Give each load of a list with its `inputs`.
+    #[serde(default)]
+    inputs: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct LoadView {
+    /// Give what the folder has at once, without asking the operators.
+    #[serde(default)]
+    unchecked: bool,
+    /// Give it with its `inputs`.
+    #[serde(default)]
+    inputs: bool,
+}
+
+/// A load as its poster may look at it. Events leave the machine, and never have its terms.
+#[derive(Serialize, ToSchema)]
+struct OwnLoad {
+    #[serde(flatten)]
+    load: Load,
+    /// It is shown as it will be from the next round on. Its id and its latest auction are still those of the load that it replaces.
+    change_requested: bool,
+    /// If they were asked for: the poster's own inputs by name, as this folder last knew them. One that another folder has sealed is null.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    inputs: Option<Terms>,
 }
 
 #[derive(Serialize, ToSchema)]
 struct LoadList {
     /// The highest reference first. A longer one is higher.
-    loads: Vec<Load>,
+    loads: Vec<OwnLoad>,
     /// How many of all the party's loads are in each state.
     #[schema(value_type = HashMap<String, u32>)]
     counts: BTreeMap<LoadState, usize>,
@@ -153,6 +182,24 @@ impl Options {
     }
 }
 
+impl From<Load> for OwnLoad {
+    fn from(load: Load) -> Self {
+        Self {
+            change_requested: load.state.is_live() && load.id.is_some() && load.signed.is_none(),
+            inputs: None,
+            load,
+        }
+    }
+}
+
+async fn add_inputs(context: &AgentContext, loads: &mut [OwnLoad]) -> Result<(), Problem> {
+    let plain = Vec::from_iter(loads.iter().map(|it| it.load.clone()));
+    for (load, terms) in loads.iter_mut().zip(context.terms_of(&plain).await?) {
+        load.inputs = Some(terms);
+    }
+    Ok(())
+}
+
 impl LoadSearch {
     async fn run(self, context: &AgentContext, default_limit: usize) -> Result<LoadList, Problem> {
         let before = self.before.as_deref().map(reference_in).transpose()?;
@@ -172,7 +219,7 @@ impl LoadSearch {
                     && self.state.is_none_or(|state| state == load.state)
                     && (words.is_empty() || load.has_words(&words))
                 {
-                    list.loads.push(load);
+                    list.loads.push(load.into());
                 }
             }
             list
@@ -241,7 +288,12 @@ async fn post(
     (status = OK, description = "The last under each reference", body = LoadList),
 ))]
 async fn list_loads(State(context): Shared, Query(search): Query<LoadSearch>) -> Answer<LoadList> {
-    Ok(Json(search.run(&context, PAGE_LOADS).await?))
+    let wants_inputs = search.inputs;
+    let mut list = search.run(&context, PAGE_LOADS).await?;
+    if wants_inputs {
+        add_inputs(&context, &mut list.loads).await?;
+    }
+    Ok(Json(list))
 }
 
 /// The same for a spreadsheet
@@ -255,7 +307,7 @@ async fn export_loads(
     Query(search): Query<LoadSearch>,
 ) -> Result<impl IntoResponse, Problem> {
     let loads = search.run(&context, usize::MAX).await?.loads;
-    let write = move || spreadsheet::to_csv(&FIRST_COLUMNS, loads.iter().map(Load::cells));
+    let write = move || spreadsheet::to_csv(&FIRST_COLUMNS, loads.iter().map(|it| it.load.cells()));
     let file = context.host.compute(write).await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], file))
 }
@@ -297,20 +349,21 @@ async fn post_loads(
 }
 
 /// One load
-#[utoipa::path(get, path = "/v1/loads/{reference}", params(LoadPath, Checking), responses(
-    (status = OK, description = "The last under that reference", body = Load),
+#[utoipa::path(get, path = "/v1/loads/{reference}", params(LoadPath, LoadView), responses(
+    (status = OK, description = "The last under that reference", body = OwnLoad),
     (status = NOT_FOUND, description = "There is no such load", body = Problem),
 ))]
 async fn load(
     State(context): Shared,
     Path(LoadPath { reference }): Path<LoadPath>,
-    Query(checking): Query<Checking>,
-) -> Answer<Load> {
+    Query(view): Query<LoadView>,
+) -> Answer<OwnLoad> {
     let references = [reference_in(&reference)?].into();
-    let is_checked = matches!(checking.source(), ListSource::Operators);
-    Ok(Json(
-        context.loads(&references, is_checked).await?.remove(0),
-    ))
+    let mut load = OwnLoad::from(context.loads(&references, !view.unchecked).await?.remove(0));
+    if view.inputs {
+        add_inputs(&context, std::slice::from_mut(&mut load)).await?;
+    }
+    Ok(Json(load))
 }
 
 /// Post or change one load

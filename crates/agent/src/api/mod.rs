@@ -82,7 +82,7 @@ type Answer<T> = Result<Json<T>, Problem>;
             Problem: 503 while too few operators answer. An integer beyond 2^53 - 1 is written \
             as a string. A request with the header `If-Deployment: NAME` gets 412 once the owner has accepted a later version of the rule."
     ),
-    components(schemas(Problem, Sent))
+    components(schemas(Problem, Sent, crate::driver::loads::Posted))
 )]
 struct Outline;
 

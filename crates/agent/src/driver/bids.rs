@@ -17,17 +17,25 @@ impl Bidder {
     /// The folder may be old, and another process may have bid, so only the operators can say which
     /// bids stand. The archive has what they said once that could no longer change.
     pub async fn bids(&self, round: u64, source: ListSource) -> Result<Vec<Bid>, Problem> {
+        if let ListSource::Unchecked = source {
+            return Ok(self.known_bids(round).await?);
+        }
         if let Some(archived) = self.kept(Shelf::Bids, Page::listing(round)).await {
             return Ok(archived);
-        }
-        if let ListSource::Unchecked = source {
-            return Ok(self.bids_in_folder(round).await?);
         }
         if round < self.awaited.borrow().round {
             let bids = self.archive_bids(round).await?;
             return bids.ok_or_else(Problem::unreachable);
         }
         self.open_bids(round).await
+    }
+
+    /// Without asking the operators.
+    pub async fn known_bids(&self, round: u64) -> Result<Vec<Bid>> {
+        match self.kept(Shelf::Bids, Page::listing(round)).await {
+            Some(archived) => Ok(archived),
+            None => self.bids_in_folder(round).await,
+        }
     }
 
     /// The bids of a round that is not published yet.

@@ -169,12 +169,27 @@ impl Bidder {
         Ok(latest.into_values().collect())
     }
 
+    async fn only_cancels_live_loads(&self, request: &Request) -> Result<bool> {
+        let cancelled = request.cancelled();
+        if cancelled.len() < request.rows.len() {
+            return Ok(false);
+        }
+        let unlisted = self.unlisted_rows().await?;
+        let loads = &self.store.state().market.loads;
+        let is_live = |it| loads.get(it, &unlisted).is_some_and(|it| it.state.is_live());
+        Ok(cancelled.into_iter().all(is_live))
+    }
+
     /// What a request would sign, or all that is wrong with it.
     async fn plan(&self, request: &Request) -> Result<Plan, Problem> {
         self.check_admitted()?;
         // In an outage this folder's knowledge must do. The operators refuse a row that it has misled.
         let is_in_touch = self.client.is_in_touch();
-        if is_in_touch {
+        if is_in_touch && self.only_cancels_live_loads(request).await? {
+            // A dead link is not noticed at once, and what is signed is sent even after the process has ended.
+            let catching_up = self.catch_up_on_loads();
+            self.host.timeout(LISTING_PATIENCE, catching_up).await;
+        } else if is_in_touch {
             self.catch_up_on_loads().await?;
         }
         self.check_drafts(request).await?;

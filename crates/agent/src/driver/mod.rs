@@ -17,6 +17,7 @@ mod reading;
 pub mod sending;
 pub mod standing;
 pub mod status;
+pub mod terms;
 mod tokens;
 mod tombstones;
 pub mod versions;
@@ -106,6 +107,7 @@ pub struct AgentContext {
     /// The earliest round whose events a reader has asked for.
     events_wanted_from: watch::Sender<u64>,
     last_page: Mutex<Option<DecodedPage>>,
+    known_terms: Mutex<terms::KnownTerms>,
     /// Held while a second client runs, since two for one market would open the same journals.
     other_market: tokio::sync::Mutex<()>,
 }
@@ -204,6 +206,7 @@ impl AgentContext {
             bids_revision: Arc::default(),
             events_wanted_from: watch::Sender::new(u64::MAX),
             last_page: Mutex::default(),
+            known_terms: Mutex::default(),
             could_start: OnceLock::new(),
             other_market: Default::default(),
             webhook_failure: Mutex::default(),

@@ -6,7 +6,7 @@ use crate::model::{
     confirming::Confirming,
     events::Event,
     history::{Reading, Summary},
-    loads::{Listings, Load, Span},
+    loads::{Listings, Load, Signed, Span},
     page::{Page, ids_of_rounds},
     recognition,
     state::{Change, State},
@@ -203,6 +203,10 @@ impl Bidder {
         Ok(Load {
             id: Some(load.id),
             run: last_run.map(Into::into),
+            signed: Some(Signed {
+                round: load.posted_in.round,
+                version: load.version,
+            }),
             ..version.describe_load(&load.reference, &load.parameters, load.span)?
         })
     }

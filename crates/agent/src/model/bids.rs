@@ -22,7 +22,7 @@ pub struct Bid {
     pub slot: u8,
     /// If this party has posted the auction: under what reference.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    reference: Option<String>,
+    pub reference: Option<String>,
     #[serde(flatten)]
     content: Content,
     status: BidStatus,
@@ -174,6 +174,15 @@ impl Bid {
             BidStatus::Refused => self.leaves_another(),
             BidStatus::Pending | BidStatus::Contested | BidStatus::Unknown => true,
         }
+    }
+
+    /// What has its receipts in this slot, if anything has: a value, or `None` for a withdrawal.
+    pub fn counting(&self) -> Option<Option<&Value>> {
+        let content = match self.status {
+            BidStatus::Saved | BidStatus::Contested => &self.content,
+            _ => &self.earlier.as_ref()?.content,
+        };
+        Some((!content.withdrawn).then_some(&content.value))
     }
 
     /// Whether an earlier bid in its slot may count in its place.

@@ -58,6 +58,15 @@ pub struct Load {
     pub cancel_requested: bool,
     /// Its last change is signed, but not saved yet.
     pub pending: bool,
+    /// The request that has made it, as that round's list of loads has it. Null while one waits for the next listing.
+    #[serde(default)]
+    pub signed: Option<Signed>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Signed {
+    pub round: u64,
+    pub version: u64,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -200,6 +209,7 @@ impl Load {
             ended_in: None,
             cancel_requested: false,
             pending: false,
+            signed: None,
         }
     }
 
