@@ -23,7 +23,7 @@ const STATES = {
   unknown: ["bad", "It may be awarded: look among your awards"],
   draft: ["bad", "A draft, until you resume it"],
 };
-const WHY_DRAFTS = "An earlier release left them on this device.";
+const WHY_DRAFTS = "A draft is a load that an earlier release left on this device.";
 
 /** @param {api.Load} load */
 export const isLive = ({ state }) => state === "waiting" || state === "open";

@@ -183,7 +183,8 @@ impl Bidder {
             Some((name, value.unwrap_or_default()))
         };
         let mut rows: BTreeMap<_, Terms> = BTreeMap::new();
-        for progress in self.client.sheets(round).await? {
+        let sheets = self.client.sheets(round).await?;
+        for progress in &sheets {
             let header = &progress.sheet.sheet.header;
             let mut values = progress.sheet.values.iter().skip(header.bids.len());
             for row in header.load_rows().iter() {
@@ -191,6 +192,14 @@ impl Bidder {
                 let given = row.inputs().iter().copied().zip(values.by_ref());
                 terms.or_default().extend(given.filter_map(named));
             }
+        }
+        if sheets.iter().all(|it| it.sheet.sheet.header.carried_rows.is_none()) {
+            return Ok(rows);
+        }
+        // Format 12 signed a posting's terms apart, for the round of its auction.
+        for progress in self.client.sheets(round + 1).await? {
+            let header = &progress.sheet.sheet.header;
+            let values = progress.sheet.values.iter().skip(header.bids.len());
             for (carried, value) in header.carried_terms().iter().zip(values) {
                 let terms = rows.entry((carried.posting.reference.into(), carried.posting.version));
                 terms.or_default().extend(named((carried.input, value)));
