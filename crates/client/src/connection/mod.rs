@@ -271,7 +271,9 @@ impl Connection {
                     if partial_bytes > earlier_bytes {
                         silences = 0;
                     }
-                    if silences == SILENCES_MAX {
+                    // A link that was idle is a silence ahead, and a call would only add to the overload.
+                    let is_overloaded = link.sender.is_acknowledged() && self.rpc.is_overloaded();
+                    if silences >= SILENCES_MAX + u32::from(is_overloaded) {
                         *self.home.remembered.lock() = None;
                         return None;
                     }
@@ -423,13 +425,14 @@ mod tests {
     use super::*;
     use futures::FutureExt;
 
-    /// A list of so many auctions without parameters, which take two bytes each on the wire and 32
+    /// A list of so many auctions without parameters, which take three bytes each on the wire and 48
     /// in memory.
     fn listing(auctions: usize) -> Vec<u8> {
         let empty = Reply::Auctions {
             round: 0,
             wanted: Vec::new(),
             epoch: 0,
+            ceiling: None,
             strict_quota: None,
             listed: 0,
             auctions: Vec::new(),
@@ -437,7 +440,7 @@ mod tests {
         let mut frame = codec::encode(&empty).to_vec();
         frame.pop();
         frame.extend(codec::encode(&auctions));
-        frame.resize(frame.len() + 2 * auctions, 0);
+        frame.resize(frame.len() + 3 * auctions, 0);
         frame
     }
 
