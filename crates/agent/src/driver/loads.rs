@@ -176,7 +176,11 @@ impl Bidder {
         }
         let unlisted = self.unlisted_rows().await?;
         let loads = &self.store.state().market.loads;
-        let is_live = |it| loads.get(it, &unlisted).is_some_and(|it| it.state.is_live());
+        let is_live = |it| {
+            loads
+                .get(it, &unlisted)
+                .is_some_and(|it| it.state.is_live())
+        };
         Ok(cancelled.into_iter().all(is_live))
     }
 

@@ -178,7 +178,9 @@ impl Bidder {
     async fn terms_of_rows(&self, round: u64) -> Result<BTreeMap<(Reference, u64), Terms>> {
         let interface = self.interface();
         let named = |(input, text): (u8, &Option<String>)| {
-            let value = text.as_deref().and_then(|it| canonical(interface, input, it));
+            let value = text
+                .as_deref()
+                .and_then(|it| canonical(interface, input, it));
             let name = interface.inputs.get(usize::from(input))?.name.clone();
             Some((name, value.unwrap_or_default()))
         };
@@ -193,7 +195,10 @@ impl Bidder {
                 terms.or_default().extend(given.filter_map(named));
             }
         }
-        if sheets.iter().all(|it| it.sheet.sheet.header.carried_rows.is_none()) {
+        if sheets
+            .iter()
+            .all(|it| it.sheet.sheet.header.carried_rows.is_none())
+        {
             return Ok(rows);
         }
         // Format 12 signed a posting's terms apart, for the round of its auction.
@@ -218,7 +223,11 @@ impl Bidder {
         let mut has_listing = unnamed.is_empty();
         if !has_listing && self.client.is_in_touch() {
             let listing = self.client.listed_among(round, &unnamed);
-            has_listing = self.host.timeout(timing::HEARTBEAT, listing).await.is_some();
+            has_listing = self
+                .host
+                .timeout(timing::HEARTBEAT, listing)
+                .await
+                .is_some();
         }
         let mut amendments = Vec::new();
         for bid in bids {
