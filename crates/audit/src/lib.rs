@@ -1,4 +1,4 @@
-//! One deployment's public record: the whole log, and every agreed window's sheets and results.
+//! One deployment's record: the whole log, and every agreed window's sheets and results.
 //!
 //! All of it hangs from the operators' signatures, so it may come from anybody. It holds no bid, but it shows who
 //! has bid where, and every account. So the operators give it only to auditors.

@@ -193,7 +193,7 @@ fn a_party_that_has_only_its_key_reads_its_awards_after_the_erasure() {
     assert_eq!(stage(0, scenario, script).unwrap().took("script-ended"), 1);
 }
 
-/// The thief has the public record and the payee's identity key, but no seed and no folder. The
+/// The thief has the record and the payee's identity key, but no seed and no folder. The
 /// payee has a sheet in the first round, and only an output in the second.
 #[test]
 fn the_record_and_an_identity_key_open_the_partys_outputs_and_not_its_bids() {

@@ -22,7 +22,7 @@ pub struct Bid {
     pub slot: u8,
     /// If this party has posted the auction: under what reference.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    reference: Option<String>,
+    pub reference: Option<String>,
     #[serde(flatten)]
     content: Content,
     status: BidStatus,
@@ -127,7 +127,7 @@ pub enum BidStatus {
     Pending,
     /// It counts unless another process of this party has bid in the same slot. Send it again to be sure.
     Contested,
-    /// Its window is over and the operators have not said, so only the public record can tell.
+    /// Its window is over and the operators have not said, so only an auditor can tell.
     Unknown,
     /// It will never count.
     Refused,
@@ -174,6 +174,15 @@ impl Bid {
             BidStatus::Refused => self.leaves_another(),
             BidStatus::Pending | BidStatus::Contested | BidStatus::Unknown => true,
         }
+    }
+
+    /// What has its receipts in this slot, if anything has: a value, or `None` for a withdrawal.
+    pub fn counting(&self) -> Option<Option<&Value>> {
+        let content = match self.status {
+            BidStatus::Saved | BidStatus::Contested => &self.content,
+            _ => &self.earlier.as_ref()?.content,
+        };
+        Some((!content.withdrawn).then_some(&content.value))
     }
 
     /// Whether an earlier bid in its slot may count in its place.
@@ -349,7 +358,7 @@ impl Sent {
         let reason = self
             .reason
             .as_deref()
-            .unwrap_or("only the public record can tell whether the rest counted");
+            .unwrap_or("only an auditor can tell whether the rest counted");
         let sent = match (self.postings, self.bids) {
             (Some(postings), _) => format!("{postings} loads"),
             (None, Some(bids)) => format!("{bids} bids"),

@@ -58,6 +58,15 @@ pub struct Load {
     pub cancel_requested: bool,
     /// Its last change is signed, but not saved yet.
     pub pending: bool,
+    /// The request that has made it, as that round's list of loads has it. Null while one waits for the next listing.
+    #[serde(default)]
+    pub signed: Option<Signed>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Signed {
+    pub round: u64,
+    pub version: u64,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -200,6 +209,7 @@ impl Load {
             ended_in: None,
             cancel_requested: false,
             pending: false,
+            signed: None,
         }
     }
 
@@ -223,6 +233,11 @@ impl Load {
                 expired("your quota has no room for another key of persistent state")
             }
             Ending::TermsSpent => expired("it has run with changed terms as often as a load may"),
+            Ending::RunLost => (
+                LoadState::Unknown,
+                Some("the operators have lost the record of its last auction"),
+            ),
+            Ending::TermsLost => expired("the operators have lost its terms; post it again"),
             Ending::Retired => expired("the rule is retired"),
             Ending::NewVersion => expired("a new version of the rule has begun; post it again"),
             Ending::Revoked => expired("the exchange has revoked this party"),

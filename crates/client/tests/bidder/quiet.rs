@@ -90,7 +90,7 @@ fn a_new_schedule_and_a_retirement_come_unasked() {
         let calendar = carrier.known_calendar().unwrap();
         assert_eq!(
             (calendar.schedule().close, calendar.last_round),
-            (close, Some(1))
+            (close, Some(2))
         );
     });
 }

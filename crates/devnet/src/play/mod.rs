@@ -309,7 +309,7 @@ impl Played {
     pub async fn record(&self) -> Result<bulkhead_audit::PublicRecord> {
         self.play.name_auditor(&self.first_key).await?;
         let fetching = bulkhead_audit::fetch(&self.play.host, &self.play.admin, self.crowd.first());
-        self.play.step("fetching the public record", fetching).await
+        self.play.step("fetching the record", fetching).await
     }
 }
 

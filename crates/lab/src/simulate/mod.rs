@@ -4,7 +4,7 @@
 //! least three rounds for its `bidder`s while `faults` strike. Then the faults stop, though
 //! cheaters go on and the dead stay dead, and all must finish. What can be seen to go wrong at once
 //! is caught by the `wiretap`, the `history` and `closes`, and the [`mask_ledger`] sees every mask.
-//! The rest of the `promises` are checked after an `inspection` of the public record.
+//! The rest of the `promises` are checked after an `inspection` of the record.
 
 mod bidder;
 mod closes;
@@ -214,7 +214,7 @@ async fn play(cluster: &Cluster) -> Result<()> {
     let inspected = host
         .timeout(INSPECTION_TIME_MAX, inspect(cluster, witness))
         .await;
-    inspected.with_context(|| format!("{witness} does not serve the whole public record"))?
+    inspected.with_context(|| format!("{witness} does not serve the whole record"))?
 }
 
 /// How long the windows that have no result yet must stay open, one after the other, if faults have

@@ -2,7 +2,7 @@
 //! workers.
 //!
 //! Every trial checks that the clients' results are the central program's on the saved bids, and
-//! that the public record passes its audit.
+//! that the record passes its audit.
 
 #![allow(clippy::unwrap_used)]
 

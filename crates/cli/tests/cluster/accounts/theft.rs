@@ -68,7 +68,7 @@ fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() 
     let named_as = |output: &str| {
         let ours = results
             .clone()
-            .filter(|it| it["public"][output] == "carrier-100000");
+            .filter(|it| it["private"][output] == "carrier-100000");
         Json::from_iter(ours.map(|it| it["auction"].clone()))
     };
     assert_eq!(named_as("offered"), json!([1, 2, 3]));
@@ -117,7 +117,14 @@ fn an_owner_disowns_a_thief_and_withdraws_everything() {
             .count()
     };
     assert_eq!(replaced(), 0);
-    assert_eq!(run("bidder laptop disown").matches("saved").count(), 2);
+    assert!(run("bidder laptop disown").contains("saved"));
+    // It covers the other open round too.
+    assert_eq!(
+        run("bidder laptop sheets --round 1")
+            .matches("saved")
+            .count(),
+        1
+    );
     assert_eq!(replaced(), 1);
     run("bidder laptop withdraw-all --round 0");
     assert_eq!(replaced(), 2);
