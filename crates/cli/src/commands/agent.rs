@@ -22,7 +22,7 @@ pub struct Arguments {
     /// The port on 127.0.0.1 through which the page reaches the agent [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
-    /// Fetch the public results of every auction, and not only of those that concern this party
+    /// Fetch the public results of every auction, if the rule outputs anything to all
     // It gains the results of auctions in which the party had no part. What that costs was not
     // measured. It is off because most parties need only their own, and operators send each party
     // what it asks for. Turn it on to watch the whole market (journal 135).

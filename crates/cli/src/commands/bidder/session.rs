@@ -75,6 +75,7 @@ pub struct Input {
 pub struct Output {
     pub name: String,
     pub stage: u8,
+    pub public: bool,
 }
 
 impl Program {
