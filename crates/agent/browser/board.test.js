@@ -73,7 +73,7 @@ test("a carrier's day, by keyboard alone", async (context) => {
   await press(new RegExp(`^Auction ${wanted[0].auction}$`));
   await type("#panel", { linehaul: "$2,400", ...TRUCK });
   await page.keyboard.press("Enter");
-  await see("dialog", /Who bids in which auction is public.*sham posting can learn a standing price/);
+  await see("dialog", /see in which auctions you bid, and your rivals do not.*sham posting can learn a standing price/);
   await picture("notice");
   assert.deepEqual(await ask("rounds/1/bids"), []);
   await press("I understand");

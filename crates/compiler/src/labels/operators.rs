@@ -6,13 +6,19 @@
 use super::reach::Reach;
 use crate::rewrite;
 use bulkhead_language::{
-    Diagnostic,
+    Diagnostic, Span,
     ir::{Label, Op, Program, Statement, Var},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// The first output to all, or abort, that shows something which only the operators may read.
-pub fn check(program: &Program) -> Option<Diagnostic> {
+/// All that follows from what only the operators may read, and has not been released to all since.
+pub fn followers(program: &Program) -> BTreeSet<Var> {
+    let (sources, reach) = trace(program);
+    reach.onward(sources.into_iter().map(|(var, _)| var))
+}
+
+/// The variables that a label gives to the operators alone, each with that label, and what follows from what.
+fn trace(program: &Program) -> (Vec<(Var, Span)>, Reach) {
     let mut sources = Vec::new();
     let mut recalls = BTreeMap::<usize, Vec<Var>>::new();
     program.visit(|statement| {
@@ -30,7 +36,15 @@ pub fn check(program: &Program) -> Option<Diagnostic> {
             );
         }
     });
-    let reach = Reach::of(program, |statement| flows(statement, &recalls));
+    (
+        sources,
+        Reach::of(program, |statement| flows(statement, &recalls)),
+    )
+}
+
+/// The first output to all, or abort, that shows something which only the operators may read.
+pub fn check(program: &Program) -> Option<Diagnostic> {
+    let (sources, reach) = trace(program);
     let reached = reach.onward(sources.iter().map(|(var, _)| *var));
     let mut first = None;
     program.visit(|statement| {
